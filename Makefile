@@ -207,9 +207,9 @@ fuzz: ## Fuzz each target for FUZZTIME; make test runs only their seeds
 		go test -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZTIME) "./$$dir" || exit 1; done
 
 SCHEDULES := 1000000
-simulate: ## Simulate a million schedules, and a quarter as many each of link races and forced starts; SCHEDULES=n sets how many
+simulate: ## Simulate a million schedules, and a quarter as many of each other family; SCHEDULES=n sets how many
 	go test -v -timeout 0 ./lab/sim -run Schedules -schedules $(SCHEDULES)
-	go test -v -timeout 0 ./lab/sim -run 'LinkRaces|ForcedStarts|Restarts|Copies|Waits|FullDisks|Ages|Backups|Sandboxes|SecondHistory|EarlyGrants|Doubts' -schedules $$(($(SCHEDULES) / 4))
+	go test -v -timeout 0 ./lab/sim -skip Schedules -schedules $$(($(SCHEDULES) / 4))
 
 # Thirteen shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
 TORTURE_1 :=

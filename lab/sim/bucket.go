@@ -199,12 +199,6 @@ func (b deleter) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []ca
 			w.ownershipChecker.deleteSent(b.shardHistory, d.Layer())
 		}
 		w.oracle.deleteSent(b.shardHistory, d.Layer())
-		if w.recoveryChecker != nil {
-			w.recoveryChecker.deleteSent(d.Layer())
-		}
-		if w.backupChecker != nil {
-			w.backupChecker.checkLayers()
-		}
 	}
 	w.sleep(w.delay())
 	for _, d := range doomed {

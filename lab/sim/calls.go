@@ -58,7 +58,7 @@ func (w *world) register(h *holder) clientCall {
 			h.name = reply.Holder
 			w.oracle.holders = append(w.oracle.holders, h)
 			w.registered++
-			if w.doubting && w.chance(0.8) {
+			if w.early != nil && w.chance(0.8) {
 				w.spawn("client", 0, func() { w.keepTicket(h) })
 			}
 		case h.name != reply.Holder:
@@ -84,9 +84,6 @@ func (w *world) end(r *ref) clientCall {
 	w.oracle.endAsked(r)
 	if w.ownershipChecker != nil {
 		w.ownershipChecker.endAsked[r.name] = true
-	}
-	if w.backupChecker != nil {
-		w.backupChecker.endAsked(r)
 	}
 	release := &api.ReleaseRequest{Hold: r.name, Receipt: r.receipt, Durable: w.early != nil && w.chance(0.2)}
 	return clientCall{shardOf(r.name), saying("the end of %s", r.name), func(n *node, _ moment) (err error) {

@@ -223,7 +223,6 @@ func (r *ownershipChecker) ended(name string, head ids.Layer) {
 	if r.endAsked[name] {
 		return
 	}
-	r.w.reach(lossAccepted)
 	if !r.w.operator.gaveUp(r.chain(head)) {
 		r.w.breach("dropped without acceptance: %s is gone, and no operator has given up a layer of its chain", name)
 	}
@@ -277,26 +276,12 @@ func (r *ownershipChecker) registered(v *schema.View) {
 func (r *ownershipChecker) stateWritten(c *shardHistory, before, now schema.State) {
 	w := r.w
 	w.reachIf(now.Ownership.Foreign, foreignNoticed)
-	w.reachIf(now.Losses.Missing > 0, layerMarked)
-	w.reachIf(now.Losses.Unaccounted > 0, objectUnaccounted)
 	w.reachIf(now.Losses.Alarms < before.Losses.Alarms, alarmEnded)
 	if now.Ownership.Foreign && c.mustKeepRecord {
 		w.breach("owner lost its record: %s had no rival that could win", c.name)
 	}
-	if now.Recovery.UncleanStop && !c.mayPause && !w.keepsConfirmed {
-		w.breach("needless pause: %s has stopped cleanly, or its answers waited for the store", c.name)
-	}
-	if before.Recovery.NotResumed() && !now.Recovery.NotResumed() && now.Losses.Missing > 0 {
-		w.breach("resumed without acceptance: %s has missing layers", c.name)
-	}
-	if before.Recovery.Scanned() || !now.Recovery.Scanned() {
-		return
-	}
-	wroteSinceGoingBack := func(l landing) bool {
-		return c.ledger.commit.contains(l.commit) && !l.view(c.id).State().Recovery.Scanned()
-	}
-	if !slices.ContainsFunc(r.landed[w.logOf(c.id).lastBucket()][c.id], wroteSinceGoingBack) {
-		w.breach("walked before the write: %s has looked for its layers while another history could delete them", c.name)
+	if now.InDoubt() && !before.InDoubt() && !c.mayPause && !w.keepsConfirmed {
+		w.breach("needless doubt: %s has stopped cleanly, or its answers waited for the store", c.name)
 	}
 }
 
@@ -313,7 +298,6 @@ func (r *ownershipChecker) recordSent(n *node, bucket int, old, value string) {
 	r.requirePause(c, this, old)
 	hadOne := func(l landing) bool { return !l.first && this.contains(l.commit) }
 	switch {
-	case w.operator.takenOver[takeover{c, bucket, old}]:
 	case old != "" && !this.contains(r.named(old)):
 		w.breach("foreign record replaced: %s writes %s over %s", c.name, value, old)
 	case old == "" && slices.ContainsFunc(r.landed[w.logOf(c.id).lastBucket()][c.id], hadOne):
@@ -342,8 +326,6 @@ func (r *ownershipChecker) recordLanded(c *shardHistory, bucket int, old, value 
 	landed := &r.landed[bucket][c.id]
 	if len(*landed) > 0 && !this.contains((*landed)[len(*landed)-1].commit) {
 		r.replaced[c.id] = true
-		w.reach(recordTakenOver)
-		w.reachIf(w.hasRival(c), takenFromTheLiving)
 	} else {
 		w.reachIf(c.copied && !r.replaced[c.id], copyWon)
 	}
@@ -362,7 +344,6 @@ func (r *ownershipChecker) deleteSent(c *shardHistory, id ids.Layer) {
 	w := r.w
 	history := c.ledger.commit
 	if !history.issuedLayer(id) && !r.wasLostUnshipped(id) {
-		w.reach(unaccountedDeleted)
 		if !w.operator.unaccounted[id] {
 			w.breach("deleted without acceptance: %s never issued %v, and sent a DELETE for it", c.name, id)
 		}

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A site is a set of machines whose shards call each other. The original cluster's site is nil.
@@ -40,7 +37,6 @@ func (w *world) withCopies(script func()) {
 	w.endFaults()
 	w.bucket.stuck = nil
 	w.eventually(w.unawareLoser)
-	w.keepOriginal()
 }
 
 // twins creates two new clusters on one bucket. One of them must come to own every shard, with no
@@ -140,9 +136,6 @@ func (w *world) rivals() {
 		for range w.rand.IntN(3) {
 			w.client(w.upTo(w.mix.Span), oneOf(w, events...))
 		}
-		for range w.rand.IntN(4) {
-			w.client(w.upTo(w.mix.Span), w.followRunbook)
-		}
 		w.work()
 	}
 }
@@ -169,7 +162,6 @@ func (w *world) runCopy() {
 	w.current.site = place
 	w.purge()
 	w.sleep(w.upTo(w.mix.Span / 2))
-	w.followRunbook()
 }
 
 // replaceDisks puts old or blank disks in the place of one shard's, or of all. The
@@ -177,23 +169,17 @@ func (w *world) runCopy() {
 func (w *world) replaceDisks() {
 	age := oneOf(w, 1, 10, 100, maxSteps)
 	blank := w.chance(0.15)
-	noticed := !blank && w.chance(0.4)
 	for _, old := range oneOf(w, slices.Clone(w.shards), []*shardHistory{w.anyShard()}) {
 		log := w.olderLog(old, age)
 		if blank {
 			log = newLedger().version
 			w.reach(allDisksBlank)
 		}
-		if noticed {
-			log.era++
-			w.reach(majorityBlank)
-		}
 		w.turnOff(old)
 		w.shards[old.id] = w.startCopy(old, nil, log, w.stall())
 	}
 	w.current.site = nil
 	w.sleep(w.upTo(maxSlow))
-	w.followRunbook()
 }
 
 // olderLog returns a shard's rows as they were a random number of commits ago, and fewer than the
@@ -227,12 +213,6 @@ func (w *world) startCopy(original *shardHistory, at *site, log version, after t
 		c.skew = w.skew(false)
 	}
 	c.mustNotGrant = w.ownershipChecker.lacksRecord(c)
-	for t := range w.operator.takenOver { // the copied rows may have recorded the original's takeovers
-		if t.by == original {
-			w.operator.takenOver[takeover{c, t.bucket, t.value}] = true
-			c.mustNotGrant = false
-		}
-	}
 	w.logf("%s starts from commit %d of %s, which is at %d", c.name, log.index, original.name, original.ledger.index)
 	w.elect(c, after)
 	return c
@@ -248,10 +228,6 @@ func (w *world) turnOff(c *shardHistory) {
 	}
 }
 
-func (w *world) hasRival(c *shardHistory) bool {
-	return slices.ContainsFunc(w.histories, func(other *shardHistory) bool { return other.id == c.id && other != c && !other.off })
-}
-
 // loseRecord deletes an ownership record from a bucket, as a careless person might.
 func (w *world) loseRecord() {
 	shard := w.anyShard().id
@@ -264,87 +240,12 @@ func (w *world) loseRecord() {
 	}
 }
 
-// followRunbook is an operator who takes over, accepts losses and resumes deletion at one site, but
-// forgets to turn the other sites off.
-func (w *world) followRunbook() {
-	for range 1 + w.rand.IntN(6) {
-		for shard := range ids.Shard(len(w.shards)) {
-			owns := w.takeOver(shard)
-			if owns {
-				w.acceptLoss(shard)
-				w.once(w.resumeCollector(shard))
-			}
-		}
-		w.sleep(w.upTo(w.mix.Span / 3))
-	}
-}
-
 // unawareLoser describes a running history that has lost the ownership record and still grants, or
 // returns "" if there is none.
 func (w *world) unawareLoser() string {
 	for _, c := range w.histories {
-		if !c.off && c.leader().serving && c.grants() && w.ownershipChecker.lacksRecord(c) && !c.state().Recovery.Recovering() {
+		if !c.off && c.leader().serving && c.grants() && w.ownershipChecker.lacksRecord(c) {
 			return fmt.Sprintf("granting without the record: %s has not noticed that it is foreign", c.name)
-		}
-	}
-	return ""
-}
-
-// keepOriginal turns off all other sites, and follows the runbook for a forced start on every
-// shard. Whatever has happened before, each remaining reference must then have its whole chain, and
-// every other object must be deleted.
-func (w *world) keepOriginal() {
-	w.logf("the operator keeps one cluster")
-	for _, c := range w.histories {
-		if !slices.Contains(w.shards, c) {
-			w.turnOff(c)
-		}
-	}
-	w.sites = nil
-	w.current.site = nil
-	for _, c := range w.shards {
-		c.ledger.era += maxSteps // higher than any era that its rows have recorded
-		w.cutPower(c)
-	}
-	w.pace = maxSlow
-	w.eventually(func() string {
-		for _, c := range w.shards {
-			state := c.state()
-			if n := c.leader(); !n.serving || state.Recovery.Recovering() || state.Losses.Missing+state.Losses.Alarms > 0 {
-				w.takeOverAll()
-				w.acceptAll()
-				return fmt.Sprintf("no progress: shard %d has not recovered", c.id)
-			}
-		}
-		return ""
-	})
-	w.onEachShard(w.resumeCollector)
-	w.eventually(func() string {
-		w.acceptAll()
-		return w.mismatch()
-	})
-	w.eventually(w.needsOperator)
-}
-
-// mismatch compares the bucket with the chains of the references that the catalog has. A missing
-// object is a violation. It returns a description of an object that nothing keeps, or "" if there
-// is none.
-func (w *world) mismatch() string {
-	kept := map[ids.Layer]bool{}
-	for _, c := range w.shards {
-		for _, head := range heads(c) {
-			for _, id := range w.ownershipChecker.chain(head) {
-				kept[id] = true
-				state := stateIn(w.shards[id.Shard].ledger.view(id.Shard), id)
-				if state >= schema.Condemned || state == schema.Sealed && !w.bucket.intact(id) {
-					w.breach("settled broken: a reference to %v stands, but %v is gone", head, id)
-				}
-			}
-		}
-	}
-	for _, o := range w.bucket.objects.Items() {
-		if !kept[o.ID] {
-			return fmt.Sprintf("leak: nothing keeps %v, and it is not deleted", o.ID)
 		}
 	}
 	return ""

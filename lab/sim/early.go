@@ -73,7 +73,7 @@ func (w *world) stillRecovering() string {
 func (w *world) vouch(c *shardHistory) {
 	n := c.leader()
 	state := c.state()
-	needed := state.Recovery.UncleanStop || state.Doubt.NeedsOperator
+	needed := state.Doubt.NeedsOperator
 	if w.early.noOperator || !needed || !n.serving {
 		return
 	}

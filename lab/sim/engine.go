@@ -7,8 +7,10 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 var (
@@ -21,7 +23,6 @@ type version struct {
 	rows   *btree.Map[string, []byte]
 	index  int
 	log    *memory.History
-	era    uint64  // how many forced starts came before it
 	commit *commit // the last commit that wrote anything; set only for the ownership checker
 }
 
@@ -148,8 +149,6 @@ func (r *replica) Scan(from, to []byte, visit func(key, value []byte) bool) (err
 	return err
 }
 
-func (r *replica) Era() uint64 { return r.seen.era }
-
 func (r *replica) ColdStart() uint64 { return r.coldStart }
 
 func (r *replica) KeptSince() uint64 { return r.w.vouched[r.coldStart] }
@@ -211,4 +210,14 @@ func (r *replica) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 		}
 		return err
 	}
+}
+
+func (v version) view(shard ids.Shard) *schema.View { return schema.NewView(shard, v) }
+
+// stateIn returns Deleted for a layer that has no row.
+func stateIn(v *schema.View, id ids.Layer) schema.LayerState {
+	if l, err := v.Layer(id); err == nil {
+		return l.State
+	}
+	return schema.Deleted
 }

@@ -156,29 +156,7 @@ func post[R any](p peers, to ids.Shard, what func() string, serve func(*node) (R
 	if p.n.stopped {
 		return none, errNoReply
 	}
-	return message[R]{to: to, site: p.n.shardHistory.site, what: what, serve: trapped(p.n, to, what, serve)}.send(p.n.w)
-}
-
-func (p peers) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (*api.RecoverShardResponse, error) {
-	what := saying("RecoverShard, repairing: %v, from %x", req.Repair, req.From)
-	if req.FinishAt != 0 {
-		what = saying("Finish at %d", req.FinishAt)
-	}
-	return post(p, ids.Shard(req.Shard), what, func(n *node) (*api.RecoverShardResponse, error) { return n.recoverer.RecoverShard(ctx, req) })
-}
-
-func (p peers) Resync(ctx context.Context, req *api.ResyncRequest) (*api.ResyncResponse, error) {
-	what := saying("Resync of fences %v and holders %v", req.Fenced, req.Holders)
-	if len(req.Links) > 0 {
-		what = saying("Resync of links")
-	} else if len(req.Named) > 0 {
-		what = saying("Resync of names")
-	}
-	return post(p, ids.Shard(req.Shard), what, func(n *node) (*api.ResyncResponse, error) { return n.recoverer.Resync(ctx, req) })
-}
-
-func (p peers) FindLinks(ctx context.Context, req *api.FindLinksRequest) (*api.FindLinksResponse, error) {
-	return post(p, ids.Shard(req.Shard), saying("FindLinks"), func(n *node) (*api.FindLinksResponse, error) { return n.recoverer.FindLinks(ctx, req) })
+	return message[R]{to: to, site: p.n.shardHistory.site, what: what, serve: serve}.send(p.n.w)
 }
 
 func (p peers) AddForwarded(_ context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/arbiter"
-	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
@@ -19,7 +18,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
-	"github.com/tidemark/tidemark/internal/recoverer"
 	"github.com/tidemark/tidemark/internal/shard"
 )
 
@@ -48,9 +46,7 @@ type shardHistory struct {
 type node struct {
 	*shard.Shard
 	collector *collector.Collector
-	recoverer *recoverer.Shard
 	owner     *ownership.Owner
-	backup    *backup.Shard
 
 	w            *world
 	name         string
@@ -93,9 +89,6 @@ func (w *world) newShardHistory(id ids.Shard) *shardHistory {
 		if w.ownershipChecker != nil {
 			w.ownershipChecker.committed(c, before, slices.Clone(keys))
 		}
-		if w.recoveryChecker != nil {
-			w.recoveryChecker.committed(c, keys)
-		}
 		w.logOf(id).committed(c)
 	}
 	w.histories = append(w.histories, c)
@@ -134,7 +127,7 @@ func (n *node) start() (err error) {
 	if err != nil {
 		return err
 	}
-	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, Era: n.replica.Era(), ColdStart: n.replica.ColdStart()}
+	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, ColdStart: n.replica.ColdStart()}
 	n.KeptSince = n.replica.KeptSince()
 	n.owner = ownership.New(ownership.Options{
 		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Clock: n, Log: slog.New(slog.DiscardHandler),
@@ -153,14 +146,6 @@ func (n *node) start() (err error) {
 		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},
 		Log:    slog.New(slog.DiscardHandler), Trouble: func() error { return nil },
 	}
-	n.recoverer = &recoverer.Shard{
-		ID: id, Arbiter: n, Store: w.bucket, Owner: n.owner, Peers: peers{n: n},
-		Config: n.collector.Config, Batch: w.mix.Sizes.Batch, Log: n.collector.Log,
-	}
-	n.backup = &backup.Shard{
-		ID: id, Arbiter: n, Owner: n.owner, Store: archive{w.backupChecker}, PartSize: backup.PartSize, Epoch: ctx,
-		Now: func() time.Time { return startTime.Add(w.now) },
-	}
 	if err := n.Start(ctx, w.mix.Shards); err != nil {
 		return err
 	}
@@ -172,14 +157,8 @@ func (n *node) start() (err error) {
 	w.logf("serves")
 	n.serving = true
 	tasks := slices.Concat(n.Tasks(w.mix.Sizes.Batch), n.collector.Tasks())
-	if w.ownershipChecker != nil { // in other schedules these tasks would never find any work
-		tasks = append(tasks, n.recoverer.Tasks()...)
-	}
 	if w.doubting {
 		tasks = append(tasks, n.DoubtTasks(w.mix.Sizes.Batch)...)
-	}
-	if w.backupChecker != nil {
-		tasks = append(tasks, n.backup.EndReserves(peers{n: n}, n))
 	}
 	tasks = append(tasks, n.sandboxTasks()...)
 	for _, c := range n.owner.Tasks() { // grants wait for these

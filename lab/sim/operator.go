@@ -4,32 +4,22 @@ import (
 	"context"
 	"encoding/binary"
 	"strings"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/ownership"
 )
 
-// An operator remembers which losses and takeovers it has agreed to. Nothing else excuses a loss
+// An operator remembers which losses it has agreed to. Nothing else excuses a loss
 // (I13, I15).
 type operator struct {
 	missing     map[ids.Layer]bool // it has given up these layers and their descendants
 	unaccounted map[ids.Layer]bool // it has let these objects be deleted
-	takenOver   map[takeover]bool
-}
-
-// A takeover permits one history to replace one particular value of its ownership record.
-type takeover struct {
-	by     *shardHistory
-	bucket int
-	value  string
 }
 
 func newOperator() *operator {
-	return &operator{missing: map[ids.Layer]bool{}, unaccounted: map[ids.Layer]bool{}, takenOver: map[takeover]bool{}}
+	return &operator{missing: map[ids.Layer]bool{}, unaccounted: map[ids.Layer]bool{}}
 }
 
 // gaveUp reports whether the loss of any layer of a chain was accepted.
@@ -40,61 +30,6 @@ func (o *operator) gaveUp(chain []ids.Layer) bool {
 		}
 	}
 	return false
-}
-
-func (o *operator) hasTakenOver(c *shardHistory) bool {
-	for t := range o.takenOver {
-		if t.by == c {
-			return true
-		}
-	}
-	return false
-}
-
-// takeOver does what recover --from-disks does once a shard has started: it orders a takeover if
-// the shard's records are foreign, missing or stale. It reports whether the shard owned its
-// records already.
-func (w *world) takeOver(shard ids.Shard) (owns bool) {
-	var shown *api.Ownership
-	w.once(clientCall{shard, saying("GetOwnership"), func(n *node, _ moment) error {
-		reply, err := n.owner.GetOwnership(context.Background(), &api.GetOwnershipRequest{})
-		if err == nil {
-			shown = reply
-		}
-		return err
-	}})
-	state := shown.GetState()
-	if !ownership.NeedsTakeover(state) {
-		return state == api.OwnershipState_OWNERSHIP_STATE_OWNER
-	}
-	req := &api.TakeOverRequest{Records: shown.Records}
-	w.once(clientCall{shard, saying("TakeOver %q", req.Records), func(n *node, _ moment) error {
-		for bucket, value := range req.Records {
-			w.operator.takenOver[takeover{n.shardHistory, bucket, value}] = true
-		}
-		n.shardHistory.mustNotGrant = false
-		_, err := n.owner.TakeOver(context.Background(), req)
-		return err
-	}})
-	return false
-}
-
-// takeOverSoon keeps trying takeOver on a shard that has just started, until the shard owns its
-// records or too much time has passed.
-func (w *world) takeOverSoon(shard ids.Shard) {
-	for end := w.now + maxLate; w.now < end; {
-		owns := w.takeOver(shard)
-		if owns {
-			return
-		}
-		w.sleep(time.Second)
-	}
-}
-
-func (w *world) takeOverAll() {
-	for _, c := range w.shards {
-		w.takeOver(c.id)
-	}
 }
 
 // acceptLoss does on one shard what the command gc accept-loss does. It gives up the missing layers

@@ -44,28 +44,6 @@ const (
 	refusedNamed
 	namingLost
 
-	linkHoldLost
-	linkForgotten
-	sealLost
-	chainLost
-	fenceLost
-	holderLost
-	listingLost
-	nameDangled
-	forcedWhileRecovering
-	otherBranch
-	returnedWhole
-	returnedBroken
-	grantedOnLoss
-	recoveringByOther
-	grantedAfterRecovery
-	executedAgain
-	trapSprung
-	recordTakenOver
-	layerMarked
-	objectUnaccounted
-	lossAccepted
-
 	startedCold
 	stoppedCleanly
 	layerDenied
@@ -78,24 +56,15 @@ const (
 	twinFounded
 	copyOfOneShard
 	originalDown
-	majorityBlank
 	allDisksBlank
 	recordDeleted
 	foreignNoticed
 	copyWon
 	grantedByLoser
-	takenFromTheLiving
-	unaccountedDeleted
 
 	followedAcrossShards
 	copiedAcrossShards
 	datedByForeignHold
-
-	keptInReserve
-	backupLacksCopy
-	backupOvertaken
-	backupPruned
-	nameWentBack
 
 	holeForced
 	shippedWithoutBase
@@ -151,28 +120,6 @@ var pathNames = [pathCount]string{
 	refusedNamed:         "snapshot_named",
 	namingLost:           "a naming lost to a deletion",
 
-	linkHoldLost:          "a forced start lost a link's hold",
-	linkForgotten:         "a forced start lost or revived a link",
-	sealLost:              "a forced start lost a seal above another shard's reference",
-	chainLost:             "a forced start lost a layer above another shard's reference",
-	fenceLost:             "a forced start lost a fence that another shard has",
-	holderLost:            "a forced start lost a holder",
-	listingLost:           "a forced start lost a shard's joining",
-	nameDangled:           "a forced start left a name dangling",
-	forcedWhileRecovering: "a start was forced before all had recovered",
-	otherBranch:           "a start was forced to another branch",
-	returnedWhole:         "a reference returned whole",
-	returnedBroken:        "a reference returned broken",
-	grantedOnLoss:         "a shard granted on a chain through lost rows",
-	recoveringByOther:     "a shard had to recover from another's loss",
-	grantedAfterRecovery:  "a forced shard granted under a link",
-	executedAgain:         "a request was executed again",
-	trapSprung:            "a start was forced under a call between shards",
-	recordTakenOver:       "a shard took over a foreign record",
-	layerMarked:           "a recovery marked a layer as missing",
-	objectUnaccounted:     "an object was unaccounted for",
-	lossAccepted:          "a reference was dropped on an operator's word",
-
 	startedCold:      "a shard started cold",
 	stoppedCleanly:   "a shard wrote a final record",
 	layerDenied:      "the store denied a layer that it had",
@@ -182,17 +129,14 @@ var pathNames = [pathCount]string{
 	recordLandedLate: "a record landed after its write had failed",
 	recordsDiffer:    "a record reached only one of two buckets",
 
-	twinFounded:        "two clusters were founded together",
-	copyOfOneShard:     "a copy of one shard ran among the original's others",
-	originalDown:       "a copy waited while one of the original's shards was down",
-	majorityBlank:      "a majority of disks was blank",
-	allDisksBlank:      "all disks were blank",
-	recordDeleted:      "somebody deleted a record",
-	foreignNoticed:     "a shard read a foreign record",
-	copyWon:            "a copy won a record with no operator",
-	grantedByLoser:     "a history granted after it had lost the record",
-	takenFromTheLiving: "a record was taken over while another history ran",
-	unaccountedDeleted: "an object was deleted on an operator's word",
+	twinFounded:    "two clusters were founded together",
+	copyOfOneShard: "a copy of one shard ran among the original's others",
+	originalDown:   "a copy waited while one of the original's shards was down",
+	allDisksBlank:  "all disks were blank",
+	recordDeleted:  "somebody deleted a record",
+	foreignNoticed: "a shard read a foreign record",
+	copyWon:        "a copy won a record with no operator",
+	grantedByLoser: "a history granted after it had lost the record",
 
 	followedAcrossShards: "a snapshot followed one on another shard",
 	copiedAcrossShards:   "a snapshot was the copy of one on another shard",
@@ -207,12 +151,6 @@ var pathNames = [pathCount]string{
 	addedAgain:          "a receipt added layers again",
 	addedAgainUnderLink: "it did so under a link",
 	gapsVoided:          "a shard sent its gaps to another",
-
-	keptInReserve:   "the newest backup had a snapshot that was replaced since",
-	backupLacksCopy: "a backup had a replacement, and lacked its copy",
-	backupOvertaken: "a backup was completed after a newer one",
-	backupPruned:    "a backup was pruned",
-	nameWentBack:    "a backup had a name on a copy that it lacked",
 
 	holeForced:          "a log dropped its entries",
 	shippedWithoutBase:  "an upgraded shard shipped before its first base",

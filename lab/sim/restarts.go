@@ -55,7 +55,7 @@ func (w *world) restartSome() {
 // faults. It gives up after a while.
 func (w *world) resumeSoon(c *shardHistory) {
 	for end := w.now + w.mix.Span; w.now < end; w.sleep(maxSlow / 2) {
-		if c.state().Recovery.UncleanStop {
+		if c.state().Doubt.NeedsOperator {
 			w.once(w.resumeAfterUncleanStop(c))
 		}
 	}
@@ -71,7 +71,7 @@ func (w *world) resumeAfterUncleanStop(c *shardHistory) clientCall {
 // needsMoreThanResuming is needsOperator for an operator who ends the pauses after unclean stops.
 func (w *world) needsMoreThanResuming() string {
 	for _, c := range w.shards {
-		if c.state().Recovery.UncleanStop {
+		if c.state().Doubt.NeedsOperator {
 			w.once(w.resumeAfterUncleanStop(c))
 		}
 	}

@@ -18,7 +18,6 @@
 // These checkers watch a schedule:
 //
 //   - The oracle (oracle.go) checks each reply and each DELETE against what clients were told.
-//   - The recovery checker (check_recovery.go) takes over once a forced start has lost commits.
 //   - The ownership checker (check_ownership.go) requires proof for each deletion, in every
 //     schedule in which shards start cold or have more than one history.
 //   - The early checker (check_early.go) tells the oracle which early grants a shard has lost.
@@ -50,11 +49,9 @@ type Family struct {
 
 var (
 	// Ordinary schedules have every fault except the loss of commits.
-	Ordinary = Family{(*world).ordinary, 0, linkHoldLost}
+	Ordinary = Family{(*world).ordinary, 0, startedCold}
 	// Linked schedules are ordinary ones whose settings make races between links likely.
 	Linked = Family{(*world).linked, rootForwarded, fencesCopied}
-	// Forced schedules also take shards back to earlier commits.
-	Forced = Family{(*world).forced, linkHoldLost, startedCold}
 	// Restarts are ordinary schedules with cold starts and a store that gives false answers. No
 	// operator helps, except to end the pause that follows an unclean stop of a replicated shard.
 	Restarts = Family{(*world).restarts, startedCold, twinFounded}
@@ -73,9 +70,7 @@ var (
 	// Those need no pause, and must not hide a start that does.
 	FullDisks = Family{(*world).fullDisks, 0, 0}
 	// Ages are ordinary schedules with late publishes, copies and merges, whose dates are checked.
-	Ages = Family{(*world).ages, followedAcrossShards, keptInReserve}
-	// Backups are ordinary schedules with squashes and overlapping backups. The newest backup must stay whole.
-	Backups = Family{(*world).backups, keptInReserve, holeForced}
+	Ages = Family{(*world).ages, followedAcrossShards, holeForced}
 	// Shipping has logs with tiny segments and frequent bases, holes in them, and shards that start from the bucket alone.
 	Shipping = Family{(*world).shipping, holeForced, logTrimmedLate + 1}
 	// EarlyGrants have replicated shards regroup on old disks, on empty ones, and with a deposed leader's log. They may
@@ -121,13 +116,10 @@ type world struct {
 	shippers    []*shipper.Shipper
 	upgraded    [maxShards + 1]bool // the shard has had a record with no log
 
-	recoveryChecker  *recoveryChecker  // nil unless the schedule forces starts
 	ownershipChecker *ownershipChecker // nil unless shards start cold in the schedule
 	ageChecker       *ageChecker       // nil except in the families Ages and Backups
-	backupChecker    *backupChecker    // nil except in the family Backups
 	sandboxChecker   *sandboxChecker   // nil except in the family Sandboxes
 	early            *earlyChecker     // nil except in the families EarlyGrants and Doubts
-	trap             trap
 	// doubting is set if an unclean stop begins a doubt, and not a pause.
 	doubting bool
 	// misled is set once commits may have been lost. From then on the oracle only remembers what
@@ -155,7 +147,7 @@ type world struct {
 }
 
 func (f Family) run(seed uint64, tracing bool) Result {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), tracing: tracing}
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), tracing: tracing, doubting: true}
 	w.mix = w.drawMix()
 	w.bucket = newBucket(w)
 	w.oracle = newOracle(w)

@@ -32,15 +32,13 @@ func defaultSchedules() uint64 {
 	return enough
 }
 
-func TestSchedules(t *testing.T)    { try(t, Ordinary) }
-func TestLinkRaces(t *testing.T)    { try(t, Linked) }
-func TestForcedStarts(t *testing.T) { try(t, Forced) }
-func TestRestarts(t *testing.T)     { try(t, Restarts) }
-func TestCopies(t *testing.T)       { try(t, Copies) }
-func TestWaits(t *testing.T)        { try(t, Waits) }
-func TestFullDisks(t *testing.T)    { try(t, FullDisks) }
-func TestAges(t *testing.T)         { try(t, Ages) }
-func TestBackups(t *testing.T)      { try(t, Backups) }
+func TestSchedules(t *testing.T) { try(t, Ordinary) }
+func TestLinkRaces(t *testing.T) { try(t, Linked) }
+func TestRestarts(t *testing.T)  { try(t, Restarts) }
+func TestCopies(t *testing.T)    { try(t, Copies) }
+func TestWaits(t *testing.T)     { try(t, Waits) }
+func TestFullDisks(t *testing.T) { try(t, FullDisks) }
+func TestAges(t *testing.T)      { try(t, Ages) }
 
 func TestASecondHistoryGivesNoWrongAnswer(t *testing.T) { try(t, Rollbacks) }
 
@@ -105,7 +103,7 @@ func runSeeds(f Family, next, end uint64) (total Result, failed []uint64) {
 
 func TestASeedReplays(t *testing.T) {
 	for seed := range uint64(40) {
-		f := []Family{Ordinary, Forced, Restarts, Copies}[seed/10]
+		f := []Family{Ordinary, Doubts, Restarts, Copies}[seed/10]
 		plain := f.Run(seed)
 		first := f.Trace(seed)
 		second := f.Trace(seed)

@@ -159,9 +159,6 @@ func (r *request) serve(n *node, asked moment) error {
 		if n.w.ageChecker != nil {
 			n.w.ageChecker.published(r, reply.Snapshot)
 		}
-		if n.w.backupChecker != nil {
-			n.w.backupChecker.published(r)
-		}
 	}
 	return nil
 }
@@ -184,9 +181,6 @@ func (r *request) labels() map[string]string {
 // decided records a token's outcome, of which there may be only one (P3). It reports whether the
 // schedule is still free of violations.
 func (o *oracle) decided(r *request, outcome string, asked moment) bool {
-	if h := o.w.recoveryChecker; h != nil && !r.reusesToken {
-		h.decided(r, outcome, asked)
-	}
 	switch {
 	case r.reusesToken:
 		o.w.failf("one token, two requests: %v got %s", r, outcome)
