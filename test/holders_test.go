@@ -10,7 +10,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/testreport"
-	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 )
@@ -32,9 +31,7 @@ func (w *world) enrolledHost() *client.Host {
 
 func TestALostDraftKeepsItsParentAndIsUploadedAgain(t *testing.T) {
 	t.Parallel()
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2, Configure: func(_ int, c *config.Node) {
-		c.Testing.Doubt = true
-	}})
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2})
 	var onShard [2][]saved
 	for len(onShard[0]) < 2 || len(onShard[1]) < 2 { // A new chain may begin on any shard.
 		published := w.publishDurably()

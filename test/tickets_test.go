@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
@@ -14,7 +13,7 @@ import (
 
 // startDoubting returns a function that runs some calls, and then has the shard lose them.
 func startDoubting(t *testing.T) (_ *world, lose func(calls func())) {
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 1, Configure: func(_ int, c *config.Node) { c.Testing.Doubt = true }})
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 1})
 	return w, func(calls func()) {
 		w.stopRecords(refusing)
 		w.copyRunningDirs(".old")

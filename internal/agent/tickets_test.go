@@ -12,11 +12,10 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/config"
 )
 
 func startDoubting(t *testing.T) *world {
-	return startWorld(t, 3, open, func(c *config.Node) { c.Testing.Doubt = true })
+	return startWorld(t, 3, open)
 }
 
 // startEnrolledHost returns an agent that has its ticket, since a checkpoint is shipped after that.

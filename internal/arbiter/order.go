@@ -26,7 +26,6 @@ type Settings struct {
 	StoreLag     func() time.Duration // likewise
 	TokenWindow  time.Duration
 	FullMarkOnly bool
-	Doubts       bool // this and Others are as in schema.Env
 	Others       schema.OthersPolicy
 	CachedRows   int // how many rows of each table to cache; 0 means one, which suits tests
 }
@@ -96,7 +95,6 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 		Backlog:      o.backlog.mean,
 		Window:       o.settings.TokenWindow.Milliseconds(),
 		FullMarkOnly: o.settings.FullMarkOnly,
-		Doubts:       o.settings.Doubts,
 		Others:       o.settings.Others,
 	})
 	decide(tx)

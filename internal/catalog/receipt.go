@@ -18,7 +18,7 @@ func (tx *Tx) restOnHold(h *schema.Hold, caller Caller) {
 	switch {
 	case caller.Durable:
 		tx.RestsOn(h.Stamp)
-	case caller.HasTicket, !tx.Env.Doubts, !tx.IsEarly(), tx.State.Shipped(h.Stamp):
+	case caller.HasTicket, !tx.IsEarly(), tx.State.Shipped(h.Stamp):
 	case tx.Env.Others == schema.OthersNeverEarly:
 		tx.RestsOn(h.Stamp)
 	default: // Whatever history survives must know that an operator is needed (H1).

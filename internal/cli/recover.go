@@ -23,7 +23,8 @@ func init() {
 		Long: `Recover starts the shards that cannot start by themselves, and skips the others. It
 keeps a shard's disks if a majority of them is in reach and up to date, and otherwise
 loads the shard from its log in the bucket. No acknowledged publish, deletion, name,
-setting or fence is lost. The holds of the last seconds may be, so deletion pauses.
+setting or fence is lost. The holds of the last seconds may be, and their holders
+restore them. Older layers are kept until they have.
 
 First start all the nodes that you have, with an empty dir where a disk is lost. Turn
 the others off, and name each with --without. They may be started again afterwards.
@@ -63,8 +64,7 @@ With PostgreSQL, give --config instead. The command then loads the database itse
 	})
 }
 
-const afterRecovery = `If tidemark status says that deletion is paused, let every host reach the cluster and pin
-again what it uses, and then run the command that status names.`
+const afterRecovery = "Holders now restore any holds that were lost. tidemark status shows what deletion waits for."
 
 func (r *remote) recover(cmd *cobra.Command, order raft.Order) error {
 	// Only the recovery itself may take as long as it needs.

@@ -187,7 +187,7 @@ func (c *Collector) StatusAndState(ctx context.Context) (*api.GetCollectorRespon
 		s := tx.State
 		n := tx.State.Counts
 		status := &api.GetCollectorResponse{
-			Paused: s.WhyPaused(), UncleanStop: s.Recovery.UncleanStop, HorizonUnixMs: s.Horizon,
+			Paused: s.WhyPaused(), UncleanStop: s.Recovery.UncleanStop || s.Doubt.NeedsOperator, HorizonUnixMs: s.Horizon,
 			Proposed: int64(backlog.Proposed), Condemned: int64(backlog.Condemned),
 			DeletedLayers: n.DeletedLayers, DeletedBytes: n.DeletedBytes, ExpiredSnapshots: n.Expired,
 			Layers: n.Layers, Bytes: n.Bytes, Snapshots: n.Snapshots, Holds: n.Holds, Links: n.Links,

@@ -76,8 +76,11 @@ type Node struct {
 	//
 	// WaitNever takes that write out of the calls of the shards that wait by default, so that pins and releases go
 	// on without the bucket. It is off because one old disk or one lagging standby then gives wrong answers, and
-	// every unclean stop pauses deletion. Use it only where latency matters more than that, as in a benchmark. See
+	// every unclean stop needs an operator. Use it only where latency matters more than that, as in a benchmark. See
 	// journal/bugs/old-disks-deleted-what-was-confirmed.md. Neither entry has a measurement of either value.
+	//
+	// WaitOthers spares a replicated shard the operator after every unclean stop. It is off because the pins of callers
+	// with no ticket then wait for the bucket, and fail while it is down. Use it once all hosts have tickets. See journal/doubt.md.
 	WaitForStore string `toml:"wait_for_store,omitempty"`
 	// CacheMiB bounds the memory that the node's replicas use for rows.
 	CacheMiB int `toml:"cache_mib"`
@@ -123,7 +126,7 @@ type Node struct {
 const (
 	WaitAlways = "always"
 	WaitNever  = "never"
-	// WaitOthers makes only the callers with no ticket wait. It needs Testing.Doubt.
+	// WaitOthers makes only the callers with no ticket wait.
 	WaitOthers = "others"
 )
 
@@ -239,11 +242,6 @@ type Testing struct {
 	// Faults can then strike during a rebuild: at 64, rebuilds took from 5 s to over a minute. It is off because
 	// it leaves a shard short of a replica for that long. Set it only in fault tests. See journal/rebuilds.md.
 	RebuildKiB int `toml:"rebuild_kib,omitzero"`
-	// Doubt has the node issue tickets and receipts, and follow an unclean stop with a roll call in place of the pause.
-	//
-	// Lost holds are then restored, and deletion resumes with no operator if all holders have tickets. It is off because
-	// it has had no long fault test. Turn it on, on all nodes, for those. See journal/doubt.md and journal/tickets.md.
-	Doubt bool `toml:"doubt,omitempty"`
 }
 
 // Default returns the settings that a file need not state.
@@ -347,8 +345,8 @@ func (n *Node) complete() error {
 		}
 	}
 	switch {
-	case !slices.Contains([]string{"", WaitAlways, WaitNever, WaitOthers}, n.WaitForStore), n.WaitForStore == WaitOthers && !n.Testing.Doubt:
-		return fmt.Errorf("wait_for_store: use %q or %q, or leave it out", WaitAlways, WaitNever)
+	case !slices.Contains([]string{"", WaitAlways, WaitNever, WaitOthers}, n.WaitForStore):
+		return fmt.Errorf("wait_for_store: use %q, %q or %q, or leave it out", WaitAlways, WaitOthers, WaitNever)
 	case n.Dir == "":
 		return fmt.Errorf("dir: name a directory for this node's replicas")
 	case n.Shards < 1 || n.Shards > ids.MaxShards:

@@ -59,7 +59,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	order, err := arbiter.Begin(ctx, rows, arbiter.Settings{
 		Shard: id, Clock: &n.clock, StoreTime: n.layers.Time, StoreLag: n.layers.TimeLag,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
-		CachedRows: cachedRows, Doubts: n.config.Testing.Doubt, Others: othersPolicies[n.config.WaitForStore],
+		CachedRows: cachedRows, Others: othersPolicies[n.config.WaitForStore],
 	})
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		Shard: &shard.Shard{
 			ID: id, Arbiter: loop, Owner: owner, Store: n.layers, Proofs: n.router.Proofs, Keys: n.keys.Ring(), Peers: n.router.Peers(),
 			ColdStart: rows.ColdStart(), KeptSince: rows.KeptSince(), Announce: owner.EnsureRecord,
-			StoreTime: n.layers.EarliestTime, Admission: shard.OpenAdmission(), SideBySide: task.SideBySide, Doubts: n.config.Testing.Doubt,
+			StoreTime: n.layers.EarliestTime, Admission: shard.OpenAdmission(), SideBySide: task.SideBySide,
 		},
 		Owner: owner,
 		Collector: &collector.Collector{

@@ -99,7 +99,6 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n.router.Buckets = n.layers
 	n.comparison = n.compareBuckets()
 	n.router.Clock = &n.clock
-	n.router.IssuesTickets = n.config.Testing.Doubt
 	n.router.Proofs = proofs
 	if n.credential != nil {
 		n.guard = auth.New(auth.Options{

@@ -63,8 +63,6 @@ type Router struct {
 	Buckets *store.Layers
 	// Clock is the node's, for retention. Set it before Mount too.
 	Clock clock.Clock
-	// IssuesTickets says that the doubt is on. Set it before Mount too.
-	IssuesTickets bool
 	// Hosts is the node's list of hosts, which other nodes copy while shard 0 is down. Set it before Mount too.
 	Hosts auth.HostList
 

@@ -97,7 +97,7 @@ func (c calls) GetTopology(_ context.Context, req *api.GetTopologyRequest) (*api
 		now = c.Buckets.EarliestTime()
 	}
 	topology := &api.GetTopologyResponse{Repository: string(c.repository), NowUnixMs: now.UnixMilli(), Protocol: api.Protocol}
-	topology.IssuesTickets = c.IssuesTickets
+	topology.IssuesTickets = true
 	if req.GetBrief() {
 		topology.LeaderOf = map[uint32]string{}
 		for _, shard := range req.Shards {

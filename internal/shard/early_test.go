@@ -31,9 +31,9 @@ func numberedToken(n uint64) ids.Token { return ids.TokenAt(1<<41, 0, n) }
 
 func newEarlyShard(t *testing.T) earlyShard {
 	ctx := t.Context()
-	loop := arbiter.NewLoop(must(arbiter.Begin(ctx, memory.New(), arbiter.Settings{Clock: &stopped{}, TokenWindow: time.Hour, Doubts: true})))
+	loop := arbiter.NewLoop(must(arbiter.Begin(ctx, memory.New(), arbiter.Settings{Clock: &stopped{}, TokenWindow: time.Hour})))
 	go loop.Run(ctx)
-	s := earlyShard{Shard: &Shard{Arbiter: loop, Store: fullStore{}, Doubts: true}, t: t}
+	s := earlyShard{Shard: &Shard{Arbiter: loop, Store: fullStore{}}, t: t}
 	s.Peers = alone{s: s.Shard}
 	s.commit(catalogtest.Own)
 	s.commit(func(tx *catalog.Tx) { registry.Found(tx, "secret", 1) })

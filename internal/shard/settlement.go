@@ -68,13 +68,9 @@ func (s *Shard) openReceipt(hold ids.Hold, signed []byte) (*schema.Receipt, erro
 	return &receipt, nil
 }
 
-// signReceipt returns nil for a grant that is shipped or released, and for one that no doubt would restore.
-func (s *Shard) signReceipt(r schema.Receipt, req settleable) ([]byte, error) {
-	restorable := s.Doubts || len(req.GetTicket()) > 0
-	if r.Hold.Released {
-		return nil, nil
-	}
-	if !restorable || r.Hold.Stamp < s.Owner.ShippedBelow() {
+// signReceipt returns nil for a grant that is shipped or released.
+func (s *Shard) signReceipt(r schema.Receipt) ([]byte, error) {
+	if r.Hold.Released || r.Hold.Stamp < s.Owner.ShippedBelow() {
 		return nil, nil
 	}
 	signer, err := s.signer()
@@ -96,7 +92,7 @@ func (s *Shard) settlement(stamp uint64) *api.Settlement {
 // settle gives a reply's hold its settlement, if the request has a ticket. It returns the hold's receipt, if it needs one.
 func (s *Shard) settle(reply *api.Hold, r schema.Receipt, req settleable) (receipt []byte, err error) {
 	// This comes first, so that a grant which is shipped meanwhile is not left unsettled with no receipt.
-	receipt, err = s.signReceipt(r, req)
+	receipt, err = s.signReceipt(r)
 	if len(req.GetTicket()) > 0 {
 		reply.Settlement = s.settlement(r.Hold.Stamp)
 		reply.Settlement.Receipt = receipt

@@ -80,8 +80,6 @@ type Shard struct {
 	KnownHosts HostList
 	// Reserver may be nil. A request that needs room from shard 0 then stays undecided.
 	Reserver Reserver
-	// Doubts is as in schema.Env. Without it, no tickets are issued.
-	Doubts bool
 	// SideBySide runs the calls to several shards. It may be nil.
 	SideBySide task.Runner
 	// BucketFull reports whether a bucket refuses uploads for lack of room. It may be nil.

@@ -22,9 +22,6 @@ func (s *Shard) TakeTicket(ctx context.Context, req *api.TakeTicketRequest) (*ap
 	if f.err != nil {
 		return nil, f.err
 	}
-	if !s.Doubts {
-		return &api.TakeTicketResponse{}, nil
-	}
 	signer, err := s.signer()
 	if err != nil {
 		return nil, err

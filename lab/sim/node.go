@@ -122,7 +122,7 @@ func (n *node) start() (err error) {
 	id := n.shardHistory.id
 	ctx := context.Background()
 	n.witnessed = w.now
-	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly, CachedRows: 16, Doubts: w.doubting}
+	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly, CachedRows: 16}
 	n.order, err = arbiter.Begin(ctx, &n.replica, settings)
 	if err != nil {
 		return err
@@ -138,7 +138,6 @@ func (n *node) start() (err error) {
 		RandomBelow: func(bound uint64) uint64 { return oneOf(w, 0, 0, 0, w.rand.Uint64N(bound)) },
 	})
 	n.Owner = n.owner
-	n.Doubts = w.doubting
 	n.Announce = n.owner.EnsureRecord
 	n.HostOf = func(_ context.Context, holder uint32) string { return fmt.Sprint("host", holder%3) }
 	n.collector = &collector.Collector{

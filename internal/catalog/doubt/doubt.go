@@ -67,7 +67,7 @@ const othersLinger = 7 * 24 * 60 * 60 * 1000
 // ApplyOthersPolicy comes at the start of each epoch, and makes the flag for others agree with the node's settings (H1).
 func ApplyOthersPolicy(tx *catalog.Tx) {
 	switch {
-	case !tx.Env.Doubts, tx.Env.Others == schema.OthersAlwaysEarly:
+	case tx.Env.Others == schema.OthersAlwaysEarly:
 		tx.AdmitOthers(true)
 	case tx.Env.Others == schema.OthersNeverEarly, OthersHaveLeft(tx.State):
 		tx.AdmitOthers(false)

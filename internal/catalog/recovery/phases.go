@@ -64,24 +64,15 @@ func NoteGoingBack(tx *catalog.Tx) {
 	}
 }
 
-// noteUncleanStop records that the shard may have lost commits that it had answered, and that no
-// ownership record names. Deletion waits for an operator, and the shards repeat what they had asked
-// of each other. Those commits cannot have deleted anything, so the shard need not scan the bucket,
-// and it goes on granting.
+// noteUncleanStop records that the shard may have lost early grants.
 func noteUncleanStop(tx *catalog.Tx) {
-	if tx.Env.Doubts && tx.State.Recovery.Scanned() {
+	if tx.State.Recovery.Scanned() {
 		doubt.Begin(tx)
 		return
 	}
-	r := &tx.State.Recovery
 	// A shard that has yet to scan has granted nothing since it went back, and is paused for that.
-	r.UncleanStop = r.UncleanStop || r.Scanned()
-	r.Before = tx.State.NextSerial()
+	tx.State.Recovery.Before = tx.State.NextSerial()
 	noteChange(tx)
-	if !r.Recovering() {
-		r.Phase = schema.PhaseRepairing
-		r.Granting = true
-	}
 }
 
 // FinishScan notes that ReportMissing has been told of every missing object.

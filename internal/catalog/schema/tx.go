@@ -29,8 +29,6 @@ type Env struct {
 
 	FullMarkOnly bool // dropping a hold or a head proposes nothing
 
-	// Doubts says that an unclean stop begins a doubt, and not a pause. Others counts only then.
-	Doubts bool
 	Others OthersPolicy
 }
 
