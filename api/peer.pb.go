@@ -1597,8 +1597,6 @@ type ResyncRequest struct {
 	Fenced        []uint32               `protobuf:"varint,5,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`
 	Holders       []uint32               `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                                                                         // the holders that have holds on the caller; only for shard 0
 	HolderIds     map[uint32]string      `protobuf:"bytes,8,rep,name=holder_ids,json=holderIds,proto3" json:"holder_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of those holders whose holds know theirs
-	Successors    []uint64               `protobuf:"varint,9,rep,packed,name=successors,proto3" json:"successors,omitempty"`                                                                                   // the serials of snapshots in whose favour the caller has deleted others, which are in reserve
-	Moved         []*ResyncRequest_Moved `protobuf:"bytes,10,rep,name=moved,proto3" json:"moved,omitempty"`                                                                                                    // the snapshots from which names may have moved to their copies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1682,32 +1680,15 @@ func (x *ResyncRequest) GetHolderIds() map[uint32]string {
 	return nil
 }
 
-func (x *ResyncRequest) GetSuccessors() []uint64 {
-	if x != nil {
-		return x.Successors
-	}
-	return nil
-}
-
-func (x *ResyncRequest) GetMoved() []*ResyncRequest_Moved {
-	if x != nil {
-		return x.Moved
-	}
-	return nil
-}
-
 type ResyncResponse struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Unheld         []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`                                                                                                             // these tokens can get no hold
-	Broken         []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`                                                                                                             // these parents are gone, or their chains have a missing layer
-	Gone           []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`                                                                                                         // the serials in `named` whose snapshots are gone
-	ReplacedBy     map[uint64]string      `protobuf:"bytes,7,rep,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`        // for those of `gone` that a squash has deleted, the copy
-	ParentsGone    []*Link                `protobuf:"bytes,4,rep,name=parents_gone,json=parentsGone,proto3" json:"parents_gone,omitempty"`                                                                                // those of `broken` whose parents can get no hold
-	PresentUnixMs  int64                  `protobuf:"varint,5,opt,name=present_unix_ms,json=presentUnixMs,proto3" json:"present_unix_ms,omitempty"`                                                                       // a token of this date has a whole window before this shard finds it too old
-	LostSuccessors []uint64               `protobuf:"varint,6,rep,packed,name=lost_successors,json=lostSuccessors,proto3" json:"lost_successors,omitempty"`                                                               // those of `successors` that the shard has forgotten, or whose chains have a missing layer
-	LostExpiries   map[uint64]int64       `protobuf:"bytes,8,rep,name=lost_expiries,json=lostExpiries,proto3" json:"lost_expiries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // of those of `lost_successors` that have a row, in Unix milliseconds, or 0 for never
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Unheld        []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`                                       // these tokens can get no hold
+	Broken        []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`                                       // these parents are gone, or their chains have a missing layer
+	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`                                   // the serials in `named` whose snapshots are gone
+	ParentsGone   []*Link                `protobuf:"bytes,4,rep,name=parents_gone,json=parentsGone,proto3" json:"parents_gone,omitempty"`          // those of `broken` whose parents can get no hold
+	PresentUnixMs int64                  `protobuf:"varint,5,opt,name=present_unix_ms,json=presentUnixMs,proto3" json:"present_unix_ms,omitempty"` // a token of this date has a whole window before this shard finds it too old
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResyncResponse) Reset() {
@@ -1761,13 +1742,6 @@ func (x *ResyncResponse) GetGone() []uint64 {
 	return nil
 }
 
-func (x *ResyncResponse) GetReplacedBy() map[uint64]string {
-	if x != nil {
-		return x.ReplacedBy
-	}
-	return nil
-}
-
 func (x *ResyncResponse) GetParentsGone() []*Link {
 	if x != nil {
 		return x.ParentsGone
@@ -1780,20 +1754,6 @@ func (x *ResyncResponse) GetPresentUnixMs() int64 {
 		return x.PresentUnixMs
 	}
 	return 0
-}
-
-func (x *ResyncResponse) GetLostSuccessors() []uint64 {
-	if x != nil {
-		return x.LostSuccessors
-	}
-	return nil
-}
-
-func (x *ResyncResponse) GetLostExpiries() map[uint64]int64 {
-	if x != nil {
-		return x.LostExpiries
-	}
-	return nil
 }
 
 // Asks a shard which links it has now to the parents of some pins that it once made. An answer that
@@ -2645,8 +2605,7 @@ type Intent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Intent        uint64                 `protobuf:"varint,2,opt,name=intent,proto3" json:"intent,omitempty"`
-	NamedCopy     string                 `protobuf:"bytes,3,opt,name=named_copy,json=namedCopy,proto3" json:"named_copy,omitempty"` // for PrepareSnapshot: a copy of the snapshot, to which one of its names is about to move
-	Unnaming      uint64                 `protobuf:"varint,63,opt,name=unnaming,proto3" json:"unnaming,omitempty"`                  // for ClearSnapshot: as in DeleteUnnamedSnapshotRequest
+	Unnaming      uint64                 `protobuf:"varint,63,opt,name=unnaming,proto3" json:"unnaming,omitempty"` // for ClearSnapshot: as in DeleteUnnamedSnapshotRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2695,13 +2654,6 @@ func (x *Intent) GetIntent() uint64 {
 	return 0
 }
 
-func (x *Intent) GetNamedCopy() string {
-	if x != nil {
-		return x.NamedCopy
-	}
-	return ""
-}
-
 func (x *Intent) GetUnnaming() uint64 {
 	if x != nil {
 		return x.Unnaming
@@ -2711,7 +2663,6 @@ func (x *Intent) GetUnnaming() uint64 {
 
 type IntentResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	CopyOf        string                 `protobuf:"bytes,1,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"` // from PrepareSnapshot, if the snapshot was published as a copy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2744,13 +2695,6 @@ func (x *IntentResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use IntentResponse.ProtoReflect.Descriptor instead.
 func (*IntentResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{44}
-}
-
-func (x *IntentResponse) GetCopyOf() string {
-	if x != nil {
-		return x.CopyOf
-	}
-	return ""
 }
 
 // Asks shard 0 whether a holder still sends heartbeats. Repeat it until the answer is specified.
@@ -4104,12 +4048,11 @@ func (x *ConfirmLossesResponse) GetLayers() []string {
 
 // Asks which of these snapshots are still there, just before others are deleted in their favour.
 type ConfirmSuccessorsRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Snapshots      []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	ReplicasWaitMs int64                  `protobuf:"varint,3,opt,name=replicas_wait_ms,json=replicasWaitMs,proto3" json:"replicas_wait_ms,omitempty"` // how long to wait for every replica to have them; with 0, `replicas_lag` is not set
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Snapshots     []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmSuccessorsRequest) Reset() {
@@ -4156,22 +4099,10 @@ func (x *ConfirmSuccessorsRequest) GetSnapshots() []string {
 	return nil
 }
 
-func (x *ConfirmSuccessorsRequest) GetReplicasWaitMs() int64 {
-	if x != nil {
-		return x.ReplicasWaitMs
-	}
-	return 0
-}
-
 type ConfirmSuccessorsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                                                                       // with only their IDs, namespaces and expiries
-	Deleted       map[string]string      `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // those that are deleted, each with the copy that has replaced it, or ""
-	LastBackup    string                 `protobuf:"bytes,3,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`                                                   // the highest ID of a backup that has begun to read this shard, or ""
-	ReplicasLag   bool                   `protobuf:"varint,4,opt,name=replicas_lag,json=replicasLag,proto3" json:"replicas_lag,omitempty"`                                               // some replica may lack one of them or a part of its chain, so a forced start could lose it
-	Lost          []string               `protobuf:"bytes,5,rep,name=lost,proto3" json:"lost,omitempty"`                                                                                 // those that the shard has never published, or has given up with a lost layer
-	Unusable      []string               `protobuf:"bytes,6,rep,name=unusable,proto3" json:"unusable,omitempty"`                                                                         // those that exist, but cannot be restored now
-	NamedCopies   []string               `protobuf:"bytes,15,rep,name=named_copies,json=namedCopies,proto3" json:"named_copies,omitempty"`                                               // the copies to which names of any of them may have moved
+	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // with only their IDs, namespaces and expiries
+	Unusable      []string               `protobuf:"bytes,6,rep,name=unusable,proto3" json:"unusable,omitempty"`   // those that cannot be restored now, although nobody has deleted them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4213,44 +4144,9 @@ func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
 	return nil
 }
 
-func (x *ConfirmSuccessorsResponse) GetDeleted() map[string]string {
-	if x != nil {
-		return x.Deleted
-	}
-	return nil
-}
-
-func (x *ConfirmSuccessorsResponse) GetLastBackup() string {
-	if x != nil {
-		return x.LastBackup
-	}
-	return ""
-}
-
-func (x *ConfirmSuccessorsResponse) GetReplicasLag() bool {
-	if x != nil {
-		return x.ReplicasLag
-	}
-	return false
-}
-
-func (x *ConfirmSuccessorsResponse) GetLost() []string {
-	if x != nil {
-		return x.Lost
-	}
-	return nil
-}
-
 func (x *ConfirmSuccessorsResponse) GetUnusable() []string {
 	if x != nil {
 		return x.Unusable
-	}
-	return nil
-}
-
-func (x *ConfirmSuccessorsResponse) GetNamedCopies() []string {
-	if x != nil {
-		return x.NamedCopies
 	}
 	return nil
 }
@@ -4717,58 +4613,6 @@ func (x *ListShardSnapshotsRequest) GetShare() string {
 	return ""
 }
 
-type ResyncRequest_Moved struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	Copy          string                 `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ResyncRequest_Moved) Reset() {
-	*x = ResyncRequest_Moved{}
-	mi := &file_peer_proto_msgTypes[80]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ResyncRequest_Moved) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ResyncRequest_Moved) ProtoMessage() {}
-
-func (x *ResyncRequest_Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[80]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ResyncRequest_Moved.ProtoReflect.Descriptor instead.
-func (*ResyncRequest_Moved) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25, 1}
-}
-
-func (x *ResyncRequest_Moved) GetSerial() uint64 {
-	if x != nil {
-		return x.Serial
-	}
-	return 0
-}
-
-func (x *ResyncRequest_Moved) GetCopy() string {
-	if x != nil {
-		return x.Copy
-	}
-	return ""
-}
-
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
@@ -4879,7 +4723,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
 	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +
-	"\rparent_serial\x18\x03 \x01(\x04R\fparentSerial\"\xc9\x03\n" +
+	"\rparent_serial\x18\x03 \x01(\x04R\fparentSerial\"\xc8\x02\n" +
 	"\rResyncRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12\x14\n" +
@@ -4888,34 +4732,18 @@ const file_peer_proto_rawDesc = "" +
 	"\x06fenced\x18\x05 \x03(\rR\x06fenced\x12\x18\n" +
 	"\aholders\x18\x06 \x03(\rR\aholders\x12H\n" +
 	"\n" +
-	"holder_ids\x18\b \x03(\v2).tidemark.v1.ResyncRequest.HolderIdsEntryR\tholderIds\x12\x1e\n" +
-	"\n" +
-	"successors\x18\t \x03(\x04R\n" +
-	"successors\x126\n" +
-	"\x05moved\x18\n" +
-	" \x03(\v2 .tidemark.v1.ResyncRequest.MovedR\x05moved\x1a<\n" +
+	"holder_ids\x18\b \x03(\v2).tidemark.v1.ResyncRequest.HolderIdsEntryR\tholderIds\x1a<\n" +
 	"\x0eHolderIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a3\n" +
-	"\x05Moved\x12\x16\n" +
-	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
-	"\x04copy\x18\x02 \x01(\tR\x04copyJ\x04\b\a\x10\b\"\xa3\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\v\"\xde\x01\n" +
 	"\x0eResyncResponse\x12)\n" +
 	"\x06unheld\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\x06unheld\x12)\n" +
 	"\x06broken\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x06broken\x12\x12\n" +
-	"\x04gone\x18\x03 \x03(\x04R\x04gone\x12L\n" +
-	"\vreplaced_by\x18\a \x03(\v2+.tidemark.v1.ResyncResponse.ReplacedByEntryR\n" +
-	"replacedBy\x124\n" +
+	"\x04gone\x18\x03 \x03(\x04R\x04gone\x124\n" +
 	"\fparents_gone\x18\x04 \x03(\v2\x11.tidemark.v1.LinkR\vparentsGone\x12&\n" +
-	"\x0fpresent_unix_ms\x18\x05 \x01(\x03R\rpresentUnixMs\x12'\n" +
-	"\x0flost_successors\x18\x06 \x03(\x04R\x0elostSuccessors\x12R\n" +
-	"\rlost_expiries\x18\b \x03(\v2-.tidemark.v1.ResyncResponse.LostExpiriesEntryR\flostExpiries\x1a=\n" +
-	"\x0fReplacedByEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
-	"\x11LostExpiriesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8d\x01\n" +
+	"\x0fpresent_unix_ms\x18\x05 \x01(\x03R\rpresentUnixMsJ\x04\b\x06\x10\t\"\x8d\x01\n" +
 	"\x10FindLinksRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12:\n" +
@@ -4968,15 +4796,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.tidemark.v1.HolderR\x05value:\x028\x01\"E\n" +
 	"\x13WeighHoldersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\anumbers\x18\x02 \x03(\rR\anumbers\"w\n" +
+	"\anumbers\x18\x02 \x03(\rR\anumbers\"^\n" +
 	"\x06Intent\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
-	"\x06intent\x18\x02 \x01(\x04R\x06intent\x12\x1d\n" +
-	"\n" +
-	"named_copy\x18\x03 \x01(\tR\tnamedCopy\x12\x1a\n" +
-	"\bunnaming\x18? \x01(\x04R\bunnaming\")\n" +
-	"\x0eIntentResponse\x12\x17\n" +
-	"\acopy_of\x18\x01 \x01(\tR\x06copyOf\"-\n" +
+	"\x06intent\x18\x02 \x01(\x04R\x06intent\x12\x1a\n" +
+	"\bunnaming\x18? \x01(\x04R\bunnamingJ\x04\b\x03\x10\x04\"\x16\n" +
+	"\x0eIntentResponseJ\x04\b\x01\x10\x02\"-\n" +
 	"\x13ReadLivenessRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\rR\x06holder\"I\n" +
 	"\x14ReadLivenessResponse\x121\n" +
@@ -5068,23 +4893,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06layers\x18\x02 \x03(\tR\x06layers\"/\n" +
 	"\x15ConfirmLossesResponse\x12\x16\n" +
-	"\x06layers\x18\x01 \x03(\tR\x06layers\"x\n" +
+	"\x06layers\x18\x01 \x03(\tR\x06layers\"T\n" +
 	"\x18ConfirmSuccessorsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x12(\n" +
-	"\x10replicas_wait_ms\x18\x03 \x01(\x03R\x0ereplicasWaitMs\"\xf2\x02\n" +
+	"\tsnapshots\x18\x02 \x03(\tR\tsnapshotsJ\x04\b\x03\x10\x04\"x\n" +
 	"\x19ConfirmSuccessorsResponse\x123\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12M\n" +
-	"\adeleted\x18\x02 \x03(\v23.tidemark.v1.ConfirmSuccessorsResponse.DeletedEntryR\adeleted\x12\x1f\n" +
-	"\vlast_backup\x18\x03 \x01(\tR\n" +
-	"lastBackup\x12!\n" +
-	"\freplicas_lag\x18\x04 \x01(\bR\vreplicasLag\x12\x12\n" +
-	"\x04lost\x18\x05 \x03(\tR\x04lost\x12\x1a\n" +
-	"\bunusable\x18\x06 \x03(\tR\bunusable\x12!\n" +
-	"\fnamed_copies\x18\x0f \x03(\tR\vnamedCopies\x1a:\n" +
-	"\fDeletedEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfd\x01\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12\x1a\n" +
+	"\bunusable\x18\x06 \x03(\tR\bunusableJ\x04\b\x02\x10\x06J\x04\b\x0f\x10\x10\"\xfd\x01\n" +
 	"\x10DeleteDueRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x12\x1c\n" +
@@ -5191,7 +5006,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -5274,204 +5089,196 @@ var file_peer_proto_goTypes = []any{
 	(*ListShardNamespacesRequest)(nil),   // 78: tidemark.v1.ListShardNamespacesRequest
 	(*ListShardSnapshotsRequest)(nil),    // 79: tidemark.v1.ListShardSnapshotsRequest
 	nil,                                  // 80: tidemark.v1.ResyncRequest.HolderIdsEntry
-	(*ResyncRequest_Moved)(nil),          // 81: tidemark.v1.ResyncRequest.Moved
-	nil,                                  // 82: tidemark.v1.ResyncResponse.ReplacedByEntry
-	nil,                                  // 83: tidemark.v1.ResyncResponse.LostExpiriesEntry
-	nil,                                  // 84: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	nil,                                  // 85: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	(*AddLayersRequest)(nil),             // 86: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 87: tidemark.v1.Terms
-	(*Dropped)(nil),                      // 88: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 89: tidemark.v1.Relative
-	(*Hold)(nil),                         // 90: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 91: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 92: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 93: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 94: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 95: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),        // 96: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 97: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 98: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 99: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 100: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 101: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 102: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 103: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 104: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 105: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 106: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 107: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 108: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 109: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 110: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 111: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 112: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 113: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 114: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 115: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 116: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 117: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 118: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 119: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 120: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 121: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 122: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 123: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 124: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 125: tidemark.v1.ListNamespacesResponse
+	nil,                                  // 81: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),             // 82: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 83: tidemark.v1.Terms
+	(*Dropped)(nil),                      // 84: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 85: tidemark.v1.Relative
+	(*Hold)(nil),                         // 86: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 87: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 88: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 89: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 90: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 91: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),        // 92: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 93: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 94: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 95: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 96: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 97: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 98: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 99: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 100: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 101: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 102: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 103: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 104: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 105: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 106: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 107: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 108: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 109: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 110: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 111: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 112: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 113: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 114: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 115: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 116: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 117: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 118: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 119: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 120: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 121: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	86,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	87,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	87,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	82,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	83,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	83,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	15,  // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	88,  // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	84,  // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
 	25,  // 5: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
 	80,  // 6: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
-	81,  // 7: tidemark.v1.ResyncRequest.moved:type_name -> tidemark.v1.ResyncRequest.Moved
-	25,  // 8: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
-	25,  // 9: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
-	82,  // 10: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
-	25,  // 11: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
-	83,  // 12: tidemark.v1.ResyncResponse.lost_expiries:type_name -> tidemark.v1.ResyncResponse.LostExpiriesEntry
-	25,  // 13: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	30,  // 14: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
-	25,  // 15: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	30,  // 16: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
-	38,  // 17: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	89,  // 18: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	90,  // 19: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	84,  // 20: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	0,   // 21: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	91,  // 22: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
-	52,  // 23: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	53,  // 24: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	55,  // 25: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	57,  // 26: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	56,  // 27: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	57,  // 28: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	92,  // 29: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	93,  // 30: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	73,  // 31: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	94,  // 32: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	85,  // 33: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	73,  // 34: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	44,  // 35: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	95,  // 36: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	96,  // 37: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	97,  // 38: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	98,  // 39: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	1,   // 40: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	6,   // 41: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 42: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 43: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	99,  // 44: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	100, // 45: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	101, // 46: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	102, // 47: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	103, // 48: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	104, // 49: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	105, // 50: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 51: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 52: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	17,  // 53: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	19,  // 54: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	21,  // 55: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	46,  // 56: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	106, // 57: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	107, // 58: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 59: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 60: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	23,  // 61: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	26,  // 62: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	28,  // 63: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	32,  // 64: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	34,  // 65: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	31,  // 66: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	36,  // 67: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	39,  // 68: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	41,  // 69: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	43,  // 70: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 71: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 72: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 73: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	44,  // 74: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	44,  // 75: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	91,  // 76: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	48,  // 77: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	108, // 78: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	49,  // 79: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	51,  // 80: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	58,  // 81: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	60,  // 82: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	62,  // 83: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	64,  // 84: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	70,  // 85: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	66,  // 86: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	68,  // 87: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	72,  // 88: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	75,  // 89: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	77,  // 90: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	79,  // 91: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	78,  // 92: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	109, // 93: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 94: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	110, // 95: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	111, // 96: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 97: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	112, // 98: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	112, // 99: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	113, // 100: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	114, // 101: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	115, // 102: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	110, // 103: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 104: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	16,  // 105: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	18,  // 106: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	20,  // 107: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	22,  // 108: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	47,  // 109: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	116, // 110: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	117, // 111: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	118, // 112: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 113: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	24,  // 114: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	27,  // 115: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	29,  // 116: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	33,  // 117: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	35,  // 118: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	119, // 119: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	37,  // 120: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	40,  // 121: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	42,  // 122: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	120, // 123: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	94,  // 124: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	94,  // 125: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 126: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	45,  // 127: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	45,  // 128: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	121, // 129: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	121, // 130: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	122, // 131: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	50,  // 132: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	54,  // 133: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	59,  // 134: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	61,  // 135: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	63,  // 136: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	65,  // 137: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	71,  // 138: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	67,  // 139: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	69,  // 140: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	74,  // 141: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	76,  // 142: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	123, // 143: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	124, // 144: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	125, // 145: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	93,  // [93:146] is the sub-list for method output_type
-	40,  // [40:93] is the sub-list for method input_type
-	40,  // [40:40] is the sub-list for extension type_name
-	40,  // [40:40] is the sub-list for extension extendee
-	0,   // [0:40] is the sub-list for field type_name
+	25,  // 7: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
+	25,  // 8: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
+	25,  // 9: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
+	25,  // 10: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	30,  // 11: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
+	25,  // 12: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	30,  // 13: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
+	38,  // 14: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	85,  // 15: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	86,  // 16: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	81,  // 17: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	0,   // 18: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
+	87,  // 19: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	52,  // 20: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	53,  // 21: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	55,  // 22: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	57,  // 23: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	56,  // 24: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	57,  // 25: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	88,  // 26: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	89,  // 27: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	73,  // 28: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	90,  // 29: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	73,  // 30: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	44,  // 31: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	91,  // 32: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	92,  // 33: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	93,  // 34: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	94,  // 35: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	1,   // 36: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	6,   // 37: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 38: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 39: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	95,  // 40: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	96,  // 41: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	97,  // 42: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	98,  // 43: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	99,  // 44: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	100, // 45: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	101, // 46: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 47: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 48: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	17,  // 49: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	19,  // 50: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	21,  // 51: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	46,  // 52: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	102, // 53: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	103, // 54: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 55: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 56: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	23,  // 57: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	26,  // 58: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	28,  // 59: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	32,  // 60: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	34,  // 61: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	31,  // 62: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	36,  // 63: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	39,  // 64: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	41,  // 65: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	43,  // 66: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 67: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 68: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 69: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	44,  // 70: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	44,  // 71: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	87,  // 72: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	48,  // 73: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	104, // 74: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	49,  // 75: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	51,  // 76: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	58,  // 77: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	60,  // 78: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	62,  // 79: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	64,  // 80: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	70,  // 81: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	66,  // 82: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	68,  // 83: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	72,  // 84: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	75,  // 85: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	77,  // 86: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	79,  // 87: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	78,  // 88: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	105, // 89: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 90: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	106, // 91: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	107, // 92: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 93: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	108, // 94: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	108, // 95: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	109, // 96: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	110, // 97: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	111, // 98: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	106, // 99: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 100: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	16,  // 101: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	18,  // 102: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	20,  // 103: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	22,  // 104: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	47,  // 105: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	112, // 106: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	113, // 107: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	114, // 108: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 109: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	24,  // 110: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	27,  // 111: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	29,  // 112: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	33,  // 113: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	35,  // 114: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	115, // 115: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	37,  // 116: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	40,  // 117: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	42,  // 118: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	116, // 119: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	90,  // 120: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	90,  // 121: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 122: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	45,  // 123: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	45,  // 124: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	117, // 125: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	117, // 126: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	118, // 127: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	50,  // 128: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	54,  // 129: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	59,  // 130: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	61,  // 131: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	63,  // 132: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	65,  // 133: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	71,  // 134: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	67,  // 135: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	69,  // 136: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	74,  // 137: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	76,  // 138: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	119, // 139: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	120, // 140: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	121, // 141: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	89,  // [89:142] is the sub-list for method output_type
+	36,  // [36:89] is the sub-list for method input_type
+	36,  // [36:36] is the sub-list for extension type_name
+	36,  // [36:36] is the sub-list for extension extendee
+	0,   // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5493,7 +5300,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   85,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3537,8 +3537,8 @@ type DeleteSnapshotRequest struct {
 	// The IDs of up to 1,000 snapshots that you keep in its place. It is spared unless they are all still there, in its
 	// namespace, and expire no sooner than it. Ask the store about them first, with `only_if_intact` of GetSnapshot.
 	InFavourOf []string `protobuf:"bytes,3,rep,name=in_favour_of,json=inFavourOf,proto3" json:"in_favour_of,omitempty"`
-	// Set this if you chose it by its age or labels, and because it has no name. If a squash has just moved a name
-	// away from it, its layers then stay for the newest backup, which has that name on it. `in_favour_of` implies this.
+	// Set this if you chose it as a rule would. A sandbox's checkpoint is then spared unless as many
+	// later checkpoints exist as `in_favour_of` names.
 	Pruning bool    `protobuf:"varint,4,opt,name=pruning,proto3" json:"pruning,omitempty"`
 	Caller  *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	// How long the deletion can be undone, up to 366 days. The snapshot keeps its layers and its quota until then.

@@ -51,6 +51,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [PostgreSQL as the second engine](postgres.md)
 - [The start gate](start-gate.md)
 - [Regrouping, and one command to recover](regrouping.md)
+- [No more reserves](no-more-reserves.md)
 - [Keeping the replicas that a recovery displaces](given-up-replicas.md)
 - [Restarting beside a dead node](restart-marks.md)
 - [What a review and real power cuts found in the new log](lost-write-ahead-log.md)

@@ -1,7 +1,7 @@
 package test
 
 import (
-	"net/http"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 // A supersession is a cluster of three nodes, with a snapshot on shard 0 that every replica has.
@@ -24,13 +25,6 @@ func startSupersession(t *testing.T) supersession {
 	s := supersession{squashing{world: w}}
 	s.original = s.pushOnto(0, "data")
 	s.layer = w.chain(s.original.Id)[0]
-	peers := api.NewPeerServiceClient(http.DefaultClient, w.cluster.Nodes()[0].URL)
-	for shard := range uint32(2) {
-		eventually(w, "every replica has every commit", func() bool {
-			reply, err := peers.ConfirmSuccessors(w.ctx, &api.ConfirmSuccessorsRequest{Shard: shard, ReplicasWaitMs: 1000})
-			return err == nil && !reply.ReplicasLag
-		})
-	}
 	return s
 }
 
@@ -137,23 +131,6 @@ func TestARecoveryKeepsASnapshotsSuccessor(t *testing.T) {
 	}
 }
 
-// The layers that wait for a replica go once it has caught up.
-func TestASupersededSnapshotsLayersGoOnceEveryReplicaHasItsSuccessor(t *testing.T) {
-	t.Parallel()
-	for name, how := range supersessions {
-		t.Run(name, func(t *testing.T) {
-			s := startSupersession(t)
-			absent := s.cluster.Nodes()[0]
-			absent.Kill()
-			s.supersede(how, 1)
-			s.expect(s.stored(s.layer), "the original's layer to be deleted")
-			s.cli(0, "fsck")
-			s.restart(absent)
-			s.wantLayerDeleted()
-		})
-	}
-}
-
 // Disks that have gone back in time can lack a successor that every replica once had.
 func TestARecoveryFromOldDisksKeepsASnapshotsSuccessor(t *testing.T) {
 	s := startSupersession(t)
@@ -163,4 +140,62 @@ func TestARecoveryFromOldDisksKeepsASnapshotsSuccessor(t *testing.T) {
 	s.rollBack(".old")
 	s.waitForStatus(1, disksAreOld)
 	s.recoverAndWant(successors)
+}
+
+// Each case has a namespace of its own. Its original's layer must go at once, and its successors must then outlast all disks.
+func TestWhatIsSupersededGoesWhileANodeIsDownAndNothingIsLost(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startTenants(t, local.Options{Nodes: 3, Shards: 2}))
+	w.waitForStatus(0, "All is well")
+	w.cli(0, "backup", "take")
+	w.cluster.Nodes()[2].Kill()
+	cases := maps.Clone(supersessions)
+	cases["SeventeenSquashes"] = func(s supersession, _ int) {
+		s.name("keep:many", saved{Snapshot: s.original})
+		for range 17 {
+			s.cli(0, "squash", "keep:many")
+		}
+	}
+	cases["ANameMovesToACopyThatIsNotKnownAsOne"] = func(s supersession, shard int) {
+		s.name("keep:moved", saved{Snapshot: s.original})
+		s.check(s.sdk.MoveName(s.ctx, "keep:moved", s.original.Id, s.pushOnto(shard, "data").Id))
+		supersessions["Rule"](s, shard)
+	}
+	cases["TheCopyIsDeletedToo"] = func(s supersession, shard int) {
+		s.check(s.sdk.DeleteSnapshot(s.ctx, s.squashOnto(shard, s.original).Id))
+	}
+	var all []supersession
+	for name, how := range cases {
+		own := enter(t, w.cluster)
+		own.host = own.register(name, "first")
+		s := supersession{squashing{world: own}}
+		s.original = s.pushOnto(0, "data")
+		s.layer = s.chain(s.original.Id)[0]
+		how(s, 1)
+		all = append(all, s)
+	}
+	var listed [][]string
+	for _, s := range all {
+		s.wantLayerDeleted()
+		eventually(w, "the rule has nothing left to delete", func() bool { return !s.hasDueSnapshots() })
+		listed = append(listed, s.listed())
+	}
+	names := w.cli(0, "name", "list", "keep:")
+
+	w.loseDisks(w.cluster.Nodes()...)
+	w.recover()
+	w.cli(0, "fsck", "--sample", "all", "--whole")
+	w.wantText(w.cli(0, "name", "list", "keep:"), names)
+	for i, s := range all {
+		s.wantListed(listed[i]...)
+	}
+	for _, name := range []string{"keep:this", "keep:many", "keep:moved"} {
+		w.wantFiles(name, map[string][]byte{"disk": []byte("data")})
+	}
+}
+
+// hasDueSnapshots reports whether the namespace has a rule that would delete something.
+func (s supersession) hasDueSnapshots() bool {
+	plan, _ := s.command(localtest.Binary(s.T), "retention", "plan", s.namespace()).CombinedOutput() // It may fail if there is no rule.
+	return strings.Contains(string(plan), "would delete s")
 }

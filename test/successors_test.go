@@ -1,7 +1,6 @@
 package test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +18,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -250,7 +247,7 @@ func frontNodes(t *testing.T, onRequest, onReply func(path string)) func(name, l
 			proxy.FlushInterval = -1
 			proxy.ErrorLog = log.New(io.Discard, "", 0)
 			proxy.ModifyResponse = func(reply *http.Response) error {
-				if reply.StatusCode == http.StatusOK && reply.Request.Header.Get(aboutReserves) == "" {
+				if reply.StatusCode == http.StatusOK {
 					onReply(reply.Request.URL.Path)
 				}
 				return nil
@@ -258,7 +255,6 @@ func frontNodes(t *testing.T, onRequest, onReply func(path string)) func(name, l
 			proxies[major] = proxy
 		}
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			markIfAboutReserves(r)
 			onRequest(r.URL.Path)
 			proxies[r.ProtoMajor].ServeHTTP(w, r)
 		}))
@@ -483,20 +479,4 @@ func TestASquashWhoseCopyIsDamagedIsRefused(t *testing.T) {
 	original.Store(&w.chain(snapshot.Id)[0].Key)
 	w.wantText(w.cli(4, "squash", snapshot.Id), "cannot be restored")
 	w.wantFiles(snapshot.Id, map[string][]byte{"disk": []byte("data")})
-}
-
-// aboutReserves is a header that marks a request of the task that ends reserves. That makes the same call as
-// a deletion's last check, at any time, and a test that holds up such a check must not take one for the other.
-const aboutReserves = "Test-About-Reserves"
-
-func markIfAboutReserves(r *http.Request) {
-	if r.URL.Path != api.PeerServiceConfirmSuccessorsProcedure {
-		return
-	}
-	body, _ := io.ReadAll(r.Body)
-	r.Body = io.NopCloser(bytes.NewReader(body))
-	var req api.ConfirmSuccessorsRequest
-	if proto.Unmarshal(body, &req) == nil && req.ReplicasWaitMs > 1000 { // A deletion waits far less for the replicas.
-		r.Header.Set(aboutReserves, "yes")
-	}
 }

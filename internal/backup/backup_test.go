@@ -99,7 +99,6 @@ func backUpHosts(t *testing.T) (*bucket, map[string]string) {
 		register()
 	}
 	before, _ := contents(t, rows)
-	before[string(schema.Table(schema.TableLastBackup))] = string(schema.Encode(&schema.LastBackup{ID: testID})) // the backup commits this first
 	b := &bucket{objects: map[string][]byte{}, onCreate: register}
 	shard := Shard{Arbiter: loop, Store: b, PartSize: 500, Epoch: t.Context()}
 	_, err := shard.BackUpShard(t.Context(), &api.BackUpShardRequest{Backup: testID})

@@ -61,7 +61,6 @@ type loader struct {
 	view    *schema.View
 	guard   engine.Guard
 	batch   engine.Batch
-	extent  extent
 }
 
 // load commits the backup's rows, and adds the shard's state to the batch for the caller to commit.
@@ -70,7 +69,6 @@ func (l *loader) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.extent = extent{store: l.from, backup: l.backup}
 	if int(l.id) >= m.Shards {
 		return recovery.ImportState(&l.batch, nil, l.from.Generation(), l.from.Attempt(), l.records)
 	}
@@ -136,12 +134,6 @@ func (l *loader) loadPart(ctx context.Context, p part) error {
 		return err
 	}
 	err = engine.BatchOf(data).Each(func(_ engine.Op, key, value []byte) (err error) {
-		if key[0] == schema.TableReserve {
-			value, err = l.markIfCopyIsLost(ctx, key, value)
-		}
-		if err != nil {
-			return err
-		}
 		recovery.Import(&l.batch, key, value)
 		if len(l.batch.Bytes()) < commitSize {
 			return nil

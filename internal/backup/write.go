@@ -84,9 +84,6 @@ func (s *Shard) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*
 // longestWait is how far ahead a backup's time may be.
 const longestWait = time.Minute
 
-// isMisdated reports whether a backup's time is so far ahead that only wrong clocks can have allowed it.
-func (s *Shard) isMisdated(id string) bool { return began(id).Sub(nowBy(s.Now)) > longestWait }
-
 // awaitTimeOf makes a backup's ID true. The ID promises all that was confirmed before its time, and decides
 // which backup is the newest, but it comes from the caller's clock. An early one only promises less.
 func (s *Shard) awaitTimeOf(ctx context.Context, id string) error {
@@ -144,23 +141,14 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 	return w.manifest, s.checkNotPruned(ctx, id)
 }
 
-// noteBeginning tells those who end reserves that a backup is about to read this shard (see reserves.go).
+// noteBeginning notes in the bucket that a backup is about to read this shard.
 func (s *Shard) noteBeginning(ctx context.Context, id string) error {
 	for _, note := range []string{begunPrefix + id, anyBegun} {
 		if err := create(ctx, s.Store, note, []byte(note)); err != nil {
 			return err
 		}
 	}
-	// Wrong clocks can date a backup far in the future. Once an operator has deleted it, reserves must not wait for that date.
-	// Any other backup counts whatever the store says, since a 404 may be false (I13).
-	var deleted string
-	if last := s.Arbiter.Committed().LastBackup(); last > id && s.isMisdated(last) {
-		_, err := s.Store.ReadOwn(ctx, begunPrefix+last)
-		if errors.Is(err, s3.ErrMissing) {
-			deleted = last
-		}
-	}
-	return s.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { tx.NoteBackup(id, deleted) })
+	return nil
 }
 
 // checkNotPruned fails if the schedule may have deleted parts of a backup while it was written.

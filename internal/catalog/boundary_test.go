@@ -114,6 +114,7 @@ func TestOnlyTheRulesWriteRows(t *testing.T) {
 		"ReleaseHold":       {"catalog", "recovery"},
 		"RecordFence":       {"catalog", "recovery"},
 		"DeleteSnapshotRow": {"catalog", "sandbox", "expiry"},
+		"PutInTrash":        {"migrate"},
 		"AddChild":          {"catalog", "synthetic"},
 		"AttachLink":        {"catalog", "synthetic"},
 		"PutSnapshot":       {"catalog", "sandbox", "synthetic"},

@@ -50,9 +50,12 @@ func (c Committed) Proposals(span schema.Span, limit int) []Proposal {
 // Condemn checks again that each proposed layer has no reference, and condemns it in the same
 // decision. So a grant that came before has protected the layer, and UsableLayer refuses one that
 // comes after (I3, I5). While the collector is paused, or the shard has yet to replace its record
-// after a cold start (I15), Condemn does nothing, and returns false.
+// after a cold start (I15), or some shard has no base yet (C3), Condemn does nothing, and returns false.
 func (tx *Tx) Condemn(proposals []Proposal) bool {
 	if tx.State.Ownership.Waiting {
+		return false
+	}
+	if tx.State.AwaitsBases() {
 		return false
 	}
 	if tx.State.WhyPaused() != "" {

@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
@@ -138,48 +139,43 @@ func TestNoCallerCanSendALinksToken(t *testing.T) {
 	})
 }
 
-// A snapshot may come back from its reserve, so its token must not expire before that has ended.
+// A snapshot may come back from the trash, so its token must not expire while it is there.
 func TestATokenIsAnsweredWhileItsSnapshotMayComeBack(t *testing.T) {
-	successor := ids.Snapshot{Shard: 1, Serial: 1}
-	deletions := map[string]func(*catalog.Tx, schema.Snapshot){
-		"Squash": func(tx *catalog.Tx, s schema.Snapshot) { tx.ReplaceSnapshot(s.ID, successor, 0) },
-		"Rm":     func(tx *catalog.Tx, s schema.Snapshot) { tx.DeleteOriginal(s, []ids.Snapshot{successor}, nil, 0) },
-		"Rule":   func(tx *catalog.Tx, s schema.Snapshot) { tx.DisplaceSnapshot(s, []ids.Snapshot{successor}, 0) },
-	}
-	for how, deletion := range deletions {
-		for _, age := range []string{"1s", "3h"} {
-			for _, ending := range []string{"Revived", "Ended"} {
-				t.Run(how+"After"+age+ending, func(t *testing.T) {
-					s := newScript(t)
-					s.run([]string{"add", "upload", "-", "A"})
-					publish := catalog.Publish{Request: s.request([]string{"publish", "first"}), Head: s.layers["A"], Namespace: "n"}
-					var first schema.Snapshot
-					s.decide(func(tx *catalog.Tx) { first, _ = tx.Publish(publish, catalog.Verdicts{publish.Head: true}) })
-					s.run([]string{"wait", age})
-					s.decide(func(tx *catalog.Tx) { deletion(tx, first) })
-					s.run([]string{"wait", "3h"})
-					s.run([]string{"wait", "3h"})
-					s.decide(func(tx *catalog.Tx) {
-						wantAnswer := func(deleted bool) {
-							again, err := tx.Publish(publish, nil)
-							if err != nil || again.ID != first.ID || again.Created != first.Created || again.Deleted != deleted {
-								t.Errorf("a retry got %+v, %v, and should get deleted=%t", again, err, deleted)
-							}
-						}
-						wantAnswer(true)
-						if ending == "Revived" {
-							tx.Revive(first.ID.Serial, successor)
-							wantAnswer(false)
-							tx.DeleteSnapshot(first.ID, 0)
-						} else {
-							tx.EndReserve(first.ID.Serial)
-						}
-						if _, err := tx.Publish(publish, nil); !errors.Is(err, schema.TokenExpired) {
-							t.Errorf("the record has outlived the snapshot and its reserve: %v", err)
-						}
-					})
+	for _, age := range []string{"1s", "3h"} {
+		for _, ending := range []string{"Undeleted", "Purged"} {
+			t.Run(ending+"After"+age, func(t *testing.T) {
+				s := newScript(t)
+				s.run([]string{"add", "upload", "-", "A"})
+				publish := catalog.Publish{Request: s.request([]string{"publish", "first"}), Head: s.layers["A"], Namespace: "n"}
+				var first schema.Snapshot
+				s.decide(func(tx *catalog.Tx) { first, _ = tx.Publish(publish, catalog.Verdicts{publish.Head: true}) })
+				s.run([]string{"wait", age})
+				s.decide(func(tx *catalog.Tx) {
+					tx.Stay = catalog.Stay{For: (24 * time.Hour).Milliseconds()}
+					tx.ReplaceSnapshot(first.ID, ids.Snapshot{Shard: 1, Serial: 1}, 0)
 				})
-			}
+				s.run([]string{"wait", "3h"})
+				s.run([]string{"wait", "3h"})
+				s.decide(func(tx *catalog.Tx) {
+					wantAnswer := func(deleted bool) {
+						again, err := tx.Publish(publish, nil)
+						if err != nil || again.ID != first.ID || again.Created != first.Created || again.Deleted != deleted {
+							t.Errorf("a retry got %+v, %v, and should get deleted=%t", again, err, deleted)
+						}
+					}
+					wantAnswer(true)
+					if ending == "Undeleted" {
+						_, _ = tx.Undelete(first.ID, 0, nil)
+						wantAnswer(false)
+						tx.DeleteSnapshot(first.ID, 0)
+					} else {
+						tx.Purge(first.ID.Serial)
+					}
+					if _, err := tx.Publish(publish, nil); !errors.Is(err, schema.TokenExpired) {
+						t.Errorf("the record has outlived the snapshot and its stay in the trash: %v", err)
+					}
+				})
+			})
 		}
 	}
 }

@@ -52,13 +52,6 @@ func (tx *Tx) BeginChange(token ids.Token, ignoreDate, toCopy bool) error {
 	return nil
 }
 
-// BegunToCopy reports whether a token was begun for a move of a name to a copy of its snapshot.
-func (tx *Tx) BegunToCopy(token ids.Token) bool {
-	var own schema.Order
-	tx.Get(begunRow(token).key(), &own)
-	return own.ToCopy
-}
-
 // ChangeOnce is DecideOnce for a request that changes a setting and creates nothing.
 func (tx *Tx) ChangeOnce(req Request, setting Setting, change func() error) error {
 	rec, err := tx.DecideOnce(req, func() (schema.TokenRecord, error) {

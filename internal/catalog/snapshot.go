@@ -2,7 +2,7 @@ package catalog
 
 import (
 	"cmp"
-	"slices"
+	"math"
 
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -123,16 +123,6 @@ func (tx *Tx) PutSnapshot(s schema.Snapshot, serial uint64) schema.TokenRecord {
 	return schema.TokenRecord{Outcome: schema.OutcomePublished, Serial: serial}
 }
 
-// OriginalOf returns the snapshot as whose copy one was published. It returns zero if there is none, or
-// if the copy is gone, or if an earlier version has published it.
-func (tx *Tx) OriginalOf(id ids.Snapshot) ids.Snapshot {
-	s, gone := tx.Snapshot(id)
-	if gone != nil {
-		return ids.Snapshot{}
-	}
-	return tx.CopyOf(s).Of
-}
-
 // BeingSquashed returns the original of a copy whose squash may still be running, or else zero. A squash
 // keeps the hold of its upload until it has moved the names, and that is from before the copy was published.
 func BeingSquashed(v *schema.View, copied ids.Snapshot) ids.Snapshot {
@@ -151,24 +141,16 @@ func BeingSquashed(v *schema.View, copied ids.Snapshot) ids.Snapshot {
 	return original
 }
 
-// ReplaceSnapshot deletes a snapshot because a copy replaces it, and names the copy in the
-// tombstone. From that, the maker of the copy learns whether somebody else's deletion came first,
-// and a later deletion learns that the data still exists. Its chain stays in reserve.
+// ReplaceSnapshot is DeleteSnapshot for a snapshot that a copy replaces, unless that is zero. The tombstone names the
+// copy. From that, the maker of the copy learns whether somebody else's deletion came first, and a later deletion
+// learns that the data still exists.
 func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint64) {
 	original, err := tx.Snapshot(id)
 	if err != nil {
-		if r, _ := tx.Reserve(id.Serial); r.Displaced && by.Serial == 0 {
-			tx.forgetSuccessors(r) // This deletion is in favour of nothing, so their loss may not undo it.
-		}
 		return 0
 	}
-	if by.Serial == 0 {
-		return tx.DeleteSnapshotRow(original, cleared)
-	}
-	toClear = tx.unpublish(original, cleared)
-	if toClear == 0 {
-		original.NamedCopies = slices.DeleteFunc(original.NamedCopies, func(id ids.Snapshot) bool { return id == by })
-		tx.putReserve(schema.Reserve{Original: original, Copy: by})
+	toClear = tx.DeleteSnapshotRow(original, cleared)
+	if toClear == 0 && by.Serial != 0 {
 		tombstone, _ := tx.Snapshot(id)
 		tombstone.ReplacedBy = by
 		tx.PutRow(schema.SnapshotKey(id.Serial), &tombstone)
@@ -176,42 +158,14 @@ func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint
 	return toClear
 }
 
-// DeleteOriginal is DeleteSnapshotRow for a deletion that names no successor. If some copies have taken the snapshot's names, that
-// is all that lets it go, so it leaves the reserve that the squash would have left. The tombstone names no copy, since the caller did not.
-//
-// The reserve follows no copy that is in doubt. That one may have been lost long ago, which must not undo this deletion.
-func (tx *Tx) DeleteOriginal(s schema.Snapshot, named, inDoubt []ids.Snapshot, cleared uint64) (toClear uint64) {
-	if len(named) == 0 {
-		s.NamedCopies = inDoubt
-		return tx.DisplaceSnapshot(s, nil, cleared)
+// DropSnapshot gives up a snapshot, because its chain has a lost layer. The tombstone says so.
+func (tx *Tx) DropSnapshot(id ids.Snapshot) {
+	tx.DeleteSnapshot(id, math.MaxUint64)
+	tx.DropTrashed(id.Serial)
+	if tombstone, _ := tx.Snapshot(id); tombstone.Deleted {
+		tombstone.Deleter = schema.ByLoss
+		tx.PutRow(schema.SnapshotKey(id.Serial), &tombstone)
 	}
-	toClear = tx.unpublish(s, cleared)
-	if toClear == 0 {
-		last := len(named) - 1
-		s.NamedCopies = slices.Concat(named[:last], inDoubt)
-		tx.putReserve(schema.Reserve{Original: s, Copy: named[last]})
-	}
-	return toClear
-}
-
-// DisplaceSnapshot is DeleteSnapshotRow for retention and prune. The chain stays in reserve if a squash has moved a name
-// to the snapshot's copy, or if a forced start could lose some of the newer snapshots that are kept, which atRisk lists.
-func (tx *Tx) DisplaceSnapshot(s schema.Snapshot, atRisk []ids.Snapshot, cleared uint64) (toClear uint64) {
-	if len(atRisk)+len(s.NamedCopies) == 0 {
-		return tx.DeleteSnapshotRow(s, cleared)
-	}
-	toClear = tx.unpublish(s, cleared)
-	if toClear != 0 {
-		return toClear
-	}
-	s.Deleter = 0
-	r := schema.Reserve{Original: s, Displaced: true}
-	if len(atRisk) > 0 {
-		r.Copy = atRisk[0]
-		r.Others = atRisk[1:]
-	}
-	tx.putReserve(r)
-	return 0
 }
 
 // DeleteSnapshot deletes a snapshot, if it exists, and proposes its head. Holds on the chain
@@ -230,15 +184,6 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 
 // DeleteSnapshotRow is DeleteSnapshot for a snapshot that this decision has just read.
 func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint64) {
-	toClear = tx.unpublish(s, cleared)
-	if toClear == 0 {
-		tx.retirePublish(s)
-	}
-	return toClear
-}
-
-// unpublish is DeleteSnapshotRow for a snapshot that goes into reserve. It may come back from there, so its token's record stays.
-func (tx *Tx) unpublish(s schema.Snapshot, cleared uint64) (toClear uint64) {
 	id := s.ID
 	if s.Intent > cleared {
 		return s.Intent
@@ -248,8 +193,14 @@ func (tx *Tx) unpublish(s schema.Snapshot, cleared uint64) (toClear uint64) {
 	tx.DeleteRow(schema.HeadKey(s.Head.Serial, id.Serial))
 	tx.State.Cache.Deleted(id.Serial, tx.State.NextSerial())
 	tx.putTombstone(s)
-	tx.referenceDropped(s.Head.Serial, schema.Reason{Cause: schema.CauseSnapshotDeleted, Serial: id.Serial}, tx.Env.Now)
+	tx.LetGo(s)
 	return 0
+}
+
+// LetGo follows the end of a deleted snapshot's reference. It proposes the head, and lets the token's record expire.
+func (tx *Tx) LetGo(s schema.Snapshot) {
+	tx.referenceDropped(s.Head.Serial, schema.Reason{Cause: schema.CauseSnapshotDeleted, Serial: s.ID.Serial}, tx.Env.Now)
+	tx.retirePublish(s)
 }
 
 // putTombstone replaces a snapshot's row by a tombstone, which is forgotten in time.

@@ -239,7 +239,7 @@ func (tx *Tx) ExpireTokens(limit int) (more bool) {
 	return len(old) >= limit
 }
 
-// lives reports whether the hold or snapshot that a record made still exists, or may come back from its reserve or the trash.
+// lives reports whether the hold or snapshot that a record made still exists, or may come back from the trash.
 func lives(v *schema.View, rec schema.TokenRecord) bool {
 	switch rec.Outcome {
 	case schema.OutcomeHeld:
@@ -249,12 +249,12 @@ func lives(v *schema.View, rec schema.TokenRecord) bool {
 			return true
 		}
 		_, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: rec.Serial})
-		return err == nil || v.Has(schema.ReserveKey(rec.Serial))
+		return err == nil
 	}
 	return false
 }
 
-// retireToken drops the record of a hold, snapshot or reserve that has just ended, if ExpireTokens has
+// retireToken drops the record of a hold or snapshot that has just ended, if ExpireTokens has
 // already visited the record and will not come back to it.
 func (tx *Tx) retireToken(token ids.Token, holder uint32) {
 	if bytes.Compare(token[:], tx.State.ExpiredTo[:]) <= 0 {

@@ -57,6 +57,12 @@ func (tx *Tx) keepInTrash(s schema.Snapshot) {
 	}
 }
 
+// PutInTrash keeps a snapshot that was deleted earlier for some milliseconds. The caller has found a reference to its head.
+func (tx *Tx) PutInTrash(s schema.Snapshot, stay int64) {
+	now := tx.latestNow()
+	tx.putTrashed(schema.Trashed{Snapshot: s, Since: now, Firm: now + stay, Until: now + stay})
+}
+
 func (tx *Tx) putTrashed(t schema.Trashed) {
 	tx.PutRow(schema.TrashKey(t.Snapshot.ID.Serial), &t)
 	for _, k := range t.Keys() {
@@ -103,7 +109,6 @@ func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64, names []string) (sch
 	if t.Copy != (schema.Copy{}) {
 		tx.PutRow(schema.HeadKey(s.Head.Serial, id.Serial), &t.Copy)
 	}
-	tx.EndReserve(id.Serial)
 	tx.OweNames(id.Serial, slices.DeleteFunc(t.Names, func(name string) bool { return !slices.Contains(names, name) }))
 	return tx.Snapshot(id)
 }
@@ -177,8 +182,7 @@ func (tx *Tx) DropTrashed(serial uint64) {
 		return
 	}
 	tx.deleteTrashed(t)
-	tx.retirePublish(t.Snapshot)
-	tx.referenceDropped(t.Snapshot.Head.Serial, schema.Reason{Cause: schema.CauseSnapshotDeleted, Serial: serial}, tx.Env.Now)
+	tx.LetGo(t.Snapshot)
 }
 
 // DueTrash lists up to limit snapshots whose stay had ended by a time.

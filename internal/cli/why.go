@@ -72,7 +72,7 @@ func (r *remote) printReferences(tree *api.ExplainLayerResponse) {
 				continue
 			}
 			if s.Deleted {
-				rows = append(rows, []any{"reserve", s.Id, s.Head, "deleted in favour of another, which a backup or a replica lacks"})
+				rows = append(rows, []any{"reserve", s.Id, s.Head, "deleted before the upgrade, and kept until that is finished"})
 				continue
 			}
 			rows = append(rows, []any{"snapshot", s.Id, s.Head, fmt.Sprintf("namespace %s, %s", s.Namespace, timeOf(s.CreatedUnixMs))})

@@ -74,13 +74,6 @@ type Shard interface {
 	Voters() int
 }
 
-// A Replicated shard has replicas that may lag.
-type Replicated interface {
-	// AwaitReplicas reports whether every replica has stored all that was committed before the call.
-	// It waits until ctx ends for those that answer, and not at all for one that is silent.
-	AwaitReplicas(ctx context.Context) bool
-}
-
 // A Claimer is a shard whose cold starts may begin with a claim of its head in the bucket.
 type Claimer interface {
 	// Claimed reports whether the last one is known to have. A running original has then had its time to object.

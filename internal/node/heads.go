@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -58,6 +59,21 @@ func (h heads) hasLog(ctx context.Context, shard ids.Shard) (bool, error) {
 	}
 	_, found := stored.(storedHead).head.Base()
 	return found, nil
+}
+
+// allHaveBases is hasLog for every shard, of which there are at least as many as given.
+func (h heads) allHaveBases(ctx context.Context, shards int) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	// A head never loses its base, so the node asks about each shard only until it has one.
+	for shard := h.shardsWithBases.Load(); int(shard) < max(shards, h.engine.Shards()); shard++ {
+		found, err := h.hasLog(ctx, ids.Shard(shard))
+		if !found {
+			return false, err
+		}
+		h.shardsWithBases.Store(shard + 1)
+	}
+	return true, nil
 }
 
 func (h heads) Ask(ctx context.Context) error {

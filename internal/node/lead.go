@@ -100,7 +100,6 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			Config: n.config.Collector, Batch: collector.DefaultSizes.Batch, Log: log, EngineShards: n.engine.Shards,
 		},
 	}
-	local.Replicas, _ = rows.(engine.Replicated)
 	local.BucketFull = n.layers.AnyFull
 	if n.guard != nil {
 		local.Grants = n.guard.Grants
@@ -129,7 +128,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.DoubtTasks(collector.DefaultSizes.Batch), local.Recoverer.Tasks(),
 			local.SandboxTasks(n.router.Clocks().Now, n.config.Collector.TokenWindow),
 			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.Migration(), local.KeyScan(), local.LossReports()},
-			[]task.Task{local.Backup.EndReserves(local.Peers, &n.clock), shipper.ReadBack()},
+			[]task.Task{local.EndReserves(heads{n}.allHaveBases, log), shipper.ReadBack()},
 		))
 		return nil
 	})

@@ -48,6 +48,8 @@ type node struct {
 
 	comparison *store.Comparison
 	question   *questionPoll
+	// shardsWithBases is how many shards, from the first, are known to have a base in the bucket.
+	shardsWithBases atomic.Int32
 
 	// unreadable is set once the node has met rows in a format that it cannot read.
 	unreadable atomic.Pointer[string]

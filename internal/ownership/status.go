@@ -42,7 +42,17 @@ func (o *Owner) describeLog(reply *api.Ownership, state schema.State) {
 		}
 	}
 	reply.Problem = cmp.Or(reply.Problem, o.baseProblem(log))
+	if reply.Problem == nil && state.AwaitsBases() && log.Age > longUpgrade {
+		reply.Problem = &api.Problem{
+			Kind:   "log_has_no_base",
+			What:   "it deletes no layer until every shard has been upgraded, and has copied its rows to the bucket",
+			Advice: "upgrade the remaining nodes",
+		}
+	}
 }
+
+// longUpgrade is how long an upgrade may hold up deletion before that is a problem.
+const longUpgrade = 30 * time.Minute
 
 // baseProblem reports a log that lacks the base which it should have by now.
 func (o *Owner) baseProblem(log shipper.Status) *api.Problem {

@@ -113,7 +113,7 @@ func (s *Shard) repair(ctx context.Context, from []byte) (next []byte, err error
 func repairUntilNews(tx *catalog.Tx, from []byte, limit int) recovery.RepairPage {
 	for {
 		page := recovery.Repair(tx, from, limit)
-		news := len(page.Links) + len(page.Reserves) + len(page.Lost) + len(page.Named) + len(page.Moved) + len(page.Fenced)
+		news := len(page.Links) + len(page.Lost) + len(page.Named) + len(page.Fenced)
 		beginsTable := len(page.Next) == 1 && !bytes.HasPrefix(from, page.Next)
 		if news > 0 || !beginsTable {
 			return page
@@ -128,44 +128,6 @@ func (s *Shard) resync(ctx context.Context, page recovery.RepairPage, shards int
 	for _, to := range slices.Sorted(maps.Keys(resyncs)) {
 		if err := s.send(ctx, resyncs[to]); err != nil {
 			return fmt.Errorf("asking shard %d: %v", to, err)
-		}
-	}
-	return s.reviveForLost(ctx, page.Reserves)
-}
-
-// reviveForLost asks about the successors of some reserves, and revives the snapshots whose successors
-// are lost. An answer that is out of date can only leave both, so these need no order.
-func (s *Shard) reviveForLost(ctx context.Context, reserves []schema.Reserve) error {
-	byShard := map[ids.Shard][]uint64{}
-	for _, r := range reserves {
-		for _, successor := range r.Successors() {
-			byShard[successor.Shard] = append(byShard[successor.Shard], successor.Serial)
-		}
-	}
-	for _, to := range slices.Sorted(maps.Keys(byShard)) {
-		distinct := slices.Compact(slices.Sorted(slices.Values(byShard[to])))
-		reply, err := s.Peers.Resync(ctx, &api.ResyncRequest{Shard: uint32(to), Successors: distinct})
-		if err != nil {
-			return fmt.Errorf("asking shard %d: %v", to, err)
-		}
-		if len(reply.LostSuccessors) == 0 {
-			continue
-		}
-		_, err = decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) {
-			for _, r := range reserves {
-				for _, successor := range r.Successors() {
-					if successor.Shard == to && slices.Contains(reply.LostSuccessors, successor.Serial) {
-						if expires, known := reply.LostExpiries[successor.Serial]; known {
-							tx.OutlastCopy(r.Original.ID.Serial, expires)
-						}
-						recovery.Revive(tx, r.Original.ID.Serial, successor)
-					}
-				}
-			}
-			return struct{}{}, nil
-		})
-		if err != nil {
-			return err
 		}
 	}
 	return nil
@@ -205,9 +167,6 @@ func (s *Shard) resyncs(page recovery.RepairPage, shards int) map[ids.Shard]*api
 	for _, id := range page.Named {
 		to(id.Shard).Named = append(to(id.Shard).Named, id.Serial)
 	}
-	for _, m := range page.Moved {
-		to(m.From.Shard).Moved = append(to(m.From.Shard).Moved, &api.ResyncRequest_Moved{Serial: m.From.Serial, Copy: m.To.String()})
-	}
 	if len(page.Fenced) > 0 {
 		to(0).Fenced = page.Fenced
 		for shard := 1; s.ID == 0 && shard < shards; shard++ {
@@ -235,8 +194,7 @@ func (s *Shard) send(ctx context.Context, req *api.ResyncRequest) error {
 			}
 		}
 		for _, serial := range reply.Gone {
-			replacedBy, _ := ids.ParseSnapshot(reply.ReplacedBy[serial]) // it is zero if there is none
-			names = append(names, recovery.Unname(tx, ids.Snapshot{Shard: ids.Shard(req.Shard), Serial: serial}, replacedBy)...)
+			names = append(names, recovery.Unname(tx, ids.Snapshot{Shard: ids.Shard(req.Shard), Serial: serial})...)
 		}
 		return names, nil
 	})
@@ -249,20 +207,6 @@ func (s *Shard) send(ctx context.Context, req *api.ResyncRequest) error {
 // Resync repeats, on this shard, the pins, prepares and fences that another shard relies on. It
 // reports those that are no longer possible.
 func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.ResyncResponse, error) {
-	// A named snapshot that will be revived must not be reported as gone, and this shard's own pass may come later.
-	view := s.Arbiter.Committed()
-	var reserves []schema.Reserve
-	for _, serial := range req.Named {
-		if r, found := view.Reserve(serial); found && !r.CopyLost {
-			reserves = append(reserves, r)
-		}
-	}
-	if view.Err() != nil {
-		return nil, view.Err()
-	}
-	if err := s.reviveForLost(ctx, reserves); err != nil {
-		return nil, err
-	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.ResyncResponse, error) {
 		// The horizon is used and not the clock, because no wrong clock can move it far ahead.
 		reply := &api.ResyncResponse{PresentUnixMs: tx.State.Reached(tx.Env.Window)}
@@ -283,19 +227,11 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 			}
 		}
 		for _, serial := range req.Named {
-			recovery.ReviveNamed(tx, serial)
 			err := names.Prepare(tx, ids.Snapshot{Shard: s.ID, Serial: serial}, req.Intent)
 			if err != nil {
 				reply.Gone = append(reply.Gone, serial)
 			}
 		}
-		for _, moved := range req.Moved {
-			if copied, err := ids.ParseSnapshot(moved.Copy); err == nil {
-				names.NoteCopy(tx, ids.Snapshot{Shard: s.ID, Serial: moved.Serial}, copied)
-			}
-		}
-		reply.LostSuccessors, reply.LostExpiries = lostAmong(tx, req.Successors)
-		reply.ReplacedBy = replacements(&tx.View, reply.Gone)
 		for _, holder := range req.Holders {
 			id, err := ids.ParseHolder(req.HolderIds[holder])
 			if err != nil {
@@ -308,32 +244,6 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 		}
 		return reply, nil
 	})
-}
-
-// lostAmong returns those of some snapshots that are lost, and the expiries of those that still have a row.
-func lostAmong(tx *catalog.Tx, serials []uint64) (lost []uint64, expiries map[uint64]int64) {
-	expiries = map[uint64]int64{}
-	for _, serial := range serials {
-		if !tx.HasLost(serial) {
-			continue
-		}
-		lost = append(lost, serial)
-		if row, gone := tx.Snapshot(ids.Snapshot{Shard: tx.Shard, Serial: serial}); gone == nil || row.Deleted {
-			expiries[serial] = row.Expires
-		}
-	}
-	return lost, expiries
-}
-
-// replacements returns the copy of each of some snapshots that a squash has deleted.
-func replacements(v *schema.View, serials []uint64) map[uint64]string {
-	copies := map[uint64]string{}
-	for _, serial := range serials {
-		if copied := v.ReplacementOf(serial); copied.Serial != 0 {
-			copies[serial] = copied.String()
-		}
-	}
-	return copies
 }
 
 func has(links []*api.Link, pin catalog.LinkPin) bool {

@@ -44,10 +44,9 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 			return reply, err
 		}
 		last = names.Prepared{Intent: need.Intent}
-		reply, err := s.Peers.PrepareSnapshot(ctx, &api.Intent{Snapshot: req.Snapshot, Intent: need.Intent})
+		_, err = s.Peers.PrepareSnapshot(ctx, &api.Intent{Snapshot: req.Snapshot, Intent: need.Intent})
 		switch api.ReasonOf(err) {
 		case "":
-			last.Original, _ = ids.ParseSnapshot(reply.CopyOf) // it is zero if there is none
 		case api.SnapshotDeleted:
 			last.Refusal = schema.SnapshotDeleted
 		case api.NotFound:
@@ -58,46 +57,23 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 	}
 }
 
-// trySetName runs the decision, and again after it has told the original's shard that the name moves to a copy, if it does.
+// trySetName runs the decision, and again if the name's last move had yet to be shipped.
 func (s *Shard) trySetName(ctx context.Context, naming names.Request, prepared names.Prepared) (ids.Snapshot, error) {
 	set := func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Set(tx, naming, prepared) }
 	previous, err := decide(ctx, s, set)
 	for errors.Is(err, names.ErrMoving) { // That answer has waited for the other move to be shipped.
 		previous, err = decide(ctx, s, set)
 	}
-	need, undecided := errors.AsType[names.NeedNote](err)
-	if !undecided {
-		return previous, err
-	}
-	_, err = s.Peers.PrepareSnapshot(ctx, &api.Intent{Snapshot: need.Original.String(), NamedCopy: naming.To.String()})
-	if err != nil {
-		return ids.Snapshot{}, fmt.Errorf("asking the original's shard: %v", err)
-	}
-	noted := prepared
-	noted.Noted = true
-	return s.trySetName(ctx, naming, noted)
+	return previous, err
 }
 
-// PrepareSnapshot is the step of setting a name that runs on the snapshot's shard (I11), or on its original's.
+// PrepareSnapshot is the step of setting a name that runs on the snapshot's shard (I11).
 func (s *Shard) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
-	f := newForm("intent")
-	namedCopy := optional(f, "named_copy", req.NamedCopy, ids.ParseSnapshot)
-	if f.err != nil {
-		return nil, f.err
-	}
 	return s.withIntent(ctx, req, func(tx *catalog.Tx, id ids.Snapshot) (*api.IntentResponse, error) {
 		if err := tx.State.Recovery.Answering(); err != nil {
 			return nil, err
 		}
-		reply := &api.IntentResponse{}
-		if namedCopy.Serial != 0 {
-			names.NoteCopy(tx, id, namedCopy)
-			return reply, nil
-		}
-		if original := tx.OriginalOf(id); original.Serial != 0 {
-			reply.CopyOf = original.String()
-		}
-		return reply, names.Prepare(tx, id, req.Intent)
+		return &api.IntentResponse{}, names.Prepare(tx, id, req.Intent)
 	})
 }
 

@@ -20,14 +20,11 @@ import (
 //  3. It asks the successors' shards whether they are still there (ConfirmSuccessors).
 //  4. It deletes, in a decision that fails if the attempt has ended.
 //
-// The caller's word is not enough, because its request may be late. If a forced start could still
-// lose a successor, the deleted snapshot stays in reserve (see catalog/reserve.go).
+// The caller's word is not enough, because its request may be late. The answer of step 3 leaves only once the
+// successors are shipped (W1), so no recovery can lose them and keep the deletion.
 
 // maxSuccessors is how many snapshots one may be deleted in favour of.
 const maxSuccessors = maxKeepLast
-
-// replicasWaitMs is how long step 3 waits for lagging replicas, which saves a reserve.
-const replicasWaitMs = 50
 
 var (
 	errAttemptEnded = errors.New("the deletion was too slow to rely on the snapshots that are kept, and must ask about them again")
@@ -38,31 +35,38 @@ var (
 type confirmation struct {
 	attempt *replacementAttempt
 	found   map[string]*api.Snapshot // by ID
-	lagging map[ids.Shard]bool       // the shards whose successors some replica may lack
 	failure error                    // of a shard that did not answer; its snapshots are not found
 }
 
 // confirm takes steps 2 and 3. The caller must finish the attempt.
 func (s *Shard) confirm(ctx context.Context, namespace string, doomed, successors []ids.Snapshot) confirmation {
-	c := confirmation{attempt: s.replacements.begin(namespace, doomed), found: map[string]*api.Snapshot{}, lagging: map[ids.Shard]bool{}}
-	byShard := map[ids.Shard][]string{}
-	for _, id := range successors {
-		byShard[id.Shard] = append(byShard[id.Shard], id.String())
-	}
+	c := confirmation{attempt: s.replacements.begin(namespace, doomed), found: map[string]*api.Snapshot{}}
+	asked := byShard(successors)
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
-	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-		distinct := slices.Compact(slices.Sorted(slices.Values(byShard[shard])))
-		reply, err := s.Peers.ConfirmSuccessors(ctx, &api.ConfirmSuccessorsRequest{Shard: uint32(shard), Snapshots: distinct, ReplicasWaitMs: replicasWaitMs})
+	for _, shard := range slices.Sorted(maps.Keys(asked)) {
+		reply, err := s.Peers.ConfirmSuccessors(ctx, &api.ConfirmSuccessorsRequest{Shard: uint32(shard), Snapshots: asked[shard]})
 		if err != nil {
 			c.failure = fmt.Errorf("asking shard %d about the snapshots that are kept: %v", shard, err)
 		}
-		c.lagging[shard] = reply.GetReplicasLag()
 		for _, found := range reply.GetSnapshots() {
 			c.found[found.Id] = found
 		}
 	}
 	return c
+}
+
+// byShard returns the distinct IDs of each shard.
+func byShard(snapshots []ids.Snapshot) map[ids.Shard][]string {
+	groups := map[ids.Shard][]string{}
+	for _, id := range snapshots {
+		groups[id.Shard] = append(groups[id.Shard], id.String())
+	}
+	for shard, group := range groups {
+		slices.Sort(group)
+		groups[shard] = slices.Compact(group)
+	}
+	return groups
 }
 
 // outlast reports whether all of some successors are there, in a snapshot's namespace, and expire no sooner than it.
@@ -79,11 +83,6 @@ func (c confirmation) outlast(doomed schema.Snapshot, successors []ids.Snapshot)
 	return true
 }
 
-// atRisk returns those of some successors that a forced start could lose.
-func (c confirmation) atRisk(successors []ids.Snapshot) []ids.Snapshot {
-	return slices.DeleteFunc(slices.Clone(successors), func(id ids.Snapshot) bool { return !c.lagging[id.Shard] })
-}
-
 // A deletionCheck is step 4 for one snapshot, as the decision that deletes it has read it.
 type deletionCheck func(doomed schema.Snapshot) error
 
@@ -94,78 +93,10 @@ type deletion struct {
 	pruning         bool // the caller chose it as retention would
 	// copied is the result of step 1. A request takes that step once, or it could never finish with a copy that takes several calls to read.
 	copied *api.Snapshot
-	// atRisk lists those of kept that a forced start could lose, as the last step 3 has found.
-	atRisk []ids.Snapshot
-	// These are the last result of findNamedCopies, which only a plain deletion needs.
-	named, inDoubt, asked []ids.Snapshot
-}
-
-// isPlain reports whether the caller has named no successor, and has not chosen the snapshot as retention would.
-func (d deletion) isPlain() bool { return d.replacement.Serial == 0 && len(d.kept) == 0 && !d.pruning }
-
-// apply deletes the snapshot, or returns the intent that shard 0 must clear first.
-func (d deletion) apply(tx *catalog.Tx, cleared uint64) (toClear uint64) {
-	doomed, gone := tx.Snapshot(d.id)
-	if gone == nil && d.isPlain() {
-		return tx.DeleteOriginal(doomed, d.heirs(doomed), d.inDoubt, cleared)
-	}
-	if len(d.kept) == 0 && !d.pruning {
-		return tx.ReplaceSnapshot(d.id, d.replacement, cleared)
-	}
-	if gone != nil {
-		return 0
-	}
-	return tx.DisplaceSnapshot(doomed, d.atRisk, cleared)
-}
-
-// heirs returns the copies that may have a snapshot's former names. One that was noted too late to be asked about counts.
-func (d deletion) heirs(doomed schema.Snapshot) []ids.Snapshot {
-	late := slices.DeleteFunc(slices.Clone(doomed.NamedCopies), func(id ids.Snapshot) bool { return slices.Contains(d.asked, id) })
-	return slices.Concat(d.named, late)
-}
-
-// findNamedCopies follows a snapshot's names from copy to copy, and returns the copies that have names now, those about which a
-// shard has not answered, and all that it has asked about. The notes alone would not do, because they outlast the names and the copies.
-func (s *Shard) findNamedCopies(ctx context.Context, id ids.Snapshot) (named, inDoubt, asked []ids.Snapshot) {
-	original, gone := s.Arbiter.Committed().Snapshot(id)
-	if gone != nil || len(original.NamedCopies) == 0 {
-		return nil, nil, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
-	defer cancel()
-	asked = slices.Clone(original.NamedCopies)
-	for i := 0; i < len(asked); i++ {
-		further, err := s.copiesOfNameless(ctx, asked[i])
-		if api.ReasonOf(err) == api.SnapshotNamed {
-			named = append(named, asked[i])
-		} else if err != nil {
-			inDoubt = append(inDoubt, asked[i])
-		}
-		for _, text := range further {
-			if next, err := ids.ParseSnapshot(text); err == nil && next != id && !slices.Contains(asked, next) {
-				asked = append(asked, next)
-			}
-		}
-	}
-	return named, inDoubt, asked
-}
-
-// copiesOfNameless fails unless a snapshot has no name, and returns the copies to which its names may have gone.
-// It asks in that order, because a move is noted before it is made.
-func (s *Shard) copiesOfNameless(ctx context.Context, id ids.Snapshot) ([]string, error) {
-	_, err := s.Peers.ClearSnapshot(ctx, &api.Intent{Snapshot: id.String()}) // With no intent, this changes nothing.
-	if err != nil {
-		return nil, err
-	}
-	reply, err := s.Peers.ConfirmSuccessors(ctx, &api.ConfirmSuccessorsRequest{Shard: uint32(id.Shard), Snapshots: []string{id.String()}})
-	return reply.GetNamedCopies(), err
 }
 
 // prepareDeletion takes steps 1 to 3. The check fails once done has been called.
 func (s *Shard) prepareDeletion(ctx context.Context, d *deletion) (check func(*catalog.Tx) error, done func()) {
-	if d.isPlain() {
-		d.named, d.inDoubt, d.asked = s.findNamedCopies(ctx, d.id)
-	}
 	if d.replacement.Serial == 0 && len(d.kept) == 0 {
 		return func(*catalog.Tx) error { return nil }, func() {}
 	}
@@ -204,7 +135,6 @@ func (s *Shard) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletion
 		successors = []ids.Snapshot{d.replacement}
 	}
 	c := s.confirm(ctx, listed.Namespace, []ids.Snapshot{d.id}, successors)
-	d.atRisk = c.atRisk(d.kept)
 	return func(doomed schema.Snapshot) error {
 		switch {
 		case c.attempt.hasEnded():

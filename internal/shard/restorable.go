@@ -289,20 +289,15 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 		return nil, err
 	}
 	// This comes before the read, which then sees the deletion of an attempt that has ended.
-	found, err := s.lookUpSuccessors(ctx, slices.DeleteFunc(slices.Clone(snapshots), s.replacements.has))
+	found, err := s.lookUpSuccessors(ctx, slices.DeleteFunc(snapshots, s.replacements.has))
 	if err != nil {
 		return nil, err
 	}
 	view := s.Arbiter.Committed()
-	reply := &api.ConfirmSuccessorsResponse{LastBackup: view.LastBackup()}
-	reply.Lost, reply.Deleted = sortGone(view, snapshots)
-	reply.NamedCopies = namedCopiesOf(view, snapshots)
-	if view.Err() != nil {
-		return nil, view.Err()
-	}
-	reply.ReplicasLag = s.replicasLag(ctx, snapshots, req.ReplicasWaitMs)
+	state := view.State()
+	reply := &api.ConfirmSuccessorsResponse{}
 	for _, one := range found {
-		if one.problem != nil && one.chain != nil {
+		if one.isLost(view.View, &state) {
 			reply.Unusable = append(reply.Unusable, one.snapshot.ID.String())
 		}
 		if one.problem == nil {
@@ -310,83 +305,16 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 			reply.Snapshots = append(reply.Snapshots, &api.Snapshot{Id: snapshot.ID.String(), Namespace: snapshot.Namespace, ExpiresUnixMs: snapshot.Expires})
 		}
 	}
-	return reply, nil
+	return reply, view.Err()
 }
 
-// namedCopiesOf returns the copies to which the names of some snapshots may have moved, even if those are only in reserve.
-func namedCopiesOf(view catalog.Committed, snapshots []ids.Snapshot) (copies []string) {
-	for _, id := range snapshots {
-		row, gone := view.Snapshot(id)
-		noted := row.NamedCopies
-		if gone != nil {
-			r, _ := view.Reserve(id.Serial)
-			noted = append(r.Original.NamedCopies, view.ReplacementOf(id.Serial))
-		}
-		for _, copied := range noted {
-			if copied.Serial != 0 {
-				copies = append(copies, copied.String())
-			}
-		}
+// isLost reports whether a successor cannot be restored although nobody has deleted it.
+func (s successor) isLost(v *schema.View, state *schema.State) bool {
+	switch {
+	case s.chain != nil:
+		return s.problem != nil
+	case s.snapshot.Deleted:
+		return s.snapshot.Deleter == schema.ByLoss
 	}
-	return copies
-}
-
-// sortGone divides those of some snapshots that are gone into the lost and the deleted. Each of the latter has the copy that has replaced it, or "".
-func sortGone(view catalog.Committed, snapshots []ids.Snapshot) (lost []string, deleted map[string]string) {
-	state := view.State()
-	deleted = map[string]string{}
-	for _, id := range snapshots {
-		row, gone := view.Snapshot(id)
-		if gone == nil {
-			continue
-		}
-		if r, _ := view.Reserve(id.Serial); r.AwaitsBackup() {
-			continue // Its files may live on in any of several copies.
-		}
-		if view.Forgotten(&state, id.Serial) {
-			lost = append(lost, id.String())
-		} else if copied := view.ReplacementOf(id.Serial); copied.Serial != 0 {
-			deleted[id.String()] = copied.String()
-		} else if row.Deleted { // Without its tombstone, nothing shows that no copy has replaced it (I13).
-			deleted[id.String()] = ""
-		}
-	}
-	return lost, deleted
-}
-
-// replicasLag reports whether a forced start could lose some snapshots that have just been looked
-// up, because a replica of this shard, or of another that has layers of theirs, may lack commits.
-// One that is in reserve counts too, since the snapshots before it rely on its coming back.
-func (s *Shard) replicasLag(ctx context.Context, successors []ids.Snapshot, waitMs int64) bool {
-	if s.Replicas == nil || waitMs <= 0 {
-		return false
-	}
-	wait := time.Duration(waitMs) * time.Millisecond
-	waiting, stop := context.WithTimeout(ctx, wait)
-	defer stop()
-	if !s.Replicas.AwaitReplicas(waiting) {
-		return true
-	}
-	view := s.Arbiter.Committed()
-	others := map[ids.Shard]bool{}
-	for _, id := range successors {
-		if head, kept := view.KeptHead(id.Serial); kept {
-			for _, entry := range view.Chain(head) {
-				others[entry.ID.Shard] = true
-			}
-		}
-	}
-	if view.Err() != nil {
-		return true
-	}
-	delete(others, s.ID)
-	ctx, cancel := context.WithTimeout(ctx, 2*wait)
-	defer cancel()
-	for _, other := range slices.Sorted(maps.Keys(others)) {
-		reply, err := s.Peers.ConfirmSuccessors(ctx, &api.ConfirmSuccessorsRequest{Shard: uint32(other), ReplicasWaitMs: waitMs})
-		if err != nil || reply.ReplicasLag {
-			return true
-		}
-	}
-	return false
+	return !v.WasIssued(state, s.snapshot.ID.Serial)
 }

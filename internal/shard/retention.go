@@ -299,7 +299,6 @@ func (s *Shard) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.De
 	}
 	for i := range batch {
 		batch[i].KeptInstead = len(successors[batch[i].ID])
-		batch[i].AtRisk = c.atRisk(successors[batch[i].ID])
 	}
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (dueResult, error) {
 		if c.attempt.hasEnded() {

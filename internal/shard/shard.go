@@ -16,7 +16,6 @@ import (
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/security/keyring"
@@ -63,8 +62,6 @@ type Shard struct {
 	// ColdStart identifies its last cold start. KeptSince is an earlier one since which it has
 	// certainly lost no commit, or 0.
 	Era, ColdStart, KeptSince uint64
-	// Replicas is nil if the engine has none that it can see.
-	Replicas engine.Replicated
 	// Announce makes sure that the bucket shows that this shard exists. Shard 0 may accept this
 	// shard's request to join and then lose that commit, and its recovery must still find this
 	// shard (I12).

@@ -158,7 +158,7 @@ func (s *Shard) deleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 			}
 			tx.Actor = actorOf(req.Caller)
 			tx.Stay = stay
-			toClear := d.apply(tx, cleared)
+			toClear := tx.ReplaceSnapshot(id, replacement, cleared)
 			if req.TrashMode == api.TrashMode_TRASH_MODE_PURGE {
 				tx.Purge(id.Serial)
 			}

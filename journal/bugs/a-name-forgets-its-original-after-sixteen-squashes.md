@@ -1,9 +1,9 @@
 # A name forgets its original after sixteen squashes
 
 - **Bugs:** sixteen-lost-squashes
-- **Status:** open
-- **Tests:** `TestANameGoesBackFromManyLostCopies` in `internal/recoverer`
-- **Cost:** A lost name. The snapshot is still there, but a rule or an expiry can then delete it.
+- **Status:** fixed
+- **Tests:** `TestWhatIsSupersededGoesWhileANodeIsDownAndNothingIsLost` in `test`, `TestTheMigrationEndsReservesOnceEveryShardHasABase` in `internal/shard`
+- **Cost:** After an upgrade, nothing is condemned until every shard has a base.
 - **Found by:** An engineer who went through the limits in this journal.
 
 ## How it showed
@@ -20,3 +20,7 @@ The recovery removes the name, although the original is back. That breaks promis
 We kept the path's first snapshot and dropped the second instead. The test still failed, because the first may have gone long ago, and the one that survives can be anywhere in the path.
 With no limit, any tenant could grow one row of shard 0 without end, which breaks promise 79. A higher limit only moves the bug. Refusing the move would refuse it for good, since nothing shortens a path.
 Not tried: a path could drop a snapshot once its reserve has ended. That needs a new message to shard 0.
+
+## How it was fixed in the end
+
+The bucket's log made the mechanism needless, and [it was deleted](../no-more-reserves.md). A recovery now has the copy itself, with its names.

@@ -1,9 +1,9 @@
 # A reserve outlived its copy's tombstone
 
 - **Bugs:** reserve-outlives-tombstone
-- **Status:** open
-- **Tests:** `TestACopysFateIsKnownOnceItsTombstoneHasGone` in `internal/recoverer`
-- **Cost:** Less than a loss: a squashed snapshot's layers stay until the next backup, although its copy is deleted.
+- **Status:** fixed
+- **Tests:** `TestWhatIsSupersededGoesWhileANodeIsDownAndNothingIsLost` in `test`, `TestTheMigrationEndsReservesOnceEveryShardHasABase` in `internal/shard`
+- **Cost:** After an upgrade, nothing is condemned until every shard has a base.
 - **Found by:** A tester of the core.
 
 ## How it showed
@@ -20,3 +20,7 @@ A snapshot with no row was counted as deleted if the shard's history had issued 
 for longer than the window. Its copy had been squashed in turn meanwhile, and was forgotten. The reserve then ended, although the newest backup needed it. That seed passes again.
 
 A copy that is still in reserve itself does name the next one. Not tried: a reserve could note that it has seen its copy's tombstone while it waits for the replica.
+
+## How it was fixed in the end
+
+The bucket's log made the mechanism needless, and [it was deleted](../no-more-reserves.md). A recovery now has the copy itself, with its names.

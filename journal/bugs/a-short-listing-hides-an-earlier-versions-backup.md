@@ -1,9 +1,9 @@
 # A short listing hides an earlier version's backup
 
 - **Bugs:** unlisted-earlier-backup
-- **Status:** open
-- **Tests:** `TestAShortListingEndsNoReserveOfAnEarlierVersionsBackup` in `internal/backup`
-- **Cost:** Lost data: a restore from that backup lacks a snapshot that has been squashed since.
+- **Status:** fixed
+- **Tests:** `TestWhatIsSupersededGoesWhileANodeIsDownAndNothingIsLost` in `test`, `TestTheMigrationEndsReservesOnceEveryShardHasABase` in `internal/shard`
+- **Cost:** After an upgrade, nothing is condemned until every shard has a base.
 - **Found by:** An engineer who went through the limits in this journal.
 
 ## How it showed
@@ -18,3 +18,7 @@ An earlier version left [no note of its backups](a-short-listing-still-ended-a-r
 
 The catalog and every answer of the store are then the same as in a repository that has never had a backup. There the reserve must end, or no squash would ever free space, which breaks promise 6. So no fix keeps both.
 Not tried: a node could note such a backup the first time that it lists one. That would shorten the time of the risk, and would not end it. The first backup after the upgrade does.
+
+## How it was fixed in the end
+
+The bucket's log made the mechanism needless, and [it was deleted](../no-more-reserves.md). A recovery now has the copy itself, with its names.

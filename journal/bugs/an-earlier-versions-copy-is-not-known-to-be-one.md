@@ -1,9 +1,9 @@
 # An earlier version's copy is not known to be one
 
 - **Bugs:** unrecorded-copy
-- **Status:** open
-- **Tests:** `TestRetentionKeepsTheOriginalOfAnEarlierVersionsCopyInReserve` in `internal/recoverer`
-- **Cost:** Lost data: a restore from a backup before the squash lacks a named snapshot.
+- **Status:** fixed
+- **Tests:** `TestWhatIsSupersededGoesWhileANodeIsDownAndNothingIsLost` in `test`, `TestTheMigrationEndsReservesOnceEveryShardHasABase` in `internal/shard`
+- **Cost:** After an upgrade, nothing is condemned until every shard has a base.
 - **Found by:** An engineer who went through the limits in this journal.
 
 ## How it showed
@@ -20,3 +20,7 @@ The newest backup has the name on the original, whose layers then go. That break
 We let the caller's `to_copy` stand in for the record, and the test still failed. Earlier SDKs do not send that, and they are the ones in use while the nodes are upgraded. The change was dropped.
 Without it, the move is the same as one to other files. A reserve for every snapshot that has lost a name would keep most pruned snapshots' layers until the next backup, which breaks promise 6.
 Not tried: shard 0 could take two snapshots of exactly the same age for copies. That needs a change to the calls between shards.
+
+## How it was fixed in the end
+
+The bucket's log made the mechanism needless, and [it was deleted](../no-more-reserves.md). A recovery now has the copy itself, with its names.

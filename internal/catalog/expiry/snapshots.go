@@ -114,8 +114,6 @@ type Due struct {
 type Deleting struct {
 	ID     ids.Snapshot
 	Intent uint64
-	// AtRisk lists the snapshots that are kept in its place, and that a forced start could lose.
-	AtRisk []ids.Snapshot
 	// KeptInstead is how many snapshots are kept in its place.
 	KeptInstead int
 }
@@ -148,7 +146,7 @@ func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toCl
 		default:
 			continue
 		}
-		intent := tx.DisplaceSnapshot(s, d.AtRisk, d.Intent)
+		intent := tx.DeleteSnapshotRow(s, d.Intent)
 		if intent != 0 {
 			toClear = append(toClear, Deleting{ID: d.ID, Intent: intent})
 			continue

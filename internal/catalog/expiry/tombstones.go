@@ -48,7 +48,7 @@ func ForgetTombstones(tx *catalog.Tx, limit int, overdue int64) (more bool) {
 		tx.DeleteRow(keys[i])
 		tx.State.ForgottenTo = keys[i].SerialAt(1)
 		for _, serial := range t.Snapshots {
-			// The snapshot may have come back since, from its reserve or the trash.
+			// The snapshot may have come back from the trash since.
 			tombstone, gone := tx.Snapshot(ids.Snapshot{Shard: tx.Shard, Serial: serial})
 			deletedAgain := t.Undoable != nil && t.Undoable.Undeletions != tombstone.Undeletions
 			if gone != nil && !deletedAgain {

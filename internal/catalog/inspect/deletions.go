@@ -86,7 +86,7 @@ func Deletions(v *schema.View, since int64, after Bookmark, limit int) (found []
 				continue
 			}
 			tombstone, gone := v.Snapshot(id)
-			if gone == nil { // a restore has revived it
+			if gone == nil { // an earlier version has revived it
 				continue
 			}
 			found = append(found, Deletion{ID: id, At: t.At, Why: deleterText(tombstone.Deleter), By: tombstone.DeletedBy})

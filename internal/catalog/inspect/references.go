@@ -14,7 +14,7 @@ import (
 
 // References are the references to one layer.
 type References struct {
-	Snapshots []schema.Snapshot // one that is deleted is in reserve
+	Snapshots []schema.Snapshot // one that is deleted has a reserve of an earlier format
 	Trashed   []schema.Trashed
 	Sandboxes []schema.Sandbox // whose base it is
 	Children  []ids.Layer

@@ -1,7 +1,6 @@
 package names
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -42,19 +41,10 @@ type NeedPrepare struct{ Intent uint64 }
 
 func (NeedPrepare) Error() string { return "the snapshot's shard has yet to agree to the name" }
 
-// NeedNote leaves a Request undecided until the shard of the snapshot that has the name now has noted that it moves to a copy (NoteCopy).
-type NeedNote struct{ Original ids.Snapshot }
-
-func (NeedNote) Error() string {
-	return "the original's shard has yet to note that the name moves to a copy"
-}
-
 // Prepared is the answer of the snapshot's shard: the intent, and Prepare's refusal or 0.
 type Prepared struct {
-	Intent   uint64
-	Refusal  schema.Refusal
-	Original ids.Snapshot // if the snapshot is a copy
-	Noted    bool         // the original's shard has answered NeedNote
+	Intent  uint64
+	Refusal schema.Refusal
 }
 
 // Set points a name at a snapshot, or removes it. It returns what the name pointed to before, or
@@ -90,112 +80,30 @@ func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error
 			return err
 		}
 	}
-	original, hasName := originalOf(&tx.View, req.To)
-	original = cmp.Or(prepared.Original, original)
-	if original.Serial != 0 && original == old.Snapshot && !prepared.Noted {
-		return NeedNote{original}
-	}
-	if req.To.Serial != 0 && !hasName {
+	if req.To.Serial != 0 && !named(&tx.View, req.To) {
 		if err := commitIntent(tx, req, prepared); err != nil {
 			return err
 		}
 	}
-	path := []ids.Snapshot{req.To}
-	if original.Serial != 0 {
-		path = []ids.Snapshot{original, req.To}
-	}
 	if old.Snapshot.Serial != 0 {
-		before := MovesOf(&tx.View, old).Path
-		others := slices.DeleteFunc(slices.Clone(before), func(id ids.Snapshot) bool { return slices.Contains(path, id) })
-		// A copy that an earlier version has published does not know its original, so the caller's word counts too.
-		if len(others) < len(before) || tx.BegunToCopy(req.Token) {
-			path = append(others, path...)
-		}
 		Remove(tx, old)
 	}
 	if req.To.Serial != 0 {
-		put(tx, req.Name, schema.Moves{Path: path}, original)
+		put(tx, req.Name, req.To)
 	}
 	return nil
 }
 
-// A name has a path: snapshots with the same files, of which the last is the one that it points to.
-// If a restore or a forced start loses that one, the name goes to another of them (Retreat).
-
-// longestPath is how many snapshots with the same files a name remembers.
-const longestPath = 16
-
-// originalOf returns what a snapshot's shard has said that it is a copy of, if it has a name, for it is not
-// prepared again then. That name's path would not do, since it may rest on the word of its own caller.
-func originalOf(v *schema.View, id ids.Snapshot) (_ ids.Snapshot, hasName bool) {
-	var copied schema.Copy
-	rows := v.Scan(schema.NamedKey(id), schema.NamedKey(id).End(), 1, func(k schema.Key, data []byte) {
-		if len(data) > 0 {
-			v.DecodeRow(k, data, &copied)
-		}
-	})
-	return copied.Of, rows > 0
-}
-
-// MovesOf returns the moves of a name that exists.
-func MovesOf(v *schema.View, n schema.Name) schema.Moves {
-	var moves schema.Moves
-	v.Get(schema.MovesKey(n.Name), &moves)
-	if len(moves.Path) == 0 || moves.Path[len(moves.Path)-1] != n.Snapshot { // an earlier version has moved it since
-		return schema.Moves{Path: []ids.Snapshot{n.Snapshot}}
-	}
-	return moves
-}
-
-// put points a name that has no rows at the last snapshot of its path. The original is that snapshot's, or zero.
-func put(tx *catalog.Tx, name string, moves schema.Moves, original ids.Snapshot) {
-	moves.Path = moves.Path[max(len(moves.Path)-longestPath, 0):]
-	to := moves.Path[len(moves.Path)-1]
+// put points a name that has no rows at a snapshot.
+func put(tx *catalog.Tx, name string, to ids.Snapshot) {
 	tx.PutRow(schema.NameKey(name), &schema.Name{Snapshot: to})
-	if original.Serial != 0 {
-		tx.PutRow(schema.NamedKey(to).Text(name), &schema.Copy{Of: original})
-	} else {
-		tx.PutKey(schema.NamedKey(to).Text(name))
-	}
+	tx.PutKey(schema.NamedKey(to).Text(name))
 	tx.Tenants().Charge(tenants.OwnerOfName(name), policy.OneName)
-	if len(moves.Path) > 1 || len(moves.Gone) > 0 {
-		tx.PutRow(schema.MovesKey(name), &moves)
-	}
-}
-
-// Retreat takes a name off a snapshot that is gone, and reports whether it has gone to another with the
-// same files (see Reroute). The caller must then prepare that snapshot, which may be gone too.
-func Retreat(tx *catalog.Tx, n schema.Name, replacedBy ids.Snapshot) (moved bool) {
-	moves := Reroute(MovesOf(&tx.View, n), replacedBy)
-	Remove(tx, n)
-	if len(moves.Path) == 0 {
-		return false
-	}
-	put(tx, n.Name, moves, ids.Snapshot{})
-	return true
-}
-
-// Reroute returns a name's moves once its snapshot has turned out to be gone. The name goes on to the copy that
-// has replaced that, unless there is none or it is gone too. Otherwise it goes back, which may leave its path empty.
-func Reroute(m schema.Moves, replacedBy ids.Snapshot) schema.Moves {
-	last := len(m.Path) - 1
-	if !slices.Contains(m.Gone, m.Path[last]) {
-		m.Gone = append(m.Gone, m.Path[last])
-	}
-	if replacedBy.Serial == 0 || slices.Contains(m.Gone, replacedBy) {
-		m.Path = m.Path[:last]
-	} else {
-		m.Path = append(m.Path, replacedBy)
-	}
-	return m
 }
 
 // Remove removes a name that this decision has just read.
 func Remove(tx *catalog.Tx, n schema.Name) {
 	tx.DeleteRow(schema.NameKey(n.Name))
-	if tx.Has(schema.MovesKey(n.Name)) {
-		tx.DeleteRow(schema.MovesKey(n.Name))
-	}
 	tx.DeleteRow(schema.NamedKey(n.Snapshot).Text(n.Name))
 	tx.Tenants().Charge(tenants.OwnerOfName(n.Name), policy.OneName.Negated())
 }
@@ -229,15 +137,6 @@ func Prepare(tx *catalog.Tx, id ids.Snapshot, intent uint64) error {
 		tx.PutRowKeepingStamp(schema.SnapshotKey(id.Serial), &s)
 	}
 	return err
-}
-
-// NoteCopy notes on a snapshot, if it exists, that one of its names is about to move to a copy.
-func NoteCopy(tx *catalog.Tx, id, copied ids.Snapshot) {
-	s, gone := tx.Snapshot(id)
-	if gone == nil && !slices.Contains(s.NamedCopies, copied) {
-		s.NamedCopies = append(s.NamedCopies[max(len(s.NamedCopies)-longestPath, 0):], copied)
-		tx.PutRowKeepingStamp(schema.SnapshotKey(id.Serial), &s)
-	}
 }
 
 // Clear makes sure that a snapshot has no name, and can get none under the

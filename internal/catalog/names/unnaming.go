@@ -99,7 +99,7 @@ func EndUnnaming(tx *catalog.Tx, begun schema.Unnaming, stays bool) error {
 		tx.Tenants().Charge(tenants.OwnerOfName(name), policy.OneName.Negated())
 		if _, unknown := Get(&tx.View, name); stays && unknown != nil {
 			keepPrevious(tx, name, ids.Snapshot{})
-			put(tx, name, schema.Moves{Path: []ids.Snapshot{u.Snapshot}}, ids.Snapshot{})
+			put(tx, name, u.Snapshot)
 		}
 	}
 	return nil

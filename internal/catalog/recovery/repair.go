@@ -20,7 +20,7 @@ import (
 // A dropped layer's object stays until the resume. journal/forced-start.md has the cases.
 
 // A pass goes through these tables, in this order.
-var repairedTables = []byte{schema.TableLinkTo, schema.TableReserve, schema.TableLost, schema.TableHold, schema.TableIntent, schema.TableNamed, schema.TableFenced}
+var repairedTables = []byte{schema.TableLinkTo, schema.TableLost, schema.TableHold, schema.TableIntent, schema.TableNamed, schema.TableFenced}
 
 // A RepairPage is what one step of a pass must tell or ask other shards.
 type RepairPage struct {
@@ -28,17 +28,10 @@ type RepairPage struct {
 	Named  []ids.Snapshot
 	Intent uint64 // to prepare those snapshots with; it is above any that a deletion has cleared
 	Fenced []uint32
-	// Reserves are those whose snapshots must be revived if their successors' shards have lost those.
-	Reserves []schema.Reserve
-	// Moved has the snapshots that must note again that a name has moved from them to a copy.
-	Moved []Move
 
 	Lost []ids.Snapshot // dropped in this step
 	Next []byte         // where the pass goes on, or nil at its end
 }
-
-// A Move is a name's way from a snapshot to one with the same files.
-type Move struct{ From, To ids.Snapshot }
 
 // Repair takes one step of a pass, over about limit rows. It starts at the previous page's Next,
 // or at the beginning if that is nil.
@@ -62,11 +55,6 @@ func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 		switch table {
 		case schema.TableLinkTo:
 			page.Links = append(page.Links, repairLink(tx, k))
-		case schema.TableReserve:
-			Revive(tx, k.LastSerial(), ids.Snapshot{})
-			if r, stays := tx.Reserve(k.LastSerial()); stays {
-				page.Reserves = append(page.Reserves, r)
-			}
 		case schema.TableLost:
 			limit -= dropDependents(tx, k.LastSerial(), limit, &page)
 			page.Next = schema.Table(schema.TableLost) // The pass stays in this table until it is empty.
@@ -78,10 +66,6 @@ func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 		case schema.TableNamed:
 			id := ids.Snapshot{Shard: k.ShardAt(1), Serial: k.SerialAt(1 + 2)}
 			page.Named = append(page.Named, id)
-			path := names.MovesOf(&tx.View, schema.Name{Name: k.TextAt(len(schema.NamedKey(id))), Snapshot: id}).Path
-			for _, earlier := range path[:len(path)-1] {
-				page.Moved = append(page.Moved, Move{From: earlier, To: id})
-			}
 		case schema.TableFenced:
 			page.Fenced = append(page.Fenced, k.HolderAt(1))
 		}
@@ -189,7 +173,7 @@ func dropDependents(tx *catalog.Tx, lost uint64, limit int, page *RepairPage) in
 		case schema.ByTrash:
 			tx.DropTrashed(k.LastSerial())
 		case schema.ByReserve:
-			// The reserve stays without its layers, since those before it learn from it what becomes of its successors.
+			// The migration ends the reserve.
 		default:
 			if child, found := tx.LayerOrLink(k.LastSerial()); found {
 				drop(tx, child)
@@ -240,31 +224,10 @@ func NoteDyingAbroad(tx *catalog.Tx, old LinkHold, present catalog.LinkPin) {
 	}
 }
 
-// Revive brings a snapshot back if its successor is lost (see catalog.Tx.Revive).
-func Revive(tx *catalog.Tx, serial uint64, lost ids.Snapshot) {
-	revived := tx.Revive(serial, lost)
-	if revived {
-		noteChange(tx)
-	}
-}
-
-// ReviveNamed brings back a snapshot that a name points to, if its reserve says so.
-func ReviveNamed(tx *catalog.Tx, serial uint64) {
-	revived := tx.Revive(serial, ids.Snapshot{}) || tx.ReviveForName(serial)
-	if revived {
-		noteChange(tx)
-	}
-}
-
-// Unname takes the names off a snapshot that has gone (I11), and returns those that are removed. The
-// others go to its copy or its original, which the next round prepares. It runs on shard 0.
-func Unname(tx *catalog.Tx, gone, replacedBy ids.Snapshot) (removed []schema.Name) {
+// Unname removes the names of a snapshot that has gone (I11), and returns them. It runs on shard 0.
+func Unname(tx *catalog.Tx, gone ids.Snapshot) (removed []schema.Name) {
 	for _, n := range names.List(&tx.View, gone, "", "", math.MaxInt) {
-		moved := names.Retreat(tx, n, replacedBy)
-		if moved {
-			noteChange(tx)
-			continue
-		}
+		names.Remove(tx, n)
 		removed = append(removed, n)
 		tx.State.Recovery.Names++
 	}

@@ -10,7 +10,7 @@ import (
 func blankRows() []row {
 	return []row{
 		&Layer{ID: ids.Layer{Shard: 1, Serial: 100}}, &Snapshot{ID: ids.Snapshot{Serial: 100}},
-		&Hold{}, &Holder{}, &State{}, &TokenRecord{}, &QueueEntry{}, &Tombstones{}, &Pointer{}, &Order{}, &Reserve{}, &Name{}, &Moves{}, &Intent{}, &Watched{},
+		&Hold{}, &Holder{}, &State{}, &TokenRecord{}, &QueueEntry{}, &Tombstones{}, &Pointer{}, &Order{}, &Reserve{}, &Name{}, &Intent{}, &Watched{},
 	}
 }
 

@@ -20,8 +20,6 @@ const (
 	TableEra    = 'E' // number of a forced start that has made the shard recover
 	TableRounds = 'R' // → Rounds, on a shard that runs them
 
-	TableLastBackup = 'y' // one row → LastBackup
-
 	tableEpoch  = 'O' // an epoch's random value, 0 → the number of its last ownership record
 	tableIssued = 'I' // block of serials → one more than the last ID that was issued from it
 	TableGap    = '$' // the serial after a gap → its first
@@ -29,10 +27,9 @@ const (
 	TableLayer    = 'l' // serial → Layer, which may be a link
 	TableSnapshot = 's' // serial → Snapshot
 	TableHold     = 'H' // holder, serial → Hold
-	TableReserve  = 'V' // serial of a snapshot that a copy has replaced → Reserve
 
 	// The references. A layer is garbage when it has no row in either.
-	TableReference = 'r' // layer, ByHead, ByChild or ByReserve, serial of the snapshot or child → Copy, if the snapshot is one
+	TableReference = 'r' // layer, the kind of reference, serial of the snapshot or child → Copy, if the snapshot is one
 	TableHeld      = 'h' // layer, serial of the hold → its holder, if it has a key
 
 	// A condemned child no longer keeps its parent, but must be deleted before it.
@@ -79,8 +76,7 @@ const (
 	TableAgent   = 'j' // holder → Agents; unlike its watch, this outlasts a recovery
 	TableRisks   = 'D' // holder → Risks
 	TableName    = 'N' // name, 0 → Name
-	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0 → Copy, if the snapshot is one
-	TableMoved   = 'Y' // name, 0 → Moves
+	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0
 	TableIntent  = 'T' // shard and serial of a snapshot → Intent
 
 	TablePrevious = '#' // name, 0 → Previous
@@ -89,9 +85,8 @@ const (
 
 // These say which kind of reference a row of TableReference is.
 const (
-	ByHead    = 0
-	ByChild   = 1
-	ByReserve = 2
+	ByHead  = 0
+	ByChild = 1
 )
 
 // Reread has the tables whose rows are often read twice.
@@ -165,14 +160,6 @@ func HeadKey(layer, snapshot uint64) Key {
 
 func ChildKey(layer, child uint64) Key {
 	return Table(TableReference).Serial(layer).Tag(ByChild).Serial(child)
-}
-
-func MovesKey(name string) Key { return Table(TableMoved).Text(name) }
-
-func ReserveKey(snapshot uint64) Key { return Table(TableReserve).Serial(snapshot) }
-
-func ReservedKey(layer, snapshot uint64) Key {
-	return Table(TableReference).Serial(layer).Tag(ByReserve).Serial(snapshot)
 }
 
 func DyingChildKey(layer, child uint64) Key {

@@ -6,16 +6,22 @@ type Migration struct {
 	From  int    // the format that the rows had
 	Step  int    // how many steps are finished
 	After string // the last key that the next step has visited
+	// HasBases says that the head of every shard has named a base.
+	HasBases bool
 }
 
 func (m *Migration) fields(c *codec) {
 	number(c, &m.From)
 	number(c, &m.Step)
 	c.text(&m.After)
+	c.flags(&m.HasBases)
 }
 
 // Migrating reports whether some rows may still be in an earlier format.
 func (s State) Migrating() bool { return s.Migration.From != 0 }
+
+// AwaitsBases reports whether some shard may still depend on the backups of an earlier version. Nothing is condemned meanwhile (C3).
+func (s State) AwaitsBases() bool { return s.Migrating() && !s.Migration.HasBases }
 
 // raiseFormat gives the state the present format. The commit that stores this also stores that the rows have yet to follow.
 func (s *State) raiseFormat() {

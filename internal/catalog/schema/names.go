@@ -25,20 +25,6 @@ func (p *Previous) fields(c *codec) {
 // PreviousKey returns the key of a name's Previous.
 func PreviousKey(name string) Key { return Table(TablePrevious).Text(name) }
 
-// Moves has the snapshots with the same files to which a name can go back. A name has this row only if it
-// points to a copy, or a recovery has moved it.
-type Moves struct {
-	Path []ids.Snapshot // the oldest original first, and the latest copy last
-	Gone []ids.Snapshot // those that a recovery has taken the name off, since it was last set
-}
-
-func (m *Moves) fields(c *codec) {
-	list(c, &m.Path, snapshotID)
-	if c.optional(len(m.Gone) > 0) {
-		list(c, &m.Gone, snapshotID)
-	}
-}
-
 func snapshotID(id *ids.Snapshot, c *codec) {
 	number(c, &id.Shard)
 	number(c, &id.Serial)

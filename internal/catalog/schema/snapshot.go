@@ -39,8 +39,6 @@ type Snapshot struct {
 
 	Token  ids.Token
 	Intent uint64 // the latest intent under which it may have been named; see package names
-	// NamedCopies are the copies to which its names may have moved. See catalog/reserve.go.
-	NamedCopies []ids.Snapshot
 
 	// Stamp is the shard's counter at the row's last change that answers wait for.
 	Stamp uint64
@@ -135,8 +133,9 @@ func (s *Snapshot) lastFields(c *codec) {
 	copied := s.CopiedWriter != 0
 	released := s.Released != 0
 	hasFormat11Fields := released || copied || stamped || marked || inSandbox || undeleted
-	if c.optional(len(s.NamedCopies) > 0 || hasFormat11Fields) {
-		list(c, &s.NamedCopies, snapshotID)
+	if c.optional(hasFormat11Fields) {
+		var namedCopies []ids.Snapshot // Only format 10 had any.
+		list(c, &namedCopies, snapshotID)
 	}
 	if !c.optional(hasFormat11Fields) {
 		return

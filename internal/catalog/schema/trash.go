@@ -93,6 +93,5 @@ func (s Snapshot) Tombstone() Snapshot {
 	s.Deleted = true
 	s.Labels = nil
 	s.Key = ""
-	s.NamedCopies = nil
 	return s
 }

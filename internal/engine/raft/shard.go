@@ -7,9 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tidemark/tidemark/internal/base/delay"
 	"github.com/tidemark/tidemark/internal/engine"
@@ -17,10 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 )
 
-const (
-	commitTimeout = 3 * time.Second
-	lagPoll       = 2 * time.Millisecond
-)
+const commitTimeout = 3 * time.Second
 
 var (
 	errNotLeading = errors.New("this node does not lead the shard")
@@ -79,43 +74,6 @@ func (s *shard) Claimed() bool { return s.r.pass.Claimed }
 
 // Voters implements engine.Shard.
 func (s *shard) Voters() int { return len(s.r.k.members().Voters) }
-
-// AwaitReplicas implements engine.Replicated.
-func (s *shard) AwaitReplicas(ctx context.Context) bool {
-	var commit uint64
-	s.r.drive(func() { commit = s.r.node.BasicStatus().GetCommit() })
-	for s.ctx.Err() == nil {
-		lagging, silent := s.lookForLag(commit)
-		if !lagging || silent {
-			return !lagging
-		}
-		select {
-		case <-ctx.Done():
-			return false
-		case <-time.After(lagPoll):
-		}
-	}
-	return false
-}
-
-// lookForLag reports whether some replica may lack an entry, and whether such a one is silent.
-func (s *shard) lookForLag(index uint64) (lagging, silent bool) {
-	r := s.r
-	lagging = true // Only the leader knows what the others have.
-	r.drive(func() {
-		if leader, term := r.follows(); leader != r.id || term != s.term {
-			return
-		}
-		lagging = false
-		r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-			if p.Match < index {
-				lagging = true
-				silent = silent || id != r.id && r.progress(id).silence() > r.k.e.tuning.quorumTimeout/2
-			}
-		})
-	})
-	return lagging, silent
-}
 
 // Commit implements engine.Shard. On a full disk it still takes empty batches,
 // so that reads can be confirmed.

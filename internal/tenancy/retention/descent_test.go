@@ -29,22 +29,6 @@ func (c *testCluster) rewrite(s *api.Snapshot, change func(*schema.Snapshot)) {
 	})
 }
 
-// loseCopy squashes B's checkpoint onto a shard that then goes back in time, so that the checkpoint is revived.
-func (s *movedSandbox) loseCopy(meanwhile func()) {
-	lossy := s.nodes[0]
-	old := lossy.rows.Copy()
-	copied := s.squash(s.x, 0)
-	meanwhile()
-	lossy.forceStart(old, 1)
-	s.nodes[1].do(func(tx *catalog.Tx) {
-		tx.Revive(must(ids.ParseSnapshot(s.x.Id)).Serial, must(ids.ParseSnapshot(copied.Id)))
-	})
-	lossy.do(func(tx *catalog.Tx) {
-		must(0, recovery.End(tx, false))
-		recovery.Resume(tx)
-	})
-}
-
 // A stale host opens the sandbox again, from the last checkpoint that it knows. Whatever becomes
 // of the rightful host's volume, before that or afterwards, its last checkpoint stays.
 func TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing(t *testing.T) {
@@ -52,7 +36,6 @@ func TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing(t *testing.T) {
 		"StaysOpen":                func(*movedSandbox) {},
 		"AForkHasPinnedIt":         func(s *movedSandbox) { s.open("fork", s.x); s.open("b", s.x).close() },
 		"ItsHoldIsReplaced":        func(s *movedSandbox) { s.b.close(); s.pass(time.Hour); s.b.pinBase() },
-		"ItsCopyIsLost":            func(s *movedSandbox) { s.loseCopy(func() {}) },
 		"SquashedOnItsShard":       func(s *movedSandbox) { s.x = s.squash(s.x, 1) },
 		"SquashedOntoAnotherShard": func(s *movedSandbox) { s.x = s.squash(s.squash(s.x, 2), 0) },
 		"ItIsOfFormat8":            func(s *movedSandbox) { s.rewrite(s.x, func(row *schema.Snapshot) { row.Origin = schema.Origin{} }) },
@@ -65,9 +48,6 @@ func TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing(t *testing.T) {
 		"SquashedAndReleased":           func(s *movedSandbox) { s.x = s.squash(s.x, 0); s.b.close() },
 		"ItsLaterCheckpointsAreDeleted": func(s *movedSandbox) { s.remove(s.b.save()); s.remove(s.b.saveOn(s.nodes[2], true)) },
 		"RevivedAfterItsWriterHasChanged": func(s *movedSandbox) {
-			s.loseCopy(func() { s.b.name = "adopted"; s.remove(s.b.save()) })
-		},
-	}
 	for _, c := range []struct {
 		agents []agent
 		events map[string]func(*movedSandbox)

@@ -312,8 +312,8 @@ export interface DeleteSnapshotRequest {
   /** The IDs of up to 1,000 snapshots that you keep in its place. It is spared unless they are all still there, in its
    * namespace, and expire no sooner than it. Ask the store about them first, with `only_if_intact` of GetSnapshot. */
   inFavourOf: string[];
-  /** Set this if you chose it by its age or labels, and because it has no name. If a squash has just moved a name
-   * away from it, its layers then stay for the newest backup, which has that name on it. `in_favour_of` implies this. */
+  /** Set this if you chose it as a rule would. A sandbox's checkpoint is then spared unless as many
+   * later checkpoints exist as `in_favour_of` names. */
   pruning: boolean;
   /** set by nodes */
   caller?: Caller;

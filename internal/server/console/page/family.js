@@ -62,6 +62,6 @@ function holdTag(hold, holder) {
 
 function snapshotTag(s) {
   if (s.trashedUntilUnixMs) return link(s.id, tag("quiet", `${s.id}, in the trash`));
-  if (s.deleted) return tag("quiet", `reserve of ${s.id}, until its successor is safe`);
+  if (s.deleted) return tag("quiet", `reserve of ${s.id}, until the upgrade is finished`);
   return link(s.id, tag("sea", `snapshot ${s.id}`));
 }
