@@ -217,7 +217,7 @@ func (x *TakeTicketRequest) GetJournal() string {
 
 type TakeTicketResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ticket        []byte                 `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"` // empty if the cluster issues none; go on without one
+	Ticket        []byte                 `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Groups        []*Progress            `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"` // only `shard` and `group`; journal them before you use the ticket
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
-	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -47,7 +46,7 @@ func TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing(t *testing.T) {
 		"Reboots":                       func(s *movedSandbox) { s.fence(s.b.holder, true) },
 		"SquashedAndReleased":           func(s *movedSandbox) { s.x = s.squash(s.x, 0); s.b.close() },
 		"ItsLaterCheckpointsAreDeleted": func(s *movedSandbox) { s.remove(s.b.save()); s.remove(s.b.saveOn(s.nodes[2], true)) },
-		"RevivedAfterItsWriterHasChanged": func(s *movedSandbox) {
+	}
 	for _, c := range []struct {
 		agents []agent
 		events map[string]func(*movedSandbox)

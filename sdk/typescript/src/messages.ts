@@ -1493,7 +1493,6 @@ export interface TakeTicketRequest {
 }
 
 export interface TakeTicketResponse {
-  /** empty if the cluster issues none; go on without one */
   ticket: Uint8Array;
   /** only `shard` and `group`; journal them before you use the ticket */
   groups: Progress[];

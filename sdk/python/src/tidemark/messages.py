@@ -1610,7 +1610,6 @@ class TakeTicketRequest:
 @dataclass(frozen=True, kw_only=True)
 class TakeTicketResponse:
     ticket: builtins.bytes = b""
-    """empty if the cluster issues none; go on without one"""
     groups: list[Progress] = field(default_factory=list)
     """only `shard` and `group`; journal them before you use the ticket"""
 
