@@ -43,7 +43,8 @@ func Join(tx *catalog.Tx, secret string, shards int, horizon int64) {
 	if s.FingerprintKey == "" {
 		s.FingerprintKey = secret
 	}
-	s.HorizonPace = schema.HorizonPace{FirstHorizon: s.Horizon, FirstTrail: s.Trail, AdvancedAt: tx.Env.Uptime, WatchedFrom: tx.Env.Uptime}
+	uptime := tx.Env.Uptime
+	s.HorizonPace = schema.HorizonPace{FirstHorizon: s.Horizon, FirstTrail: s.Trail, FirstAt: uptime, AdvancedAt: uptime, WatchedFrom: uptime}
 	LearnShards(tx, shards)
 }
 

@@ -78,6 +78,7 @@ type HeardLoad struct {
 type HorizonPace struct {
 	FirstHorizon int64
 	FirstTrail   int64
+	FirstAt      int64 // the uptime at which the arbiter learnt these two
 	AdvancedAt   int64 // uptime
 	WatchedFrom  int64 // uptime
 

@@ -148,10 +148,10 @@ func (s State) Reached(window int64) int64 { return reached(s.Horizon, s.Trail, 
 
 func reached(horizon, trail, window int64) int64 { return horizon + min(cmp.Or(trail, window), window) }
 
-// Carried returns the time that was reached when this arbiter began, carried forward by the monotonic clock.
+// Carried returns the time that was reached when this arbiter began, or its shard joined, carried forward by the monotonic clock.
 func (tx *Tx) Carried() int64 {
 	p := &tx.State.HorizonPace
-	return reached(p.FirstHorizon, p.FirstTrail, tx.Env.Window) + tx.Env.Uptime
+	return reached(p.FirstHorizon, p.FirstTrail, tx.Env.Window) + tx.Env.Uptime - p.FirstAt
 }
 
 // Load reads the state for an arbiter that has just taken an epoch.
