@@ -20,7 +20,7 @@ func (w *world) command(name string, args ...string) *exec.Cmd {
 	cmd.Env = append(os.Environ(),
 		"PATH="+filepath.Dir(localtest.Binary(w))+string(os.PathListSeparator)+os.Getenv("PATH"),
 		"TIDEMARK_CLUSTER="+w.cluster.Path(), "TIDEMARK_HOLDER="+w.host.ID(), "NODE="+w.cluster.Nodes()[0].URL,
-		"TIDEMARK_STATE="+filepath.Join(filepath.Dir(w.cluster.Path()), "state"), "TIDEMARK_CREDENTIAL="+w.cluster.Admin(), "GORACE=atexit_sleep_ms=0")
+		"TIDEMARK_STATE="+filepath.Join(filepath.Dir(w.cluster.Path()), "state"), "TIDEMARK_CREDENTIAL="+w.cluster.Admin())
 	return cmd
 }
 

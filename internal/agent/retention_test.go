@@ -102,6 +102,7 @@ func TestALatePublishDisplacesNoConfirmedCheckpoint(t *testing.T) {
 
 func publishLateAfterAMove(t *testing.T, variant string) {
 	agenttest.NeedFUSE(t)
+	localtest.AwaitRoom(t)
 	ctx, cancel := context.WithTimeout(context.Background(), 2*timeout)
 	t.Cleanup(cancel)
 	w := &world{T: t, ctx: ctx}
@@ -201,6 +202,7 @@ func (w *world) waitForOnly(id string) {
 func TestAForkWithAnUnrelatedLabelKeepsItsOriginal(t *testing.T) {
 	t.Parallel()
 	agenttest.NeedFUSE(t)
+	localtest.AwaitRoom(t)
 	ctx, cancel := context.WithTimeout(context.Background(), 2*timeout)
 	t.Cleanup(cancel)
 	w := &world{T: t, ctx: ctx}

@@ -72,6 +72,7 @@ func startWorld(t *testing.T, nodes int, wants security, settings ...func(*confi
 	secure := wants != open
 	agenttest.NeedFUSE(t)
 	t.Parallel()
+	localtest.AwaitRoom(t)
 	ctx, cancel := context.WithTimeout(context.Background(), 4*timeout+*duration)
 	t.Cleanup(cancel)
 	w := &world{T: t, ctx: ctx}

@@ -19,6 +19,9 @@ import (
 	"github.com/tidemark/tidemark/internal/local"
 )
 
+// Under the race detector a program sleeps for a second before it exits, and the tests run thousands of commands.
+func init() { os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE")) }
+
 // Binary returns the path of the tidemark program, built from the working
 // tree, with the race detector if the test has it. Go's test cache cannot see
 // this dependency, so run such tests with -count=1.
@@ -130,6 +133,7 @@ func lockDir(dir string) (*os.File, error) {
 func Start(t testing.TB, o local.Options) *local.Cluster {
 	t.Helper()
 	o.Binary = Binary(t)
+	AwaitRoom(t)
 	if o.NodeBinary == nil {
 		o.NodeBinary = func(c config.Node) string {
 			if c.Testing != (config.Testing{}) {
