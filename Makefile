@@ -49,51 +49,73 @@ test-tutorial: guest ## Run every command of docs/tutorial.md, with its VM (need
 	@command -v mke2fs >/dev/null || { apt-get update && apt-get install -y --no-install-recommends e2fsprogs; }
 	lab/guest/image/build.sh $(@D)
 
-# These packages start clusters or take many seconds, so only `make test` runs them.
-SLOW := client examples/.* lab/(audit|bench|benchvm|model|sim|torture|tidemark-lab).* test test/sdk volume/cache \
-	internal/(agent|agent/volume|agent/vmm|cli|hosts|local|node|store|store/localstore|tenancy/retention|transport/mux) \
-	internal/engine/(postgres|raft|raft/cluster)
+# The tests of these packages start a cluster each, as soon as the machine has room for it.
+CLUSTERS := ./test ./internal/agent ./internal/agent/volume ./test/sdk
+# These only compute. The race detector would slow the models and the simulation tenfold, and find one thread to watch.
+COMPUTING := ./lab/model/... ./lab/sim/... ./internal/tenancy/retention
+HARNESSES := ./lab/audit ./lab/torture
+# These take many seconds too.
+SLOW := ./internal/engine/raft ./internal/engine/raft/cluster ./internal/engine/postgres ./internal/store ./internal/store/localstore \
+	./lab/bench/... ./lab/benchvm ./lab/tidemark-lab ./volume/cache ./client ./examples/... ./test/docs \
+	$(addprefix ./internal/,agent/vmm cli hosts local node transport/mux) $(addprefix ./lab/torture/,checker proxy systemclock)
+FAST = $(filter-out $(shell go list $(CLUSTERS) $(COMPUTING) $(HARNESSES) $(SLOW)),$(shell go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}' ./...))
 
 .PHONY: quick
 quick: ## Run gofmt, the fast unit tests, the scripted races, a short simulation, and the checks of links and imports (under a minute)
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go build ./...
-	go test -short $$(go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.ImportPath}}{{end}}' ./... | grep -Ev $(foreach package,$(SLOW),-e '/tidemark/$(package)$$'))
+	go test -short $(FAST) ./test/docs
 	go test ./lab/sim -run Schedules -schedules 200
 	go test -count=1 ./test -run TestImports
 
 CORES := $(shell nproc 2>/dev/null || echo 1)
-# Steps run side by side if there are four cores for each.
-SIDE_BY_SIDE = --no-print-directory --output-sync -j$(shell echo $$((($(CORES) + 3) / 4)))
+# Steps run side by side if there are four cores for each. One that fails does not stop the others.
+SIDE_BY_SIDE = --no-print-directory --output-sync=line --keep-going -j$(shell echo $$((($(CORES) + 3) / 4)))
+AT_LEISURE := nice -n 19
 
-# The audit and the torture mostly wait, so the steps that only compute run beside them.
-test: export TIDEMARK_TEST_REPORT := $(CURDIR)/.tools/test-report
-test: system-packages ## Run the linters, the models, 16,000 simulated schedules, the tests with the race detector, and a short torture and audit
+.PHONY: test-long
+test test-long: export TIDEMARK_TEST_REPORT := $(CURDIR)/.tools/test-report
+test: system-packages ## Run the linters, the unit tests, a short simulation, and the main job and the tutorial on real processes
 	@mkdir -p .tools && : > $(TIDEMARK_TEST_REPORT)
-	@$(MAKE) $(SIDE_BY_SIDE) lint sdk test-audit test-torture model-relink model-others test-schedules test-simulations test-baselines test-memory
-	@$(MAKE) --no-print-directory test-race
+	@$(MAKE) $(SIDE_BY_SIDE) lint sdk test-units test-main-job test-baselines
 	@sort -u $(TIDEMARK_TEST_REPORT)
 
-.PHONY: test-schedules test-simulations test-race test-torture test-audit test-baselines test-memory
+test-long: system-packages sdk ## Run all other tests: the models, the simulations, the audit, the torture, and real processes under the race detector
+	@mkdir -p .tools && : > $(TIDEMARK_TEST_REPORT)
+	@$(MAKE) $(SIDE_BY_SIDE) test-audit test-torture model-relink model-others test-schedules test-simulations test-retention test-hungry
+	@sort -u $(TIDEMARK_TEST_REPORT)
+
+.PHONY: test-units test-main-job test-baselines test-schedules test-simulations test-retention test-clusters test-slow test-hungry test-torture test-audit
+test-units:
+	@go test -race -count=1 -timeout 30m $(FAST)
+	go test ./lab/sim -run Schedules -schedules 200
+
+test-main-job: sdk
+	go test -count=1 -timeout 30m -run '^Test(ThreeNodes|Sandboxes|Files|Imports|UpRecovers.*|HostileIndexesCost.*)$$' ./test
+	go test -count=1 -timeout 30m ./test/docs
+
 test-schedules:
-	nice go test -timeout 30m ./lab/sim -run Schedules -schedules 8000
+	$(AT_LEISURE) go test -timeout 0 ./lab/sim -run Schedules -schedules 8000
 
 test-simulations:
-	nice go test -timeout 30m -skip 'Schedules' ./lab/sim ./internal/engine/raft/cluster
+	$(AT_LEISURE) go test -timeout 0 -skip Schedules ./lab/sim/... ./internal/engine/raft/cluster
 
-# Tests start the binary, which Go's test cache cannot see; hence -count=1. Many of them start a
-# cluster, which takes about a core under the race detector. With Go's default of one test for each
-# core in each package, the clusters starve each other. ./test alone nearly fills the machine, so only
-# a package that takes one core runs beside it. Of the others, the longest start first.
-FIRST := ./test ./internal/tenancy/retention
-LONGEST := ./internal/agent/... ./internal/engine/... ./test/sdk ./internal/store ./lab/bench ./volume/...
+test-retention:
+	$(AT_LEISURE) go test -race -count=1 -timeout 0 ./internal/tenancy/retention
+
+# Tests start the binary, which Go's test cache cannot see; hence -count=1. Fewer cores get more time.
+RACE = go test -race -count=1 -timeout $$((45 + 480 / $(CORES)))m
 # Each of these needs several cores, to flood a cluster or to outrun its freezes, so they run after the others.
 HUNGRY := ^Test(Theft|PublishesThatWaitForTheStoreLeaveRoomForPins|.*WhileLeadersKeepMoving)$$
-test-race:
-	go test -race -count=1 -timeout 60m -parallel $$((2 + $(CORES) / 4)) -skip '$(HUNGRY)' $(FIRST)
-	go test -race -count=1 -timeout 60m -p $$((2 + $(CORES) / 32)) -parallel $$((2 + $(CORES) / 4)) \
-		$$(go list $(LONGEST) ./... | grep -Ev '/(tidemark/test|tenancy/retention|sim|torture|audit|model/regroup)$$')
-	go test -race -count=1 -timeout 30m -parallel $$((1 + $(CORES) / 16)) -run '$(HUNGRY)' ./test
+
+test-clusters: test-audit test-torture
+	$(RACE) -parallel $$((1 + $(CORES) / 2)) -skip '$(HUNGRY)' $(CLUSTERS)
+
+test-slow: test-audit test-torture
+	$(RACE) -p $$((1 + $(CORES) / 32)) -parallel $$((2 + $(CORES) / 8)) $(SLOW)
+
+test-hungry: test-clusters test-slow
+	$(RACE) -parallel $$((1 + $(CORES) / 16)) -run '$(HUNGRY)' $(CLUSTERS)
 
 # These run five clusters, too many for the race detector on two cores.
 test-torture:
@@ -101,9 +123,6 @@ test-torture:
 
 test-audit:
 	go test -count=1 -timeout 30m -run 'Test(Audit|MainJob|Tenants|Trespass|StuckKeys|EveryRule)' ./lab/audit
-
-test-memory:
-	go test -count=1 -run HostileIndexesCost ./test
 
 test-baselines:
 	go test -C lab/baselines -count=1 ./...
@@ -202,7 +221,7 @@ throughput: ## Measure push and restore beside plain S3 copies (needs 8 GiB in T
 	go test -tags large -count=1 -timeout 30m -v -run Throughput ./test
 
 FUZZTIME ?= 30s
-fuzz: ## Fuzz each target for FUZZTIME; make test runs only their seeds
+fuzz: ## Fuzz each target for FUZZTIME; the tests run only their seeds
 	@git grep -o '^func Fuzz[A-Za-z]*' -- '*_test.go' | sed 's|/[^/]*:func||' | while read -r dir name; do \
 		go test -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZTIME) "./$$dir" || exit 1; done
 
