@@ -86,6 +86,7 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.Float64Var(&w.PinShare, "pin-share", w.PinShare, "the share of references that are pins")
 	flags.IntVar(&w.Holders, "holders", w.Holders, "how many holders")
 	flags.IntVar(&w.Clients, "clients", 0, "how many clients, each with its own connections, the holders share (default one for each worker, or 200 with --grants)")
+	flags.BoolVar(&w.Tickets, "tickets", w.Tickets, "with --tickets=false the holders take none, like callers of the bare API")
 	flags.BoolVar(&w.Grants, "grants", false, "run with TLS and quotas, and with each client as a host that needs grants")
 	flags.StringVar(&f.Authority, "authority-dir", "", "with --grants and --cluster, the `directory` from which to issue the hosts' certificates")
 	flags.Float64Var(&w.HotShare, "hot-share", 0, "the share of pins that go to one snapshot")
@@ -103,6 +104,7 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.IntVar(&f.Local.Shards, "shards", 0, "how many shards (default 4)")
 	flags.IntVar(&f.Local.Stores, "stores", 0, "how many object stores (default 1)")
 	flags.Float64Var(&f.tap.LostDeletes, "lost-deletes", 0, "the share of DELETE replies that a proxy before our own stores loses in silence")
+	flags.DurationVar(&f.tap.Delay, "store-delay", 0, "how long a proxy before our own stores delays each request")
 	flags.StringVar(&f.Local.Engine, "engine", "", cli.EngineUsage)
 	flags.IntVar(&f.CacheMiB, "cache-mib", 0, "each node's cache_mib (default that of a node)")
 
@@ -159,7 +161,7 @@ func (f *benchFlags) run(cmd *cobra.Command, duration time.Duration) error {
 	if err := f.complete(cmd, duration); err != nil {
 		return err
 	}
-	if f.tap.LostDeletes > 0 {
+	if f.tap.LostDeletes > 0 || f.tap.Delay > 0 {
 		f.Local.Front = f.tap.Front
 		defer f.tap.Close()
 	}

@@ -188,7 +188,7 @@ func (w *worker) setUp() error {
 	err := Each(w.ctx, len(w.hosts), setupCalls, func(ctx context.Context, i int) (err error) {
 		c := w.clients[i%len(w.clients)]
 		w.hosts[i], err = c.Register(ctx, w.scheduler.hostName(c, fmt.Sprintf("bench-%d", w.Index+i*w.Count)), boot)
-		if err != nil {
+		if err != nil || !w.Workload.Tickets {
 			return err
 		}
 		return w.hosts[i].TakeTicket(ctx)

@@ -48,6 +48,8 @@ type Workload struct {
 
 	// Grants makes each client a host with a certificate of its own, which needs a grant for each pin.
 	Grants bool
+	// Tickets makes each holder take a ticket, as an agent does.
+	Tickets bool
 
 	HoldFor     Range
 	LiveFor     Range // of a doomed snapshot
@@ -65,7 +67,7 @@ func Standard() Workload {
 		PinShare: 0.75, Holders: 2000, Holds: 40_000, ReadShare: 0.021,
 		HoldFor: Range{time.Second, 10 * time.Second}, LiveFor: Range{5 * time.Second, time.Minute},
 		ReplayAfter: 90 * time.Second, GiveUpAfter: 65 * time.Second,
-		TokenWindow: 3 * time.Minute, Collector: true,
+		TokenWindow: 3 * time.Minute, Collector: true, Tickets: true,
 	}
 }
 
