@@ -39,3 +39,14 @@ Two more cases came up while reading the old task.
 - In a full bucket, a first base used to wait for room. With nothing condemned, no room would ever come. So a first base may now use the ballast.
 
 A copy with no row counts as deleted if its serial was issued. That very rule once [lost data](bugs/a-reserve-outlived-its-copys-tombstone.md), because a backup still needed the reserve. It is safe now that all shards have bases first.
+
+## The lists of deletions
+
+Before each batch of DELETEs, a shard read and rewrote a list in the bucket, committed twice, and then waited for a record. A restored catalog read that list
+to learn which layers a late DELETE might still take. A recovery now has every condemnation that led to a DELETE, so only a salvage can meet that case.
+It waits 20 minutes instead, after which the store refuses the signatures.
+
+I meant to delete the backdating of signatures with the lists. But without it, a leader that is frozen between choosing a layer and signing could wake after any wait.
+So it stays, and a DELETE that keeps failing asks for a new record, or its signature would grow too old.
+
+The migration removes the old lists once every shard has a base. Until then an earlier version's restore could still need them.

@@ -1,10 +1,8 @@
 package test
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -465,55 +463,4 @@ func TestARollbackOfCatalogAndBucketIssuesNoIDAgain(t *testing.T) {
 	for _, id := range work("bob") {
 		w.expect(!slices.Contains(lost, id), id+" to be issued twice")
 	}
-}
-
-// startFailingDeletes starts a node whose DELETEs of layers time out while delaying is set. Each of
-// those sets sent.
-func startFailingDeletes(t *testing.T, delaying, sent *atomic.Bool) *world {
-	serve := func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
-		body, _ := io.ReadAll(req.Body)
-		req.Body = io.NopCloser(bytes.NewReader(body))
-		if delaying.Load() && req.URL.Query().Has("delete") && bytes.Contains(body, []byte("layers/")) {
-			sent.Store(true)
-			http.Error(reply, "the gateway timed out", http.StatusGatewayTimeout)
-			return
-		}
-		store.ServeHTTP(reply, req)
-	}
-	return enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) {
-		c.CacheMiB = 32
-		c.Collector.ReconcileRest = 200 * time.Millisecond
-		c.Stores[0].URL = startTap(t, &storetap.Tap{Request: serve}, c.Stores[0].URL)
-	}}))
-}
-
-// A snapshot is deleted after the backup, and its DELETE is still on its way when the cluster dies.
-// The restored catalog has the snapshot again, and must grant nothing on it (P1, I6).
-func TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted(t *testing.T) {
-	t.Parallel()
-	var delaying, sent atomic.Bool
-	w := startFailingDeletes(t, &delaying, &sent)
-	template := w.publish("", 1)
-	kept := w.publish("", 1)
-	backup := w.cli(0, "backup", "take")
-	delaying.Store(true)
-	w.delete(template)
-	eventually(w, "the DELETE is on its way", sent.Load)
-	w.killAll()
-	delaying.Store(false)
-
-	// The second restore must learn of the DELETE too, although the first has replaced the record.
-	for range 2 {
-		w.restoreFrom(backup)
-		w.wantText(w.cli(5, "fsck"), template.Head, "was being deleted")
-		w.host = w.register(t.Name(), "first")
-		w.wantError(w.pinOnce(template.Id), api.Unavailable)
-		w.wantStored(template)
-		w.wantText(w.cli(2, "gc", "resume", "--restored", "--yes"), "accept-loss")
-	}
-	w.cli(0, "gc", "accept-loss", "--yes")
-	w.cli(0, "gc", "resume", "--restored", "--yes")
-	w.waitUntilGone(template.layers...)
-	w.restore(kept)
-	w.waitForStatus(0, "All is well")
 }

@@ -59,7 +59,7 @@ func TestOnlyTheRightCodeMakesProofs(t *testing.T) {
 	// A function that makes a proof, or a literal of a proof, and the functions that may use it.
 	allowed := map[string][]string{
 		"NewCovered":  {"recovery.RecordWritten"},
-		"Covered{}":   {"catalog.NewCovered", "catalog.Later", "catalog.Through"},
+		"Covered{}":   {"catalog.NewCovered", "catalog.Later"},
 		"Committed{}": {"catalog.NewCommitted"},
 		"Doomed{}":    {"catalog.doom"},
 		"doom":        {"catalog.Doomed", "catalog.DoomedParents"},

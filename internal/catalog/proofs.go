@@ -56,9 +56,6 @@ func NewCovered(below uint64) Covered { return Covered{below: below} }
 // that only rises, so a lower place is an earlier one.
 func (c Covered) Covers(place uint64) bool { return place < c.below }
 
-// Through returns the proof for no more than the places up to and including one.
-func (c Covered) Through(place uint64) Covered { return Covered{min(c.below, place+1)} }
-
 // Later returns the one that covers more.
 func (c Covered) Later(other Covered) Covered { return Covered{max(c.below, other.below)} }
 

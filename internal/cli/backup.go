@@ -21,8 +21,7 @@ func init() {
 		Use:   "take",
 		Short: "Copy the catalog to the bucket, while it serves",
 		Long: `Take prints the backup's ID once it is complete. A backup has the catalog, not the
-layers. It keeps nothing from being deleted, except that the layers of a squashed
-snapshot stay until the next backup. Set backup_every for a schedule.
+layers. It keeps nothing from being deleted. Set backup_every for a schedule.
 
 Each shard's log then gets a new base too, which "tidemark status" shows.`,
 		Example: `  tidemark backup take`,

@@ -229,13 +229,6 @@ func checkUnlistedDeletes(ctx context.Context, layers *store.Layers, id string, 
 		if format >= firstFormatWithLists {
 			continue
 		}
-		list, err := layers.ReadDeleteList(ctx, shard)
-		if err != nil {
-			return err
-		}
-		if list.Version != "" {
-			continue
-		}
 		idle, err := layers.SinceLastRecord(ctx, shard)
 		if err != nil && !errors.Is(err, s3.ErrMissing) {
 			return err

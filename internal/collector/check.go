@@ -53,7 +53,7 @@ func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse)
 	// Ask about the missing layers first. One that is back in the bucket must not be reported, and
 	// its pins must no longer be refused.
 	for after := (ids.Layer{}); ; {
-		page, err := c.missingAfter(ctx, after)
+		page, err := c.missingAfter(after)
 		if err != nil {
 			return err
 		}
@@ -102,9 +102,7 @@ func (c *Collector) noteMissing(report *api.CheckResponse) error {
 	view := c.Arbiter.Committed()
 	for missing := recovery.MissingLayers(view.View, ids.Layer{}, c.Sizes.Page); len(missing) > 0; {
 		for _, id := range missing {
-			if recovery.DoomedElsewhere(view.View, id) {
-				Note(report, fmt.Sprintf("layer %v was being deleted by the history before this one, so it counts as missing", id))
-			} else if id.Shard == c.Shard {
+			if id.Shard == c.Shard {
 				Note(report, fmt.Sprintf("the object of sealed layer %v is missing or damaged", id))
 			} else {
 				Note(report, fmt.Sprintf("layers rest on %v, whose chain is not whole on its own shard", id))

@@ -28,6 +28,7 @@ import (
 // Store is the part of store.Layers that the collector uses.
 type Store interface {
 	Delete(ctx context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, err error)
+	Backdate(ctx context.Context, shard ids.Shard) context.Context
 	ListEach(ctx context.Context, from []store.Cursor) []store.Listing
 	Exists(ctx context.Context, id ids.Layer) (bool, error)
 	Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
@@ -50,12 +51,10 @@ type Owner interface {
 type Sizes struct {
 	Batch int // how many items one decision handles, while grants may be waiting
 	Page  int // how many rows are read at once outside a decision
-	// Segment is how many deleted layers gather on the list of deletions before they move to a segment.
-	Segment int
 }
 
 // DefaultSizes keep a decision to about a millisecond.
-var DefaultSizes = Sizes{Batch: 128, Page: 1024, Segment: 25_000}
+var DefaultSizes = Sizes{Batch: 128, Page: 1024}
 
 // A Collector collects the garbage of one shard, for one epoch.
 type Collector struct {
@@ -65,7 +64,6 @@ type Collector struct {
 	Shard   ids.Shard
 	Arbiter arbiter.Arbiter
 	Store   Store
-	Lists   DeleteLists
 	Owner   Owner
 	Peers   api.PeerServiceClient
 	Clock   clock.Clock
@@ -94,12 +92,10 @@ const (
 
 // Tasks returns the collector's work. It is called once.
 func (c *Collector) Tasks() []task.Task {
-	s := &sweep{Collector: c, condemned: task.NewNotifier(), uncovered: task.NewNotifier()}
+	s := &sweep{Collector: c, condemned: task.NewNotifier()}
 	tasks := []task.Task{
 		{Name: "mark", Step: (&mark{Collector: c}).step},
 		{Name: "condemn", Step: s.condemn},
-		{Name: "announce", Step: s.announce, Notifier: s.uncovered},
-		{Name: "remove old segments", Step: c.removeOldSegments},
 		{Name: "delete again", Step: s.deleteAgain},
 		{Name: "unlink", Step: (&unlink{Collector: c, failedAt: map[ids.Shard]uint64{}}).step},
 		{Name: "reconcile", Step: (&reconcile{Collector: c}).step},

@@ -29,9 +29,6 @@ type lookForLayers struct {
 	through uint64         // the last serial of that page, or 0 if it is the last page
 	inPage  bool           // whether there is a present page
 	silence silence
-
-	reported   []string // the segments of the list of deletions that have been dealt with
-	heededList bool     // all of that list has been
 }
 
 func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
@@ -43,13 +40,6 @@ func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
 		}
 		if !recovery.MayScan(&state) {
 			return pollInterval, nil
-		}
-		if !l.heededList {
-			done, err := l.reportAnnounced(ctx)
-			l.heededList = done && err == nil
-			if !l.heededList {
-				return 0, err
-			}
 		}
 		layers, last := view.Layers(state.Reconcile.After, l.Sizes.Page)
 		if view.Err() != nil {
@@ -215,7 +205,7 @@ type missingPage struct {
 }
 
 // missingAfter returns a page of the missing layers, for its caller to look for them again.
-func (c *Collector) missingAfter(ctx context.Context, after ids.Layer) (page missingPage, _ error) {
+func (c *Collector) missingAfter(after ids.Layer) (page missingPage, _ error) {
 	view := c.Arbiter.Committed()
 	page.all = recovery.MissingLayers(view.View, after, lookAtOnce)
 	if len(page.all) == lookAtOnce {
@@ -226,16 +216,13 @@ func (c *Collector) missingAfter(ctx context.Context, after ids.Layer) (page mis
 			page.own = append(page.own, l)
 		}
 	}
-	if view.Err() != nil {
-		return page, view.Err()
-	}
-	return page, c.heedRemovedList(ctx, page.all)
+	return page, view.Err()
 }
 
 // glance looks for one page of the missing layers, cheaply enough to be repeated often. It returns
 // where the next page begins. Damaged layers would seem to be there every time, so it leaves them to the scrub.
 func (c *Collector) glance(ctx context.Context, after ids.Layer) (next ids.Layer, _ error) {
-	page, err := c.missingAfter(ctx, after)
+	page, err := c.missingAfter(after)
 	view := c.Arbiter.Committed()
 	layers := slices.DeleteFunc(page.own, func(l schema.Layer) bool { return recovery.Damaged(view.View, l.ID) })
 	if err != nil || len(layers) == 0 {
@@ -280,7 +267,7 @@ func (c *Collector) readBack(ctx context.Context, layers []schema.Layer) (unansw
 // confirmLosses reads one page of the missing layers again, because an object may have been put back since
 // the operator was shown it. It fails if the store gives no answer about one, unless that is its finding.
 func (c *Collector) confirmLosses(ctx context.Context, after ids.Layer) (checked []ids.Layer, _ error) {
-	page, err := c.missingAfter(ctx, after)
+	page, err := c.missingAfter(after)
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,6 @@ import (
 
 // A denying store lists many objects, and says that no layer's is as it was declared.
 type denying struct {
-	DeleteLists // the calls that no test makes of it
 	strewn
 }
 
@@ -32,12 +31,6 @@ func (d *denying) VerifyNewer(ctx context.Context, layers []schema.Layer, _ int6
 	return d.Present(ctx, layers)
 }
 
-func (*denying) ReadDeleteList(context.Context, ids.Shard) (store.DeleteList, error) {
-	return store.DeleteList{}, nil
-}
-
-func (*denying) WriteDeleteList(context.Context, ids.Shard, store.DeleteList) error { return nil }
-
 // The listing has the layer, so only a question about it finds the loss. The objects
 // of the lost commits are many, and recovering must not wait for questions about them.
 func TestARecoveryAsksAboutAListedLayerAndNoOtherObject(t *testing.T) {
@@ -50,7 +43,6 @@ func TestARecoveryAsksAboutAListedLayerAndNoOtherObject(t *testing.T) {
 		bucket.serials = append(bucket.serials, layers[0].ID.Serial+serial)
 	}
 	c.Store = bucket
-	c.Lists = bucket
 	must(t, c.do(t.Context(), func(tx *catalog.Tx) {
 		recovery.EnterEra(tx, 1)
 		catalogtest.Own(tx)

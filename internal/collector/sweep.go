@@ -16,7 +16,7 @@ import (
 // deleteTimeout bounds how long a sweeper waits for the store's reply to a batch.
 const deleteTimeout = 15 * time.Second
 
-// sweep takes layers from proposed to deleted. One task condemns them, one announces them, several
+// sweep takes layers from proposed to deleted. One task condemns them, several
 // tasks called sweepers delete them, and one more retries the deletions that have failed.
 //
 // A dead chain is condemned from its leaf upwards. It then waits once for the ownership record to
@@ -24,20 +24,11 @@ const deleteTimeout = 15 * time.Second
 type sweep struct {
 	*Collector
 	condemned task.Notifier
-	uncovered task.Notifier // a sweeper has met an entry that it may not delete yet
-	tidyAt    time.Duration // when announce next looks at the list even if it has nothing to add
-	checked   uint64        // the last place in the queue of proposals that has been dealt with
+	checked   uint64 // the last place in the queue of proposals that has been dealt with
 
-	// listedUntil says how long each deleted layer stays on the list. Only announce uses it.
-	listedUntil map[uint64]time.Duration
-	// listIsFenced says that this leader's last write of the list has succeeded. Only announce uses it.
-	listIsFenced bool
-
-	mu        sync.Mutex
-	taken     uint64           // the last place in the delete queue that a sweeper has taken
-	announced announcement     // the latest one
-	allowed   uint64           // the last place that was announced before a record
-	deleted   []catalog.Doomed // layers whose parents may be waiting for a sweeper
+	mu      sync.Mutex
+	taken   uint64           // the last place in the delete queue that a sweeper has taken
+	deleted []catalog.Doomed // layers whose parents may be waiting for a sweeper
 
 	again schema.Span // the part of the delete queue that deleteAgain has yet to visit in this pass
 	aged  uint64      // the value of taken when that pass began
@@ -67,11 +58,11 @@ func (s *sweep) condemn(ctx context.Context) (time.Duration, error) {
 
 // deleteNext gives each entry of the delete queue its first try.
 func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
-	ctx = s.Lists.Backdate(ctx, s.Shard)
+	ctx = s.Store.Backdate(ctx, s.Shard)
 	view := s.Arbiter.Committed()
 	doomed, page := s.take(view)
 	if page.Uncovered {
-		s.askFor(page.Next)
+		s.Owner.Ask()
 	}
 	switch {
 	case len(doomed) > 0:
@@ -91,23 +82,11 @@ func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 	return 0, s.delete(ctx, doomed)
 }
 
-// askFor asks for the next step that a place in the queue is waiting for.
-func (s *sweep) askFor(place uint64) {
-	s.mu.Lock()
-	announced := place <= s.announced.through
-	s.mu.Unlock()
-	if announced {
-		s.Owner.Ask()
-		return
-	}
-	s.uncovered.Notify()
-}
-
 // take returns the parents of the layers that have just been deleted or, if there are none, the
 // next entries of the queue. So a deep chain is deleted in small batches that follow each other
 // quickly.
 func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPage) {
-	covered := s.covered()
+	covered := s.Owner.Covered()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	children := s.deleted[:min(len(s.deleted), s.Sizes.Batch)]
@@ -135,9 +114,9 @@ func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPa
 // deleteAgain retries the entries that are still in the queue a while after a sweeper took them. So
 // an object whose deletion keeps failing does not delay any other.
 func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
-	ctx = s.Lists.Backdate(ctx, s.Shard)
+	ctx = s.Store.Backdate(ctx, s.Shard)
 	view := s.Arbiter.Committed()
-	page := view.Doomed(s.covered(), s.again, s.Sizes.Batch)
+	page := view.Doomed(s.Owner.Covered(), s.again, s.Sizes.Batch)
 	if page.Last == 0 {
 		s.mu.Lock()
 		s.again = schema.Span{Through: s.aged}
@@ -150,6 +129,8 @@ func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
 	if len(page.Doomed) == 0 {
 		return 0, nil
 	}
+	// The DELETEs are dated from before the last record, and the store refuses them once that is too long ago.
+	s.Owner.Ask()
 	defer s.condemned.Notify() // Their parents may be ready now.
 	return 0, s.delete(ctx, page.Doomed)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -18,7 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// heads is the built-in engine's way to the bucket. It implements raft.Archive.
+// heads is the built-in engine's way to the bucket. It implements raft.Archive and shard.UpgradedBucket.
 type heads struct {
 	*node // its router is made after the engine
 }
@@ -61,10 +60,8 @@ func (h heads) hasLog(ctx context.Context, shard ids.Shard) (bool, error) {
 	return found, nil
 }
 
-// allHaveBases is hasLog for every shard, of which there are at least as many as given.
-func (h heads) allHaveBases(ctx context.Context, shards int) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
+// AllHaveBases is hasLog for every shard, of which there are at least as many as given.
+func (h heads) AllHaveBases(ctx context.Context, shards int) (bool, error) {
 	// A head never loses its base, so the node asks about each shard only until it has one.
 	for shard := h.shardsWithBases.Load(); int(shard) < max(shards, h.engine.Shards()); shard++ {
 		found, err := h.hasLog(ctx, ids.Shard(shard))
@@ -74,6 +71,10 @@ func (h heads) allHaveBases(ctx context.Context, shards int) (bool, error) {
 		h.shardsWithBases.Store(shard + 1)
 	}
 	return true, nil
+}
+
+func (h heads) RemoveDeleteLists(ctx context.Context, shard ids.Shard) error {
+	return h.layers.RemoveDeleteLists(ctx, shard)
 }
 
 func (h heads) Ask(ctx context.Context) error {

@@ -91,7 +91,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		},
 		Owner: owner,
 		Collector: &collector.Collector{
-			Shard: id, Arbiter: loop, Store: n.layers, Lists: n.layers, Owner: owner, Peers: n.router.Peers(), Clock: &n.clock,
+			Shard: id, Arbiter: loop, Store: n.layers, Owner: owner, Peers: n.router.Peers(), Clock: &n.clock,
 			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log, SideBySide: task.SideBySide,
 			Trouble: func() error { return n.engine.Trouble(id) },
 		},
@@ -128,7 +128,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.DoubtTasks(collector.DefaultSizes.Batch), local.Recoverer.Tasks(),
 			local.SandboxTasks(n.router.Clocks().Now, n.config.Collector.TokenWindow),
 			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.Migration(), local.KeyScan(), local.LossReports()},
-			[]task.Task{local.EndReserves(heads{n}.allHaveBases, log), shipper.ReadBack()},
+			[]task.Task{local.FinishUpgrade(heads{n}, log), shipper.ReadBack()},
 		))
 		return nil
 	})

@@ -454,7 +454,7 @@ func TestLayersThatWereGivenUpAreDeletedLeavesFirst(t *testing.T) {
 	p.remember(0)()
 	p.do(0, func(tx *catalog.Tx) {
 		for _, id := range chain {
-			recovery.ReportDoomed(tx, id)
+			recovery.ReportMissing(tx, id)
 		}
 	})
 	p.recoverShards()
@@ -513,7 +513,7 @@ func TestALayerThatWasGivenUpWaitsForItsChildrenOnOtherShards(t *testing.T) {
 	parent := p.parent()
 	must(p.child(parent))
 	p.remember(0)()
-	p.do(0, func(tx *catalog.Tx) { recovery.ReportDoomed(tx, must(ids.ParseLayer(parent))) })
+	p.do(0, func(tx *catalog.Tx) { recovery.ReportMissing(tx, must(ids.ParseLayer(parent))) })
 	p.recoverShards()
 	p.acceptLoss()
 	p.resume()

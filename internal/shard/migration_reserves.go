@@ -17,25 +17,43 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// EndReserves returns the task that waits until every shard has a base, and then ends the reserves of an
-// earlier format. The function is told how many shards there are at least. See migrate/reserves.go.
-func (s *Shard) EndReserves(allHaveBases func(ctx context.Context, shards int) (bool, error), log *slog.Logger) task.Task {
-	return task.Task{Name: "end the reserves of an earlier format", Step: func(ctx context.Context) (time.Duration, error) {
+// An UpgradedBucket is what FinishUpgrade needs of the bucket.
+type UpgradedBucket interface {
+	// AllHaveBases reports whether the head of every shard names a base. There are at least as many shards as given.
+	AllHaveBases(ctx context.Context, shards int) (bool, error)
+	RemoveDeleteLists(ctx context.Context, shard ids.Shard) error
+}
+
+// FinishUpgrade returns the task that waits until every shard has a base. It then removes what earlier formats kept
+// for the sake of their backups: the reserves, and the lists of deletions. See migrate/reserves.go.
+func (s *Shard) FinishUpgrade(bucket UpgradedBucket, log *slog.Logger) task.Task {
+	return task.Task{Name: "finish the upgrade", Step: func(ctx context.Context) (time.Duration, error) {
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
 		view := s.Arbiter.Committed()
 		state := view.State()
-		if !state.Migrating() {
+		if !state.Migrating() || state.Migration.Cleared {
 			return time.Hour, view.Err()
 		}
+		if state.Serving() != nil { // It may be a copy, whose original still needs the lists.
+			return time.Second, nil
+		}
 		if state.AwaitsBases() {
-			ready, err := allHaveBases(ctx, state.Shards)
+			ready, err := bucket.AllHaveBases(ctx, state.Shards)
 			if !ready {
 				return time.Second, err
 			}
 			return 0, s.Arbiter.Do(ctx, arbiter.Background, migrate.NoteBases)
 		}
 		page := view.Reserves(0, migrationPageWhileServing)
-		if len(page) == 0 || view.Err() != nil {
-			return time.Hour, view.Err()
+		if view.Err() != nil {
+			return 0, view.Err()
+		}
+		if len(page) == 0 {
+			if err := bucket.RemoveDeleteLists(ctx, s.ID); err != nil {
+				return 0, err
+			}
+			return 0, s.Arbiter.Do(ctx, arbiter.Background, migrate.NoteCleared)
 		}
 		trashed, err := s.endReserves(ctx, page)
 		for _, id := range trashed {

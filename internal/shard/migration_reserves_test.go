@@ -46,9 +46,18 @@ func (s earlyShard) condemn() {
 	s.commit(func(tx *catalog.Tx) { tx.Condemn(proposals) })
 }
 
+type upgradedBucket struct{ hasBases, listsRemoved bool }
+
+func (b *upgradedBucket) AllHaveBases(context.Context, int) (bool, error) { return b.hasBases, nil }
+
+func (b *upgradedBucket) RemoveDeleteLists(context.Context, ids.Shard) error {
+	b.listsRemoved = true
+	return nil
+}
+
 // migrate takes the migration as far as it goes, and then condemns what has been proposed.
-func (s earlyShard) migrate(allHaveBases bool) {
-	ending := s.EndReserves(func(context.Context, int) (bool, error) { return allHaveBases, nil }, slog.New(slog.DiscardHandler))
+func (s earlyShard) migrate(bucket *upgradedBucket) {
+	ending := s.FinishUpgrade(bucket, slog.New(slog.DiscardHandler))
 	for range 50 {
 		must(ending.Step(s.t.Context()))
 		must(s.Migration().Step(s.t.Context()))
@@ -100,12 +109,14 @@ func TestTheMigrationEndsReservesOnceEveryShardHasABase(t *testing.T) {
 				return l.State == schema.Condemned
 			}
 
-			s.migrate(false)
-			if condemned(original) || condemned(garbage) || !view.State().Migrating() {
+			bucket := &upgradedBucket{}
+			s.migrate(bucket)
+			if condemned(original) || condemned(garbage) || bucket.listsRemoved {
 				t.Fatal("the shard did not wait for the bases")
 			}
-			s.migrate(true)
-			if !condemned(garbage) || view.State().Migrating() {
+			bucket.hasBases = true
+			s.migrate(bucket)
+			if !condemned(garbage) || !bucket.listsRemoved || view.State().Migrating() {
 				t.Fatal("the migration has not ended")
 			}
 			if _, trashed := view.Trashed(original.ID.Serial); trashed != c.wantTrashed || condemned(original) == trashed {

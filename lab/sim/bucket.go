@@ -34,12 +34,10 @@ type bucket struct {
 	stale   *btree.BTreeG[object] // the objects as they were at some earlier listing
 	lied    bool                  // it has answered "not found" for an object that it has
 
-	count   int // how many buckets have ownership records
-	records [maxShards + 1][maxBuckets]string
-	claimed map[blockClaim]bool
-	lists   [maxShards + 1]store.DeleteList
-	// segments are those of all the shards' lists.
-	segments []segment
+	count        int // how many buckets have ownership records
+	records      [maxShards + 1][maxBuckets]string
+	claimed      map[blockClaim]bool
+	lastRecordAt [maxShards + 1]time.Duration
 
 	// The writes of records are numbered in the order of their sending. revived has each bucket's
 	// last record that landed after a later one had been deleted.
@@ -183,6 +181,7 @@ type deleter struct {
 	*bucket
 	from         *replica
 	shardHistory *shardHistory
+	beforeRecord *time.Duration // when its node last began a write of the records
 }
 
 // Delete can fail for each key separately. A key whose deletion fails may still be deleted, at once

@@ -59,7 +59,7 @@ func (w *world) drawMix() mix {
 		Span:         oneOf[time.Duration](w, 5, 20, 60) * time.Second,
 		Window:       oneOf[time.Duration](w, 2, 10, 30, 3600) * time.Second,
 		InFlight:     oneOf(w, 1, 2, 4),
-		Sizes:        collector.Sizes{Batch: oneOf(w, 1, 2, 3, 128), Page: oneOf(w, 2, 5, 16, 2048), Segment: 8},
+		Sizes:        collector.Sizes{Batch: oneOf(w, 1, 2, 3, 128), Page: oneOf(w, 2, 5, 16, 2048)},
 		FullMarkOnly: w.chance(0.2),
 		NodesAhead:   w.chance(0.5), ClientsAhead: w.chance(0.5),
 		Faults: faults{

@@ -141,7 +141,7 @@ func (n *node) start() (err error) {
 	n.Announce = n.owner.EnsureRecord
 	n.HostOf = func(_ context.Context, holder uint32) string { return fmt.Sprint("host", holder%3) }
 	n.collector = &collector.Collector{
-		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica, n.shardHistory}, Lists: recorder{w.bucket, n}, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
+		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica, n.shardHistory, &n.beforeRecord}, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
 		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},
 		Log:    slog.New(slog.DiscardHandler), Trouble: func() error { return nil },
 	}

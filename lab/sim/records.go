@@ -2,9 +2,7 @@ package sim
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
@@ -69,88 +67,21 @@ func (b *bucket) ReadRecords(_ context.Context, shard ids.Shard) ([]store.Record
 	return b.w.logOf(shard).withHead(records), nil
 }
 
-func (b *bucket) ReadDeleteList(_ context.Context, shard ids.Shard) (store.DeleteList, error) {
-	list := b.lists[shard]
-	if list.Version != "" && b.denies(recordDenied) {
-		list = store.DeleteList{}
-	}
-	b.w.sleep(b.w.delay())
-	if b.fails() {
-		return store.DeleteList{}, errStore
-	}
-	return list, nil
-}
-
-// A segment is a part of a list of deletions that would expire store.RequestLife after it was written.
-type segment struct {
-	serials []uint64
-	written time.Duration
-}
-
-// WriteSegment may take effect even when it returns an error. A segment's name is its index.
-func (b *bucket) WriteSegment(_ context.Context, shard ids.Shard, serials []uint64) (string, error) {
-	name := strconv.Itoa(len(b.segments))
-	b.w.logf("shard %d has deleted the serials %v, which are segment %s", shard, serials, name)
-	b.segments = append(b.segments, segment{serials, b.w.now})
-	b.w.sleep(b.w.delay())
-	if b.fails() {
-		return "", errStore
-	}
-	return name, nil
-}
-
-func (b *bucket) ReadSegment(_ context.Context, _ ids.Shard, name string) ([]uint64, error) {
-	b.w.sleep(b.w.delay())
-	if b.fails() {
-		return nil, errStore
-	}
-	index, err := strconv.Atoi(name)
-	return b.segments[index].serials, err
-}
-
-// RemoveOldSegments does nothing, because no schedule lasts until a segment has expired.
-func (b *bucket) RemoveOldSegments(context.Context, ids.Shard) error { return nil }
-
 type signingDateKey struct{}
 
-func (b recorder) Backdate(ctx context.Context, _ ids.Shard) context.Context {
-	return context.WithValue(ctx, signingDateKey{}, b.n.beforeRecord)
+func (b deleter) Backdate(ctx context.Context, _ ids.Shard) context.Context {
+	return context.WithValue(ctx, signingDateKey{}, *b.beforeRecord)
 }
 
-// checkSignature makes sure that a DELETE would expire before its layer's place on the list does (I6).
+// checkSignature makes sure that a DELETE is dated from before a record, from which a salvage counts its wait (I6).
 func (b *bucket) checkSignature(ctx context.Context, id ids.Layer) {
 	signed, backdated := ctx.Value(signingDateKey{}).(time.Duration)
 	if !backdated {
 		signed = b.w.now
 	}
-	list := b.lists[id.Shard]
-	if slices.Contains(list.Serials, id.Serial) {
-		return
+	if late := signed - b.lastRecordAt[id.Shard]; late > 0 {
+		b.w.breach("DELETE dated too late: that of %v is dated %v after the last record", id, late)
 	}
-	for _, name := range slices.Backward(list.Segments) {
-		index, _ := strconv.Atoi(name)
-		if s := b.segments[index]; slices.Contains(s.serials, id.Serial) {
-			if signed > s.written {
-				b.w.breach("DELETE outlasts the list: that of %v is dated %v after segment %s", id, signed-s.written, name)
-			}
-			return
-		}
-	}
-}
-
-// WriteDeleteList may take effect even when it returns an error.
-func (b *bucket) WriteDeleteList(_ context.Context, shard ids.Shard, list store.DeleteList) error {
-	b.w.sleep(b.w.delay())
-	if b.lists[shard].Version != list.Version {
-		return errStore
-	}
-	b.w.logf("shard %d may delete the serials %v", shard, list.Serials)
-	b.lists[shard] = store.DeleteList{Serials: list.Serials, Segments: list.Segments, Version: fmt.Sprint(b.w.step)}
-	b.w.sleep(b.w.delay())
-	if b.fails() {
-		return errStore
-	}
-	return nil
 }
 
 // A recorder is the bucket as one node's ownership.Owner sees it. It also dates that node's DELETEs.
@@ -185,6 +116,7 @@ func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.
 			}
 			w.logf("%s lands in bucket %d", value, i)
 			b.records[shard][i] = value
+			b.lastRecordAt[shard] = w.now
 			if old.Version == "" && sent < b.lastLanded[shard][i] {
 				b.revived[shard][i] = value
 			}

@@ -42,6 +42,11 @@ func EndReserve(tx *catalog.Tx, serial uint64, successorLost bool) (trashed bool
 	return trashed
 }
 
-func reservesHaveEnded(tx *catalog.Tx) bool {
-	return !tx.State.AwaitsBases() && tx.Count(schema.Table(schema.TableReserve), 1) == 0
+// NoteCleared records that the shard has no reserve left, and no list of deletions in the bucket.
+func NoteCleared(tx *catalog.Tx) {
+	if tx.State.Migrating() {
+		tx.State.Migration.Cleared = true
+	}
 }
+
+func isCleared(tx *catalog.Tx) bool { return tx.State.Migration.Cleared }

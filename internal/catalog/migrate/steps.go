@@ -22,7 +22,7 @@ var steps = pass{
 		drop('a'), drop('B'), drop('P'), drop('C'), drop('L'), // followed which writers were open, and where
 		{table: schema.TableSnapshot, visit: dateRelease},
 		drop('Y'), drop('y'), // had the snapshots to which a name could go back, and the last backup that had begun
-		{finish: reservesHaveEnded},
+		{finish: isCleared},
 	},
 }
 

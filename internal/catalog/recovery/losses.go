@@ -1,8 +1,6 @@
 package recovery
 
 import (
-	"math"
-
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -92,50 +90,9 @@ func markMissing(tx *catalog.Tx, id ids.Layer, f schema.Finding) {
 	}
 }
 
-// ReportDoomed records that an earlier history may still delete a layer's object. The layer counts
-// as missing whatever the store says, because the same DELETE could take a copy that is put back.
-func ReportDoomed(tx *catalog.Tx, id ids.Layer) {
-	l, err := tx.UsableLayer(id)
-	if err != nil || tx.State.Recovery.Scanned() || DoomedElsewhere(&tx.View, id) {
-		return
-	}
-	tx.UnmarkMissing(id)
-	markMissing(tx, id, schema.Finding{Size: l.Spec.Size, Doomed: true})
-}
-
-// Reprieve records an operator's word that no earlier history can delete anything any more. The
-// layers that one had doomed are then missing in the usual way, until their bytes have been read.
-func Reprieve(tx *catalog.Tx) {
-	for _, id := range MissingLayers(&tx.View, ids.Layer{}, math.MaxInt) {
-		if f, _ := FindingOf(&tx.View, id); f.Doomed {
-			f.Doomed = false
-			tx.PutRow(schema.MissingKey(id), &f)
-		}
-	}
-}
-
-// MayStillBeDeleted reports whether a layer must stay on the list of those for which a DELETE may
-// be on its way. It is only for a shard that has recovered and deletes. A layer that is alive there
-// was listed by a history that had lost the record, and so never deleted it.
-func MayStillBeDeleted(v *schema.View, id ids.Layer) bool {
-	l, found := v.LayerOrLink(id.Serial)
-	if !found {
-		return Unaccounted(v, id)
-	}
-	return l.State == schema.Condemned || DoomedElsewhere(v, id)
-}
-
-// DoomedElsewhere reports whether a layer is missing because an earlier history may still delete it.
-func DoomedElsewhere(v *schema.View, id ids.Layer) bool {
-	f, _ := FindingOf(v, id)
-	return f.Doomed
-}
-
 // ReportIntact records that a layer's bytes have been read, and are right.
 func ReportIntact(tx *catalog.Tx, id ids.Layer) {
-	if !DoomedElsewhere(&tx.View, id) {
-		tx.UnmarkMissing(id)
-	}
+	tx.UnmarkMissing(id)
 }
 
 // Damaged reports whether a layer is missing because its bytes could not be read.

@@ -42,14 +42,12 @@ type Finding struct {
 	// Accepted is set on a link's parent once an operator has accepted its loss. The link is given
 	// up only if the parent's own shard gives the parent up.
 	Accepted bool
-	// Doomed says that an earlier history may still delete the object, so no read can clear the finding.
-	Doomed bool
 }
 
 func (f *Finding) fields(c *codec) {
 	number(c, &f.FoundAt)
 	number(c, &f.Size)
-	c.flags(&f.Alarm, &f.Damaged, &f.Unanswered, &f.Accepted, &f.Doomed)
+	c.flags(&f.Alarm, &f.Damaged, &f.Unanswered, &f.Accepted) // Formats 9 and 10 had a fifth, which is ignored.
 }
 
 // CountOf returns the counter that a missing layer's finding belongs to.

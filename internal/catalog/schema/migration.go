@@ -8,13 +8,15 @@ type Migration struct {
 	After string // the last key that the next step has visited
 	// HasBases says that the head of every shard has named a base.
 	HasBases bool
+	// Cleared says that the reserves and the lists of deletions are gone.
+	Cleared bool
 }
 
 func (m *Migration) fields(c *codec) {
 	number(c, &m.From)
 	number(c, &m.Step)
 	c.text(&m.After)
-	c.flags(&m.HasBases)
+	c.flags(&m.HasBases, &m.Cleared)
 }
 
 // Migrating reports whether some rows may still be in an earlier format.
