@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -138,17 +137,12 @@ func (s storedHead) Overtaken() *raft.Commit {
 	}}
 }
 
-func (s storedHead) Claim(ctx context.Context, claim cluster.Claim) (err error) {
-	next := s.head
-	next.Group, next.End, next.Members = claim.Head.Group, claim.Head.End, claim.Head.Members
-	next.Writer = "" // No leader may take this head for one that it has made.
-	next.Tail = slices.Clone(next.Tail)
-	for index := s.head.End.Index + 1; index <= next.End.Index; index++ {
-		next.Tail = append(next.Tail, engine.Entry{At: engine.Position{Term: next.End.Term, Index: index}})
-	}
-	if next.Claim, err = json.Marshal(claim); err != nil {
+func (s storedHead) Claim(ctx context.Context, claim cluster.Claim) error {
+	account, err := json.Marshal(claim)
+	if err != nil {
 		return err
 	}
+	next := s.head.With(bucketlog.Claim{Group: claim.Head.Group, End: claim.Head.End, Members: claim.Head.Members, Account: account})
 	s.comparison.Conclude(ctx)
 	return s.archive.ReplaceHead(ctx, next, s.version)
 }

@@ -16,10 +16,14 @@ func (s *Shard) signer() (*ticket.Signer, error) {
 		return known, nil
 	}
 	view := s.Arbiter.Committed()
-	signer := ticket.NewSigner(view.State().Secret)
+	state := view.State()
 	if view.Err() != nil {
 		return nil, view.Err()
 	}
+	if err := state.Serving(); err != nil { // Another history may have another secret, and must not call a ticket invalid.
+		return nil, err
+	}
+	signer := ticket.NewSigner(state.Secret)
 	s.knownSigner.Store(signer)
 	return signer, nil
 }

@@ -34,7 +34,7 @@ func (w *world) ages() {
 	w.mix.favourLinks(w)
 	w.mix.Weights["fork"] = 10
 	w.freshLoads = true
-	w.replicated = w.chance(0.7)
+	w.chooseEngine(0.7)
 	w.bootstrap()
 	if w.template != nil {
 		w.grant(request{verb: publish, layer: w.template})

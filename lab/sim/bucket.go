@@ -35,7 +35,8 @@ type bucket struct {
 	lied    bool                  // it has answered "not found" for an object that it has
 
 	count        int // how many buckets have ownership records
-	records      [maxShards + 1][maxBuckets]string
+	records      [maxShards + 1][maxBuckets]store.Record
+	served       [maxShards + 1]bool // the shard has claimed a block, and is never founded again
 	claimed      map[blockClaim]bool
 	lastRecordAt [maxShards + 1]time.Duration
 
@@ -175,8 +176,7 @@ func (b *bucket) Exists(_ context.Context, id ids.Layer) (bool, error) {
 	return exists, nil
 }
 
-// A deleter is the bucket as one node's collector sees it. Once that node is turned off, its
-// DELETEs no longer take effect. A forced start is allowed to assume that.
+// A deleter is the bucket as one node's collector sees it. A node that is turned off sends no more DELETEs.
 type deleter struct {
 	*bucket
 	from         *replica

@@ -14,6 +14,7 @@ const operatorsPause = "paused by an operator"
 
 // A clientCall is a call from a client. Its serve function runs on the node and passes the reply to
 // the oracle. The argument asked is the moment at which this copy of the request arrived.
+// For a stale answer it is when the history was deposed, so the answer must have been right at some time since.
 type clientCall struct {
 	to    ids.Shard
 	what  func() string
@@ -23,7 +24,11 @@ type clientCall struct {
 // once sends a client call once. It returns the reason for its failure, or "" if it succeeded.
 func (w *world) once(e clientCall) api.Reason {
 	_, err := message[bool]{to: e.to, site: w.current.site, what: e.what, client: true, serve: func(n *node) (bool, error) {
-		return true, e.serve(n, moment(w.step))
+		asked := moment(w.step)
+		if w.mayBeStale(n.shardHistory) {
+			asked = n.shardHistory.deposed
+		}
+		return true, e.serve(n, asked)
 	}}.send(w)
 	return api.ReasonOf(err)
 }
@@ -57,10 +62,8 @@ func (w *world) register(h *holder) clientCall {
 		case h.name == "":
 			h.name = reply.Holder
 			w.oracle.holders = append(w.oracle.holders, h)
-			w.registered++
-			if w.early != nil && w.chance(0.8) {
-				w.spawn("client", 0, func() { w.keepTicket(h) })
-			}
+			w.note(&h.born)
+			w.offerTicket(h)
 		case h.name != reply.Holder:
 			w.failf("executed twice: %s was registered as %s, and then as %s", h.host, h.name, reply.Holder)
 		}
@@ -72,6 +75,7 @@ func (w *world) fence(h *holder) clientCall {
 	w.oracle.fenceAsked(h)
 	return clientCall{0, saying("FenceHost %s", h.name), func(n *node, _ moment) error {
 		_, err := n.FenceHost(context.Background(), &api.FenceHostRequest{Holder: h.name})
+		err = w.unlessStale(err, h.born)
 		if w.expect("FenceHost", err) {
 			w.note(&h.fenced)
 		}
@@ -85,7 +89,7 @@ func (w *world) end(r *ref) clientCall {
 	if w.ownershipChecker != nil {
 		w.ownershipChecker.endAsked[r.name] = true
 	}
-	release := &api.ReleaseRequest{Hold: r.name, Receipt: r.receipt, Durable: w.early != nil && w.chance(0.2)}
+	release := &api.ReleaseRequest{Hold: r.name, Receipt: r.receipt, Durable: w.chance(0.2)}
 	return clientCall{shardOf(r.name), saying("the end of %s", r.name), func(n *node, _ moment) (err error) {
 		if r.holder != nil {
 			_, err = n.Release(context.Background(), release)
@@ -93,9 +97,10 @@ func (w *world) end(r *ref) clientCall {
 		} else {
 			_, err = n.DeleteSnapshot(context.Background(), &api.DeleteSnapshotRequest{Snapshot: r.name})
 		}
+		isLost := r.holder != nil && !release.Durable && w.mayBeStale(n.shardHistory)
 		if reasonOf(err) == api.SnapshotNamed && r.nameAsked {
 			w.reach(refusedNamed)
-		} else if w.expect("the end of a reference", err) {
+		} else if w.expect("the end of a reference", err) && !isLost {
 			w.note(&r.ended)
 		}
 		return err
@@ -115,6 +120,7 @@ func (w *world) seal(l *layer) clientCall {
 	return clientCall{l.id.Shard, saying("Seal %s", l.name), func(n *node, asked moment) error {
 		uploaded := w.oracle.uploaded(l)
 		_, err := n.Seal(context.Background(), &api.SealRequest{Layer: l.name})
+		err = w.unlessStale(err, l.born)
 		switch reason := reasonOf(err); {
 		case err == nil:
 			w.oracle.inState(l, api.LayerState_LAYER_STATE_SEALED, asked)
@@ -130,6 +136,7 @@ func (w *world) seal(l *layer) clientCall {
 func (w *world) getLayer(l *layer) clientCall {
 	return clientCall{l.id.Shard, saying("GetLayer %s", l.name), func(n *node, asked moment) error {
 		reply, err := n.GetLayer(context.Background(), &api.GetLayerRequest{Layer: l.name})
+		err = w.unlessStale(err, l.born)
 		if reasonOf(err) == api.NotFound {
 			w.oracle.condemned(l, "GetLayer got not_found")
 		} else if w.expect("GetLayer", err) {
@@ -142,6 +149,7 @@ func (w *world) getLayer(l *layer) clientCall {
 func (w *world) getSnapshot(r *ref) clientCall {
 	return clientCall{shardOf(r.name), saying("GetSnapshot %s", r.name), func(n *node, asked moment) error {
 		reply, err := n.GetSnapshot(context.Background(), &api.GetSnapshotRequest{Snapshot: r.name})
+		err = w.unlessStale(err, r.born)
 		if reason := reasonOf(err); reason == api.NotFound || reason == api.SnapshotDeleted {
 			w.oracle.stands(r, false, asked)
 		} else if w.expect("GetSnapshot", err) {

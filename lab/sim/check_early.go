@@ -1,19 +1,23 @@
 package sim
 
 import (
+	"slices"
+
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// The earlyChecker keeps the oracle on while shards lose what they have not shipped. It tells the oracle which
-// early grants and releases are gone, and excuses nothing else. Even a lost grant goes on protecting its chain,
-// until its holder has had it made again or, if that has no ticket, until an operator gives it up.
+// The earlyChecker tells the oracle which early grants and releases a shard has lost. Even a lost grant goes on protecting
+// its chain, until its holder has had it made again or, if that has no ticket, until an operator gives it up.
+// Only one other thing is excused: a deposed history that could not reach the bucket gives stale reads, and its grants
+// do not protect callers with no ticket.
 type earlyChecker struct {
 	w *world
-	// noOperator says that every caller has a ticket or sets durable, and that no operator helps.
+	// noOperator says that every caller has a ticket or sets durable, and that no operator vouches.
 	noOperator bool
 	// forgotten has the tokens whose records were lost. A late copy of such a request is decided
-	// anew, and its sender takes no notice of the reply.
+	// anew, and its sender acts only on the first outcome.
 	forgotten map[ids.Token]bool
 	hasLost   [maxShards]bool
 }
@@ -24,95 +28,188 @@ func newEarlyChecker(w *world) *earlyChecker {
 
 // prepare decides how early a new request may be answered.
 func (e *earlyChecker) prepare(r *request) {
-	if e == nil {
-		return
-	}
 	r.ticket = r.holder.ticket
 	r.durable = e.w.chance(0.1) || e.noOperator && r.ticket == nil
 }
 
-// ignores reports whether the sender of a request takes no notice of a node's reply. One from
-// a group that has been replaced counts as none (B10).
-func (e *earlyChecker) ignores(r *request, n *node) bool {
-	if e == nil || r.verb == publish {
-		return false
-	}
-	if n.shardHistory.off && r.outcome == "" {
-		e.forgotten[r.token] = true
-	}
-	return e.forgotten[r.token]
+// mayBeStale reports whether a history may answer as if it had not been deposed.
+func (w *world) mayBeStale(c *shardHistory) bool {
+	hasMissedBucket := c.wasCutOff || !w.punctual
+	return c.deposed != 0 && w.answersEarly && hasMissedBucket
 }
 
-func (e *earlyChecker) hasForgotten(token ids.Token) bool { return e != nil && e.forgotten[token] }
+// unlessStale takes a not_found for no reply, if it is from a history that was deposed before its subject was made.
+func (w *world) unlessStale(err error, born moment) error {
+	cannotKnow := func(c *shardHistory) bool { return w.mayBeStale(c) && c.deposed < born }
+	if reasonOf(err) == api.NotFound && slices.ContainsFunc(w.current.sources, cannotKnow) {
+		return errNoReply
+	}
+	return err
+}
+
+// deposedSource returns when the first of the histories that have answered the present call was deposed, or 0.
+func (w *world) deposedSource() (first moment) {
+	for _, c := range w.current.sources {
+		if first == 0 || c.deposed.before(first) {
+			first = c.deposed
+		}
+	}
+	return first
+}
+
+// ignores reports whether the sender of a request takes no notice of a reply, because it has acted on another.
+func (e *earlyChecker) ignores(r *request) bool {
+	isOver := r.outcome != "" || r.expired != 0 || r.reusesToken
+	if !isOver || !e.w.answersEarly {
+		return false
+	}
+	if r.verb == publish {
+		return false
+	}
+	return e.forgotten[r.token] || e.w.deposedSource() != 0
+}
+
+// accepts reports whether the sender of a request acts on a grant, and is promised its protection.
+func (e *earlyChecker) accepts(r *request, hold *api.Hold, asked moment) bool {
+	w := e.w
+	for _, c := range w.current.sources {
+		if c.deposed.before(asked) && !w.mayBeStale(c) {
+			w.breach("answered after its deposition: %s has helped to grant %v", c.name, r)
+		}
+	}
+	if isOutdated := r.holder.learnGroups(hold.Settlement.GetProgress()); isOutdated {
+		w.reach(oldGroupRejected)
+		return false
+	}
+	if e.ignores(r) {
+		return false
+	}
+	deposed := w.deposedSource()
+	if deposed == 0 || !w.answersEarly {
+		return true
+	}
+	r.arrived = min(r.arrived, deposed)
+	if r.durable {
+		return true
+	}
+	e.forgotten[r.token] = true
+	return r.ticket != nil
+}
+
+// accepted follows the oracle's note of a grant, which may have been lost before its reply was sent.
+func (e *earlyChecker) accepted(r *request, hold *api.Hold) {
+	w := e.w
+	w.noteSettlement(r, hold.Settlement)
+	if r.made != nil && w.deposedSource() != 0 {
+		e.checkGrant(r, w.ownershipChecker.owners[shardOf(hold.Id)])
+		w.reachIf(r.lost, grantedByDeposed)
+	}
+}
 
 // mayOutlive reports whether a child may be deleted after its parent, because the hold of its tentative link was lost.
 func (e *earlyChecker) mayOutlive(child *layer) bool {
-	if e == nil || child.sealed != 0 {
+	if child.sealed != 0 {
 		return false
 	}
 	return child.id.Shard != child.parent.id.Shard && e.hasLost[child.parent.id.Shard]
 }
 
-// commitsLost is told that a history has been replaced by another, which has its commits only up to kept.
-func (e *earlyChecker) commitsLost(old *shardHistory, kept version, next *shardHistory) {
+// commitsLost is told that one history has written the head after another. All that only the old one has is lost from then on.
+func (e *earlyChecker) commitsLost(old, next *shardHistory) {
 	w := e.w
-	e.hasLost[old.id] = true
+	e.hasLost[old.id] = w.answersEarly
+	lost := lostTokens(old.ledger.commit, next.ledger.commit)
+	for _, r := range w.oracle.requests {
+		if lost[r.token] && !e.forgotten[r.token] {
+			e.tokenLost(r)
+		}
+		switch {
+		case r.made == nil, r.verb == publish:
+		case shardOf(r.made.name) == next.id:
+			e.checkGrant(r, next)
+		case r.layer != nil && r.layer.id.Shard == next.id:
+			r.linkLost = r.linkLost || !w.ownershipChecker.hasLinkHold(next, shardOf(r.made.name), r.layer.id)
+		}
+	}
+	for _, r := range w.oracle.refs {
+		if r.holder != nil && shardOf(r.name) == next.id {
+			e.checkRelease(r, next)
+		}
+	}
+}
+
+// lostTokens returns the tokens that one line of commits has recorded since it parted from another.
+func lostTokens(last, kept *commit) map[ids.Token]bool {
 	lost := map[ids.Token]bool{}
-	for c := old.ledger.commit; c != kept.commit; c = c.parent {
+	for c := last; c != nil && c.parent != nil && !kept.contains(c); c = c.parent {
 		for _, key := range c.keys {
-			_, had := kept.rows.Get(key)
+			_, had := c.parent.rows.Get(key)
 			if _, has := c.rows.Get(key); key[0] == schema.TableToken && has && !had {
 				lost[schema.Key(key).TokenAt(1)] = true
 			}
 		}
 	}
-	firstLost := kept.view(old.id).State().Serials.Next
-	for _, r := range w.oracle.requests {
-		if lost[r.token] && !e.forgotten[r.token] {
-			e.tokenLost(r)
-		}
-		if r.made == nil || r.verb == publish {
-			continue
-		}
-		if hold, _ := ids.ParseHold(r.made.name); hold.Shard == old.id && hold.Serial >= firstLost && !r.lost {
-			e.grantLost(r, next)
-		}
-	}
-	for _, r := range w.oracle.refs {
-		if r.holder != nil && shardOf(r.name) == old.id && !r.endShipped {
-			r.ended = 0 // A release is early too.
-		}
-	}
+	return lost
+}
+
+// mayBeEarly reports whether a request's success may leave before it is shipped.
+func (e *earlyChecker) mayBeEarly(r *request) bool {
+	return e.w.answersEarly && r.verb != publish && !r.durable
 }
 
 func (e *earlyChecker) tokenLost(r *request) {
-	wasEarly := r.made != nil && r.verb != publish && !r.durable
+	wasEarly := r.made != nil && e.mayBeEarly(r)
 	if r.outcome != "" && !wasEarly {
 		e.w.breach("acknowledged decision lost: %v got %s", r, r.outcome)
 	}
-	e.forgotten[r.token] = true
+	e.forgotten[r.token] = e.w.answersEarly && r.verb != publish
 }
 
-func (e *earlyChecker) grantLost(r *request, next *shardHistory) {
+// checkRelease notes that an early release has been lost, if so.
+func (e *earlyChecker) checkRelease(r *ref, owner *shardHistory) {
+	id, _ := ids.ParseHold(r.name)
+	_, live := owner.ledger.view(owner.id).LiveHold(id)
+	wasEarly := e.w.answersEarly && !r.endShipped
+	switch {
+	case r.ended == 0:
+	case live && !wasEarly:
+		e.w.breach("acknowledged decision lost: %s was released", r.name)
+	case live, wasEarly && !e.w.ownershipChecker.hasGranted(owner, id):
+		r.ended = 0
+	}
+}
+
+// checkGrant notes that a request's hold has been lost, if so.
+func (e *earlyChecker) checkGrant(r *request, owner *shardHistory) {
 	w := e.w
-	w.logf("%s is lost", r.made.name)
-	r.lost = true
-	if r.durable || r.settled {
+	id, _ := ids.ParseHold(r.made.name)
+	if r.again != nil || w.ownershipChecker.hasGranted(owner, id) {
+		return
+	}
+	if r.settled || !e.mayBeEarly(r) {
 		w.breach("acknowledged decision lost: %s was settled", r.made.name)
 	}
-	if l := r.layer; l != nil && l.id.Shard == next.id && !r.made.endAsked {
-		if stateIn(next.ledger.view(next.id), l.id) != schema.Sealed {
+	if l := r.layer; l != nil && l.id.Shard == owner.id && !r.made.endAsked {
+		if stateIn(owner.ledger.view(owner.id), l.id) != schema.Sealed {
 			w.breach("lost grant cannot be made again: %s needs %s, which is not sealed", r.made.name, l.name)
 		}
 	}
-	w.reachIf(r.verb == pin, pinLost)
-	if r.verb != add {
+	if r.lost {
 		return
 	}
-	w.reach(addLost)
+	w.logf("%s is lost", r.made.name)
+	r.lost = true
+	w.reachIf(r.verb == pin, pinLost)
+	if r.verb == add {
+		e.layersLost(r)
+	}
+}
+
+func (e *earlyChecker) layersLost(r *request) {
+	e.w.reach(addLost)
 	for _, l := range r.layers {
 		if l.sealed != 0 {
-			w.breach("seal lost: %s is gone", l.name)
+			e.w.breach("seal lost: %s is gone", l.name)
 		}
 		l.guards = 0
 		l.deleteConfirmed = true // It has no row, so only its object is left to delete.
@@ -121,17 +218,18 @@ func (e *earlyChecker) grantLost(r *request, next *shardHistory) {
 	r.made.layer = &layer{id: r.made.layer.id, name: r.made.layer.name, parent: r.layer}
 }
 
-// atRiskOn returns the references of callers with no ticket that a shard may have lost, or whose links' holds it may have lost.
-func (e *earlyChecker) atRiskOn(shard ids.Shard) (refs []*ref) {
+// lostByOthersOn returns the holds of callers with no ticket that a shard has lost, or whose links' holds it has lost.
+func (e *earlyChecker) lostByOthersOn(shard ids.Shard) (refs []*ref) {
 	for _, r := range e.w.oracle.requests {
-		if r.made == nil || r.made.endAsked || r.verb == publish {
+		if r.made == nil || r.made.endAsked {
 			continue
 		}
-		if r.durable || r.ticket != nil {
+		if r.ticket != nil || !e.mayBeEarly(r) {
 			continue
 		}
-		linked := r.layer != nil && r.layer.id.Shard == shard && shardOf(r.made.name) != shard
-		if r.lost || linked && e.w.doubting {
+		lostHold := r.lost && shardOf(r.made.name) == shard
+		lostLink := r.linkLost && r.layer.id.Shard == shard
+		if lostHold || lostLink {
 			refs = append(refs, r.made)
 		}
 	}

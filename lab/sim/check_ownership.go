@@ -21,10 +21,12 @@ type ownershipChecker struct {
 	endAsked map[string]bool
 	linkPins map[ids.Token][]*commit // the commits that granted each link's hold
 	tokens   map[ids.Hold]ids.Token
+	grants   map[ids.Hold][]*commit // the commits that granted or restored each hold
 
 	prepared map[string][]preparation // by epoch
 	landed   [maxBuckets][maxShards][]landing
-	replaced [maxShards]bool // a takeover has replaced a record
+	byRecord map[string]*commit       // what named has found
+	owners   [maxShards]*shardHistory // the last to have written each head, other than by a claim
 }
 
 // A commit is a vertex in the tree that all of a shard's histories form.
@@ -52,7 +54,7 @@ type landing struct {
 func newOwnershipChecker(w *world) *ownershipChecker {
 	return &ownershipChecker{
 		w: w, issued: map[string]bool{}, hosts: map[uint32]string{}, parents: map[ids.Layer]ids.Layer{},
-		tokens:   map[ids.Hold]ids.Token{},
+		tokens: map[ids.Hold]ids.Token{}, grants: map[ids.Hold][]*commit{}, byRecord: map[string]*commit{},
 		endAsked: map[string]bool{}, linkPins: map[ids.Token][]*commit{}, prepared: map[string][]preparation{},
 	}
 }
@@ -76,9 +78,13 @@ func (c *commit) issuedLayer(id ids.Layer) bool {
 
 // named returns the commit that prepared a record.
 func (r *ownershipChecker) named(value string) *commit {
+	if known := r.byRecord[value]; known != nil {
+		return known
+	}
 	record, _ := recovery.ParseRecord(value)
 	for _, p := range r.prepared[record.Epoch] {
 		if record.Number <= p.through {
+			r.byRecord[value] = p.commit
 			return p.commit
 		}
 	}
@@ -148,8 +154,9 @@ func (r *ownershipChecker) issue(c *shardHistory, was *schema.View, id string) {
 	switch {
 	case r.issued[id]:
 		w.breach("reused ID: %s is issued by %s, and was issued before", id, c.name)
-	case c.mustNotGrant:
-		w.breach("granted without the record: %s has started cold under a foreign record, and issues %s", c.name, id)
+	case c.gated: // These are the decisions that a deposed leader had not committed.
+	case c.shippedIn != c.ledger.coldStart:
+		w.breach("granted without the record: %s has written no head since its cold start, and issues %s", c.name, id)
 	case was.State().Ownership.Foreign:
 		w.breach("granted without the record: %s has read a foreign record, and issues %s", c.name, id)
 	case c.finalEpoch == c.ledger.guard.Epoch:
@@ -170,13 +177,13 @@ func (r *ownershipChecker) layerWritten(c *shardHistory, was, is *schema.View, s
 }
 
 func (r *ownershipChecker) snapshotWritten(c *shardHistory, was, is *schema.View, id ids.Snapshot) {
-	old, absent := was.Snapshot(id)
+	_, absent := was.Snapshot(id)
 	_, gone := is.Snapshot(id)
 	switch {
 	case absent != nil && gone == nil:
 		r.issue(c, was, id.String())
 	case absent == nil && gone != nil:
-		r.ended(id.String(), old.Head)
+		r.ended(id.String())
 	}
 }
 
@@ -194,19 +201,19 @@ func (r *ownershipChecker) holdWritten(c *shardHistory, was, is *schema.View, id
 	switch {
 	case stood == stands:
 	case stands && r.tokens[id] == hold.Token: // A receipt has restored it.
+		r.grants[id] = append(r.grants[id], c.ledger.commit)
 	case stands:
 		r.issue(c, was, id.String())
-		if r.w.doubting {
-			r.tokens[id] = hold.Token
-		}
+		r.tokens[id] = hold.Token
+		r.grants[id] = []*commit{c.ledger.commit}
 		if id.Holder == 0 {
 			r.linkPins[hold.Token] = append(r.linkPins[hold.Token], c.ledger.commit)
 		}
 	case id.Holder == 0:
 		r.linkReleased(is, old)
-	case r.w.early.hasForgotten(old.Token): // A receipt may end the second hold of its token. The oracle knows the first.
+	case r.w.early.forgotten[old.Token]: // A receipt may end the second hold of its token. The oracle knows the first.
 	case !slices.Contains(is.Fenced(0, maxSteps), id.Holder):
-		r.ended(id.String(), old.Layer)
+		r.ended(id.String())
 	}
 }
 
@@ -217,24 +224,30 @@ func (r *ownershipChecker) chain(head ids.Layer) (chain []ids.Layer) {
 	return chain
 }
 
-// ended checks that a reference has ended only because a client asked for that, or because an
-// operator accepted its loss (I13).
-func (r *ownershipChecker) ended(name string, head ids.Layer) {
-	if r.endAsked[name] {
-		return
-	}
-	if !r.w.operator.gaveUp(r.chain(head)) {
-		r.w.breach("dropped without acceptance: %s is gone, and no operator has given up a layer of its chain", name)
+// hasGranted reports whether a history has, or has had, a hold.
+func (r *ownershipChecker) hasGranted(c *shardHistory, id ids.Hold) bool {
+	return slices.ContainsFunc(r.grants[id], c.ledger.commit.contains)
+}
+
+// hasLinkHold reports whether a history has granted the hold of another shard's link to one of its layers.
+func (r *ownershipChecker) hasLinkHold(c *shardHistory, from ids.Shard, parent ids.Layer) bool {
+	pin, _ := recovery.PinOfLink(r.owners[from].ledger.view(from), parent)
+	return slices.ContainsFunc(r.linkPins[pin.Token], c.ledger.commit.contains)
+}
+
+// ended checks that a reference has ended only because a client asked for that (I13).
+func (r *ownershipChecker) ended(name string) {
+	if !r.endAsked[name] {
+		r.w.breach("reference lost: %s is dropped, and nobody asked for that", name)
 	}
 }
 
 // linkReleased checks the release of a link's hold. No history that contains its shard's ownership
-// record may still have that link (I15). The exception is after a takeover, when the old history
-// may finish what its record had allowed.
+// record may still have that link (I15).
 func (r *ownershipChecker) linkReleased(is *schema.View, hold schema.Hold) {
 	from := hold.Token.Shard()
 	sameLink := func(h recovery.LinkHold) bool { return h.Parent == hold.Layer && h.Token.Shard() == from }
-	if r.replaced[from] || stateIn(is, hold.Layer) >= schema.Condemned || slices.ContainsFunc(recovery.LinkHolds(is, 0, maxSteps), sameLink) {
+	if stateIn(is, hold.Layer) >= schema.Condemned || slices.ContainsFunc(recovery.LinkHolds(is, 0, maxSteps), sameLink) {
 		return
 	}
 	for _, c := range r.w.histories {
@@ -271,31 +284,29 @@ func (r *ownershipChecker) registered(v *schema.View) {
 	}
 }
 
-// stateWritten checks the order of a recovery. It may scan the bucket only after it has written its
-// ownership record (I15), and it may resume deletion only when no layer is missing (I13).
 func (r *ownershipChecker) stateWritten(c *shardHistory, before, now schema.State) {
 	w := r.w
 	w.reachIf(now.Ownership.Foreign, foreignNoticed)
 	w.reachIf(now.Losses.Alarms < before.Losses.Alarms, alarmEnded)
+	w.reachIf(before.InDoubt() && now.Ownership.ColdStart != before.Ownership.ColdStart, doubtInherited)
 	if now.Ownership.Foreign && c.mustKeepRecord {
 		w.breach("owner lost its record: %s had no rival that could win", c.name)
 	}
-	if now.InDoubt() && !before.InDoubt() && !c.mayPause && !w.keepsConfirmed {
+	if now.InDoubt() && !before.InDoubt() && !c.mayDoubt {
 		w.breach("needless doubt: %s has stopped cleanly, or its answers waited for the store", c.name)
 	}
 }
 
 // recordSent checks a write of the ownership record at the moment that it is sent, because it may
-// take effect at any time after that. It may replace only a record of its own history, or one that
-// an operator saw before ordering a takeover (I15).
-func (r *ownershipChecker) recordSent(n *node, bucket int, old, value string) {
+// take effect at any time after that. It may replace only a record of its own history (I15).
+func (r *ownershipChecker) recordSent(n *node, old, value string) {
 	w := r.w
 	c := n.shardHistory
 	this := r.named(value)
 	if record, _ := recovery.ParseRecord(value); record.Final {
 		c.finalEpoch = n.replica.epoch
 	}
-	r.requirePause(c, this, old)
+	r.requireDoubt(c, this, old)
 	hadOne := func(l landing) bool { return !l.first && this.contains(l.commit) }
 	switch {
 	case old != "" && !this.contains(r.named(old)):
@@ -305,48 +316,56 @@ func (r *ownershipChecker) recordSent(n *node, bucket int, old, value string) {
 	}
 }
 
-// requirePause checks a commit that replaces a record from before its cold start. Unless that record
+// requireDoubt checks a commit that replaces a record from before its cold start. Unless that record
 // is complete or final, or the engine has vouched for the start, the history may lack commits that
-// were answered, and must have paused (I15).
-func (r *ownershipChecker) requirePause(c *shardHistory, this *commit, old string) {
+// were answered, and must be in doubt (G9).
+func (r *ownershipChecker) requireDoubt(c *shardHistory, this *commit, old string) {
 	record, err := recovery.ParseRecord(old)
 	if err != nil || record.Complete || record.Final || !this.contains(r.named(old)) {
 		return
 	}
 	now := this.view(c.id).State()
 	then := r.named(old).view(c.id).State()
-	if !r.w.keptBetween(then.Ownership.ColdStart, now.Ownership.ColdStart) && now.WhyPaused() == "" && !now.InDoubt() {
-		r.w.breach("no pause: %s has started cold under %s, and may delete", c.name, old)
+	if !r.w.keptBetween(then.Ownership.ColdStart, now.Ownership.ColdStart) && !now.InDoubt() {
+		r.w.breach("no doubt: %s has started cold under %s, and may delete", c.name, old)
 	}
 }
 
-func (r *ownershipChecker) recordLanded(c *shardHistory, bucket int, old, value string) {
-	w := r.w
-	this := r.named(value)
-	landed := &r.landed[bucket][c.id]
-	if len(*landed) > 0 && !this.contains((*landed)[len(*landed)-1].commit) {
-		r.replaced[c.id] = true
-	} else {
-		w.reachIf(c.copied && !r.replaced[c.id], copyWon)
-	}
-	*landed = append(*landed, landing{this, old == ""})
+func (r *ownershipChecker) recordLanded(n *node, bucket int, isFirst bool, value string) {
+	w, c := r.w, n.shardHistory
+	r.landed[bucket][c.id] = append(r.landed[bucket][c.id], landing{r.named(value), isFirst})
 	if c.mustNotWin {
 		w.breach("copy won the record: %s has written %s, although its original runs", c.name, value)
 	}
+	if bucket != w.logOf(c.id).bucket() {
+		return
+	}
+	c.shippedIn = n.replica.coldStart
+	old := r.owners[c.id]
+	r.owners[c.id] = c
+	if old == nil || old == c {
+		return
+	}
+	if c.deposed != 0 {
+		w.breach("deposed history lives again: %s has written %s", c.name, value)
+	}
+	w.logf("%s has deposed %s", c.name, old.name)
+	w.reachIf(c.site != nil, copyWon)
+	w.reachIf(!old.off, deposedAlive)
+	w.note(&old.deposed)
+	w.early.commitsLost(old, c)
 }
 
 // deleteSent requires proof for a DELETE, in three parts:
 //
-//   - This history issued the layer, or it was an early grant that no history has shipped, or an operator gave the object up (I13).
+//   - This history issued the layer, or it was an early grant that no history has shipped (I13).
 //   - In every bucket, a record has named a commit of this history in which the layer is condemned.
 //   - No history that contains the record still has a reference to the layer (I15).
 func (r *ownershipChecker) deleteSent(c *shardHistory, id ids.Layer) {
 	w := r.w
 	history := c.ledger.commit
 	if !history.issuedLayer(id) && !r.wasLostUnshipped(id) {
-		if !w.operator.unaccounted[id] {
-			w.breach("deleted without acceptance: %s never issued %v, and sent a DELETE for it", c.name, id)
-		}
+		w.breach("deleted without acceptance: %s never issued %v, and sent a DELETE for it", c.name, id)
 	}
 	for bucket := range w.bucket.count {
 		if !r.covers(r.landed[bucket][c.id], history, id) {
@@ -389,20 +408,18 @@ func heads(c *shardHistory) (layers []ids.Layer) {
 	return layers
 }
 
-// protects reports whether a chain that owner refers to forbids deleter to delete a layer. There
-// are two exceptions, which docs/reference/guarantees.md lists: references that a takeover has cut
-// off, and a link whose hold was granted by another history of the parent's shard. A chain that
-// crosses several shards is checked one link at a time, through each link's hold.
+// protects reports whether a chain that owner refers to forbids deleter to delete a layer. A link whose early hold was lost
+// does not, so the oracle must judge that. A chain that crosses several shards is checked one link at a time, through each link's hold.
 func (r *ownershipChecker) protects(owner *shardHistory, chain []ids.Layer, deleter *shardHistory, id ids.Layer) bool {
 	at := slices.Index(chain, id)
-	if at < 0 || r.w.operator.gaveUp(chain) {
+	if at < 0 {
 		return false
 	}
 	first := slices.IndexFunc(chain[:at+1], func(l ids.Layer) bool { return l.Shard != owner.id })
 	if first < 0 {
-		return !r.replaced[id.Shard] || r.containsRecord(deleter)
+		return true
 	}
-	if r.replaced[owner.id] || slices.ContainsFunc(chain[first:at+1], func(l ids.Layer) bool { return l.Shard != id.Shard }) {
+	if slices.ContainsFunc(chain[first:at+1], func(l ids.Layer) bool { return l.Shard != id.Shard }) {
 		return false
 	}
 	pin, _ := recovery.PinOfLink(owner.ledger.view(owner.id), chain[first])

@@ -81,7 +81,7 @@ func (w *world) begin() {
 
 func (c *shardHistory) grants() bool {
 	state := c.state()
-	return state.Serving() == nil
+	return !c.gated && state.Serving() == nil
 }
 
 // makeTemplate makes a popular parent: a layer with so many children that its shard forwards the
@@ -151,7 +151,7 @@ func (w *world) join() {
 	if w.chance(0.7) {
 		// The shard joins once it has written its ownership record.
 		newest := w.shards[len(w.shards)-1].id
-		for end := w.now + maxSlow; w.bucket.records[newest][0] == "" && w.now < end; {
+		for end := w.now + maxSlow; w.bucket.records[newest][0].Data == nil && w.now < end; {
 			w.sleep(maxHop)
 		}
 		w.sleep(w.upTo(6 * maxHop))
@@ -325,7 +325,7 @@ func (w *world) fenceOne() {
 // knowing that it was deposed.
 func (w *world) failover() {
 	c := w.anyShard()
-	if c.off {
+	if c.off || c.gated {
 		return
 	}
 	old := c.leader()

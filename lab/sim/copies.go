@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // A site is a set of machines whose shards call each other. The original cluster's site is nil.
@@ -15,28 +17,27 @@ type site struct {
 	partial bool
 }
 
-// copies is the script of the family Copies, in which shards have several histories. Clients use
-// any of them, so the oracle only remembers what clients know, and the ownership checker decides
-// what is a violation.
+// copies is the script of the family Copies, in which shards have several histories. Clients use any of them.
 func (w *world) copies() {
-	w.withCopies(func() {
-		oneOf(w, (*world).twins, (*world).besideOriginal, (*world).rivals, (*world).rivals, (*world).rivals)(w)
-	})
+	w.withCopies(oneOf(w, w.twins, w.besideOriginal, w.rivals, w.rivals, w.rivals))
 }
 
 func (w *world) withCopies(script func()) {
-	w.replicated = w.chance(0.5)
-	w.ownershipChecker = newOwnershipChecker(w)
-	w.misled = true
-	w.freshLoads = true
-	w.mix.favourLosses(w)
+	w.chooseEngine(0.5)
+	w.expectLosses()
 	w.mix.distrustStore(w)
-	w.mix.Joins = false
 	w.mix.Weights["register"] = 4
 	script()
 	w.endFaults()
-	w.bucket.stuck = nil
 	w.eventually(w.unawareLoser)
+	if w.reached[recordDeleted] != 0 {
+		return // Only a salvage mends that.
+	}
+	w.keepOneCluster()
+	w.bucket.lied = false
+	w.fenceUnknownHolds()
+	w.resolveOpenCalls()
+	w.empty()
 }
 
 // twins creates two new clusters on one bucket. One of them must come to own every shard, with no
@@ -127,12 +128,12 @@ func (w *world) copyHealthyCluster() {
 	w.punctual = false
 }
 
-// rivals lets copies and old disks start, stop and take over, in any order.
+// rivals lets copies and old disks start and stop, in any order.
 func (w *world) rivals() {
 	w.bootstrap()
-	events := []func(){w.runCopy, w.runCopy, w.replaceDisks, w.restartSome, w.loseRecord}
+	events := []func(){w.runCopy, w.runCopy, w.rollBack, w.restartSome, w.loseRecord}
 	for range 1 + w.rand.IntN(2) {
-		w.client(w.upTo(w.mix.Span), oneOf(w, w.runCopy, w.runCopy, w.replaceDisks))
+		w.client(w.upTo(w.mix.Span), oneOf(w, w.runCopy, w.runCopy, w.rollBack))
 		for range w.rand.IntN(3) {
 			w.client(w.upTo(w.mix.Span), oneOf(w, events...))
 		}
@@ -140,17 +141,25 @@ func (w *world) rivals() {
 	}
 }
 
-// runCopy starts a copy of one shard or of all, beside the original.
+// runCopy starts a copy of one shard or of all beside the original, and some clients use it.
+// Sometimes the original is restarted, is down, or cannot reach the bucket meanwhile.
 func (w *world) runCopy() {
 	place := &site{partial: w.chance(0.5)}
-	originals := w.shards
+	originals := slices.Clone(w.shards)
 	if place.partial {
 		originals = []*shardHistory{w.anyShard()}
 	}
 	w.reachIf(place.partial && len(w.shards) > 1, copyOfOneShard)
 	age := oneOf(w, 1, 1, 10, 100)
 	stops := w.chance(0.2)
+	if w.chance(0.2) {
+		w.turnOff(oneOf(w, originals...))
+	}
+	outage := oneOf(w, 0, 0, w.upTo(w.mix.Span))
 	for _, c := range originals {
+		if outage > 0 {
+			w.cutOffFor(c, outage)
+		}
 		if stops {
 			w.writeFinalRecord(c)
 		}
@@ -160,26 +169,8 @@ func (w *world) runCopy() {
 		}
 	}
 	w.current.site = place
+	w.sleep(w.upTo(8 * w.period()))
 	w.purge()
-	w.sleep(w.upTo(w.mix.Span / 2))
-}
-
-// replaceDisks puts old or blank disks in the place of one shard's, or of all. The
-// engine knows that the shard has gone back only if a minority still has a log.
-func (w *world) replaceDisks() {
-	age := oneOf(w, 1, 10, 100, maxSteps)
-	blank := w.chance(0.15)
-	for _, old := range oneOf(w, slices.Clone(w.shards), []*shardHistory{w.anyShard()}) {
-		log := w.olderLog(old, age)
-		if blank {
-			log = newLedger().version
-			w.reach(allDisksBlank)
-		}
-		w.turnOff(old)
-		w.shards[old.id] = w.startCopy(old, nil, log, w.stall())
-	}
-	w.current.site = nil
-	w.sleep(w.upTo(maxSlow))
 }
 
 // olderLog returns a shard's rows as they were a random number of commits ago, and fewer than the
@@ -200,9 +191,8 @@ func (w *world) startCopy(original *shardHistory, at *site, log version, after t
 	c := w.newShardHistory(original.id)
 	c.name = fmt.Sprintf("copy%d-%d", len(w.histories), c.id)
 	c.site = at
-	c.copied = log.commit != nil
-	c.mayPause = w.replicated
-	c.ledger.version = log
+	c.mayDoubt = w.answersEarly
+	c.ledger.install(log)
 	if at != nil {
 		if !slices.Contains(w.sites, at) {
 			w.sites = append(w.sites, at)
@@ -212,7 +202,6 @@ func (w *world) startCopy(original *shardHistory, at *site, log version, after t
 	if w.chance(0.3) {
 		c.skew = w.skew(false)
 	}
-	c.mustNotGrant = w.ownershipChecker.lacksRecord(c)
 	w.logf("%s starts from commit %d of %s, which is at %d", c.name, log.index, original.name, original.ledger.index)
 	w.elect(c, after)
 	return c
@@ -220,12 +209,7 @@ func (w *world) startCopy(original *shardHistory, at *site, log version, after t
 
 func (w *world) turnOff(c *shardHistory) {
 	c.off = true
-	c.ledger.begin()
-	for _, n := range c.nodes {
-		n.replica.off = true
-		n.replica.cutOff = true
-		n.stop(errors.New("turned off"))
-	}
+	c.endProcesses(errors.New("turned off"))
 }
 
 // loseRecord deletes an ownership record from a bucket, as a careless person might.
@@ -233,11 +217,8 @@ func (w *world) loseRecord() {
 	shard := w.anyShard().id
 	bucket := w.rand.IntN(w.bucket.count)
 	w.logf("somebody deletes the record of shard %d from bucket %d", shard, bucket)
-	w.bucket.records[shard][bucket] = ""
+	w.bucket.records[shard][bucket] = store.Record{}
 	w.reach(recordDeleted)
-	for _, c := range w.histories {
-		c.mustNotGrant = c.mustNotGrant && c.id != shard // a catalog that never had a record may now create one
-	}
 }
 
 // unawareLoser describes a running history that has lost the ownership record and still grants, or

@@ -3,34 +3,22 @@ package sim
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
+	"time"
 
-	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/engine"
 )
 
 // earlyGrants is the script of the family EarlyGrants.
-func (w *world) earlyGrants() {
-	w.early = newEarlyChecker(w)
-	w.loseUnshippedCommits()
-}
+func (w *world) earlyGrants() { w.loseUnshippedCommits(false) }
 
 // doubts is the script of the family Doubts.
-func (w *world) doubts() {
-	w.early = newEarlyChecker(w)
-	w.doubting = true
-	w.early.noOperator = w.chance(0.7)
-	w.loseUnshippedCommits()
-}
+func (w *world) doubts() { w.loseUnshippedCommits(true) }
 
-func (w *world) loseUnshippedCommits() {
-	w.replicated = true
-	w.ownershipChecker = newOwnershipChecker(w)
-	w.freshLoads = true
-	w.mix.favourLosses(w)
-	w.mix.Joins = false
-	w.mix.Weights["pause"] = 0
+func (w *world) loseUnshippedCommits(noOperator bool) {
+	w.chooseEngine(1)
+	w.expectLosses()
+	w.early.noOperator = noOperator
 	w.mix.Weights["restore"] = 10
 	w.mix.Faults = oneOf(w, w.mix.Faults, faults{Repeat: w.mix.Faults.Repeat})
 	w.bucket.count = oneOf(w, 1, 1, maxBuckets)
@@ -41,47 +29,7 @@ func (w *world) loseUnshippedCommits() {
 		}
 		w.work()
 	}
-	w.endFaults()
-	w.eventually(w.stillRecovering)
-	w.early.checkHoldsExist()
-
-	// A token whose record was lost may have made a second hold, of which no client knows. Only a fence ends that.
-	var fences []clientCall
-	for _, h := range w.oracle.holders {
-		fences = append(fences, w.fence(h))
-	}
-	w.retryUntilAnswered(fences...)
-	w.resolveOpenCalls()
-	w.empty()
-}
-
-// stillRecovering is needsOperator for a cluster that has lost commits. If it may need an operator, it gets one.
-func (w *world) stillRecovering() string {
-	for _, c := range w.shards {
-		w.vouch(c)
-	}
-	for _, c := range w.shards {
-		if state := c.state(); state.InDoubt() || state.Ownership.ColdStart != c.ledger.coldStart {
-			return fmt.Sprintf("no progress: shard %d is still in doubt", c.id)
-		}
-	}
-	return w.needsOperator()
-}
-
-// vouch is an operator who stops whatever runs under the early grants of callers with no ticket, and then resumes
-// deletion. The call does not cross the network, where a late copy of it could end a later pause too.
-func (w *world) vouch(c *shardHistory) {
-	n := c.leader()
-	state := c.state()
-	needed := state.Doubt.NeedsOperator
-	if w.early.noOperator || !needed || !n.serving {
-		return
-	}
-	for _, r := range w.early.atRiskOn(c.id) {
-		end := w.end(r)
-		w.client(0, func() { w.try(end) })
-	}
-	_, _ = n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{UncleanStop: true})
+	w.recoverAndEmpty()
 }
 
 func (w *world) cutSomePower() {
@@ -125,7 +73,8 @@ func (w *world) stackDrafts() {
 }
 
 func (w *world) afterLoss() {
-	w.sleep(w.upTo(2 * maxSlow))
+	w.sleep(w.upTo(3 * maxSlow))
+	w.recoverAll()
 	for range 3 {
 		w.client(w.upTo(maxSlow), w.retry)
 	}
@@ -136,10 +85,16 @@ func (w *world) afterLoss() {
 	}
 }
 
-// stopShipping makes every later write of a history's head fail.
+// stopShipping makes every later request for a history's records fail.
 func (w *world) stopShipping(c *shardHistory) {
-	log := w.logOf(c.id)
-	log.fenced = append(log.fenced, c)
+	w.logf("%s is cut off from the bucket", c.name)
+	c.noBucket, c.wasCutOff = true, true
+}
+
+func (w *world) cutOffFor(c *shardHistory, d time.Duration) {
+	w.stopShipping(c)
+	w.lastDue = max(w.lastDue, w.now+d)
+	w.after(d, func() { c.noBucket = false })
 }
 
 // A tail is the commits that a deposed leader has in its log, and that no other replica has.
@@ -208,35 +163,30 @@ func (w *world) forkLog() {
 
 // regroup replaces a history with one that has all that it has shipped, and perhaps no more.
 func (w *world) regroup(old *shardHistory, t *tail) {
-	if old.off {
+	if old != w.shards[old.id] {
+		old.noBucket = false
 		return
 	}
 	w.turnOff(old)
-	w.stopShipping(old)
-	kept, _ := w.logOf(old.id).checkWhole()
-	shipped := kept.log.End()
-	tailWins := t != nil && t.base != nil && !t.base.log.End().Before(shipped)
+	head, _, err := w.logOf(old.id).archive().ReadHead(context.Background())
 	switch {
-	case tailWins:
-		kept = *t.base
-	case w.chance(0.5):
-		choices := []version{old.ledger.version}
-		for c := old.ledger.commit; c != nil && !c.log.End().Before(shipped); c = c.parent {
-			choices = append(choices, c.version)
-		}
-		kept = oneOf(w, choices...)
-		w.reach(oldDisksRegrouped)
-	default:
-		w.reach(emptyDisksRegrouped)
-	}
-	c := w.startCopy(old, nil, kept, w.stall())
-	w.shards[old.id] = c
-	if tailWins {
-		w.reach(tailWon)
-		c.ledger.begin()
+	case err != nil:
+		w.recoverShard(old.id)
+	case t != nil && t.base != nil:
+		w.reachIf(!t.base.log.End().Before(head.End), tailWon)
+		c := w.replaceDisksOf(old.id, *t.base)
 		for _, batch := range t.batches {
 			_ = c.ledger.apply(c.ledger.guard, batch)
 		}
+	case w.chance(0.5):
+		choices := []version{old.ledger.version}
+		for c := old.ledger.commit; c != nil && !c.log.End().Before(head.End); c = c.parent {
+			choices = append(choices, c.version)
+		}
+		w.replaceDisksOf(old.id, oneOf(w, choices...))
+		w.reach(oldDisksRegrouped)
+	default:
+		w.recoverShard(old.id)
+		w.reach(emptyDisksRegrouped)
 	}
-	w.early.commitsLost(old, kept, c)
 }

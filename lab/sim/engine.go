@@ -39,6 +39,14 @@ func newLedger() ledger {
 	return ledger{version: version{rows: btree.NewMap[string, []byte](degree)}}
 }
 
+// install replaces the rows and the log.
+func (l *ledger) install(v version) {
+	l.version = v
+	l.guard = v.point().Guard
+}
+
+func (v version) point() engine.Point { return v.log.View(v.rows).Point() }
+
 func (l *ledger) begin() uint64 {
 	l.guard = engine.Guard{Epoch: l.guard.Epoch + 1}
 	l.log = l.log.Begin(l.coldStart, l.guard.Epoch)
@@ -89,7 +97,7 @@ type replica struct {
 	ledger *ledger
 	seen   version
 	cutOff bool          // it learns only of its own commits
-	off    bool          // its node was turned off, as before a forced start
+	off    bool          // its node was turned off, so nothing that it has begun takes effect
 	landed time.Duration // when its last commit takes effect
 	tail   *tail         // if it is set, its commits may be stranded
 
@@ -158,7 +166,11 @@ func (r *replica) Voters() int { return 1 }
 func (r *replica) Begin(context.Context) (uint64, error) {
 	r.w.sleep(r.w.hop())
 	if r.w.chance(r.w.faults.CommitFails) {
-		r.w.after(r.w.late(), func() { r.ledger.begin() })
+		r.w.after(r.w.late(), func() {
+			if !r.off {
+				r.ledger.begin()
+			}
+		})
 		return 0, errTimeout
 	} else if r.off {
 		return 0, errTimeout
@@ -180,6 +192,10 @@ func (r *replica) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 	var err error
 	var made version
 	land := func() {
+		if r.off {
+			err = errTimeout
+			return
+		}
 		err = r.ledger.apply(guard, batch)
 		if err != nil {
 			w.reach(commitStale)

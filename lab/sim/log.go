@@ -14,7 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
-// logSettings are those of every shipper in a schedule. The zero value stands for the product's.
+// logSettings are those of every shipper in a schedule. The zero value stands for nearly the product's.
 type logSettings struct {
 	Sizes           shipper.Sizes
 	BaseEvery, Keep time.Duration
@@ -22,13 +22,10 @@ type logSettings struct {
 
 // A shardLog is what the bucket has of one shard's log. It takes the place of store.Log.
 type shardLog struct {
-	w     *world
-	shard ids.Shard
-	// heads has every head that was sent, by its record. The bucket's records say which one is there.
-	heads   map[string][]byte
+	w       *world
+	shard   ids.Shard
 	objects map[string]logObject
 	used    map[string][]byte // what was ever sent under each name
-	fenced  []*shardHistory   // their writes of records no longer land
 	checker logChecker
 }
 
@@ -39,7 +36,7 @@ type logObject struct {
 
 func (w *world) logOf(shard ids.Shard) *shardLog {
 	if w.logs[shard] == nil {
-		w.logs[shard] = &shardLog{w: w, shard: shard, heads: map[string][]byte{}, objects: map[string]logObject{}, used: map[string][]byte{}}
+		w.logs[shard] = &shardLog{w: w, shard: shard, objects: map[string]logObject{}, used: map[string][]byte{}}
 	}
 	return w.logs[shard]
 }
@@ -49,6 +46,7 @@ func (n *node) newShipper() *shipper.Shipper {
 	settings := w.logSettings
 	if settings == (logSettings{}) {
 		settings = logSettings{Sizes: shipper.DefaultSizes, BaseEvery: 24 * time.Hour, Keep: 24 * time.Hour}
+		settings.Sizes.Segment = 6 << 10 // Each head compresses all its entries again, which would take a fifth of the time.
 	}
 	log := w.logOf(n.shardHistory.id)
 	s := shipper.New(shipper.Options{
@@ -74,16 +72,22 @@ func (l *shardLog) Key(name string) string { return name }
 
 func (l *shardLog) ReadHead(context.Context) ([]byte, string, error) {
 	record := l.w.bucket.records[l.shard][l.bucket()]
-	if record == "" {
+	if record.Data == nil {
 		return nil, "", bucketlog.ErrMissing
 	}
-	if l.heads[record] == nil {
-		return []byte(record), record, nil
+	if record.Head == nil {
+		return record.Data, record.Version, nil
 	}
-	return l.heads[record], record, nil
+	return record.Head, record.Version, nil
 }
 
-// ReplaceHead fails, because only WriteRecords writes heads here.
+func (l *shardLog) hasBase() bool {
+	head, _, _ := l.archive().ReadHead(context.Background())
+	_, found := head.Base()
+	return found
+}
+
+// ReplaceHead fails, because only a recorder writes heads here.
 func (l *shardLog) ReplaceHead(context.Context, []byte, string) error { return errStore }
 
 func (l *shardLog) Read(_ context.Context, name string) ([]byte, error) {
@@ -92,19 +96,6 @@ func (l *shardLog) Read(_ context.Context, name string) ([]byte, error) {
 		return nil, bucketlog.ErrMissing
 	}
 	return object.data, nil
-}
-
-// recordOf remembers a head that is about to be sent, and returns its record.
-func (l *shardLog) recordOf(head []byte) []byte {
-	record := store.RecordIn(head, "")
-	l.heads[string(record.Data)] = record.Head
-	return record.Data
-}
-
-// withHead adds the head to the record of the log's bucket.
-func (l *shardLog) withHead(records []store.Record) []store.Record {
-	records[l.bucket()].Head = l.heads[string(records[l.bucket()].Data)]
-	return records
 }
 
 // request runs a write. One that fails may have been lost, may have taken effect, or may do so much later.
@@ -154,14 +145,21 @@ func (l *shardLog) List(_ context.Context, after string) (objects []s3.Object, m
 	return objects[:min(page, len(objects))], len(objects) > page, nil
 }
 
+// Delete may land late even after the faults have ended, because that is when most logs are trimmed.
 func (l *shardLog) Delete(_ context.Context, names []string) error {
-	return l.request(func(late bool) {
-		l.w.logf("%v of shard %d are deleted", names, l.shard)
-		l.w.reach(logTrimmed)
-		l.w.reachIf(late, logTrimmedLate)
+	w := l.w
+	remove := func(late bool) {
+		w.logf("%v of shard %d are deleted", names, l.shard)
+		w.reach(logTrimmed)
+		w.reachIf(late, logTrimmedLate)
 		for _, name := range names {
 			delete(l.objects, name)
 		}
 		l.checkWhole()
-	})
+	}
+	if w.chance(w.mix.Faults.RecordLost) {
+		w.after(w.upTo(maxLate), func() { remove(true) })
+		return errStore
+	}
+	return l.request(remove)
 }

@@ -23,8 +23,9 @@ type message[R any] struct {
 }
 
 type reply[R any] struct {
-	value R
-	err   error
+	value   R
+	err     error
+	sources []*shardHistory
 }
 
 // send makes the call and waits for its outcome. The request and the reply may each be lost or
@@ -46,6 +47,9 @@ func (m message[R]) send(w *world) (R, error) {
 			m.deliver(w, w.chance(0.5), done)
 		}
 	})
+	if t := w.current; t.sources != nil {
+		t.sources = append(t.sources, r.sources...)
+	}
 	return r.value, r.err
 }
 
@@ -61,11 +65,17 @@ func (m message[R]) deliver(w *world, late bool, done func(reply[R])) {
 		r := reply[R]{err: errNoReply}
 		if n := w.route(m.site, m.to); n != nil {
 			w.current.name = n.name
+			w.current.host = n.shardHistory
+			w.current.sources = []*shardHistory{n.shardHistory}
+			if w.now < n.shardHistory.frozenUntil {
+				w.sleep(0) // The call waits in its socket.
+			}
 			m.log(w, "gets", nil)
 			r.value, r.err = m.serve(n)
 			if r.err != nil {
 				r = reply[R]{err: shard.Explain(r.err)}
 			}
+			r.sources = w.current.sources
 			m.log(w, "answers", r.err)
 		}
 		if w.chance(w.faults.Lose) {
@@ -100,6 +110,9 @@ func (m message[R]) log(w *world, verb string, err error) {
 func (w *world) route(from *site, to ids.Shard) *node {
 	c := w.historyFor(from, to)
 	if c == nil {
+		return nil
+	}
+	if w.now < c.frozenUntil && w.chance(0.7) {
 		return nil
 	}
 	n := c.leader()
@@ -156,7 +169,7 @@ func post[R any](p peers, to ids.Shard, what func() string, serve func(*node) (R
 	if p.n.stopped {
 		return none, errNoReply
 	}
-	return message[R]{to: to, site: p.n.shardHistory.site, what: what, serve: serve}.send(p.n.w)
+	return message[R]{to: to, site: p.n.shardHistory.site, what: what, serve: trapped(p.n, to, what, serve)}.send(p.n.w)
 }
 
 func (p peers) AddForwarded(_ context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {

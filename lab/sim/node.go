@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/shard"
+	"github.com/tidemark/tidemark/internal/shipper"
 )
 
 // A shardHistory is one history of a shard: a sequence of commits, and the nodes that believe they
@@ -32,14 +33,26 @@ type shardHistory struct {
 	skew   time.Duration // how far the leader's wall clock is from the true time
 	nodes  []*node       // the last is the one that should lead
 
+	gated     bool   // it must begin a group before it commits again
+	loads     bool   // a recovery loads it from the bucket for that
+	claimed   bool   // its group began with a claim
+	keptSince uint64 // the group for whose commits the engine vouches at the next start, or 0
+
+	noBucket, wasCutOff bool // it cannot reach its records, or could not at some time
+	frozenUntil         time.Duration
+
 	// The ownership checker uses the rest.
-	copied         bool   // it began with another history's rows
-	mustNotGrant   bool   // it began under a foreign record, and no operator has ordered a takeover
+	deposed        moment // when another history wrote the head after it
+	shippedIn      uint64 // the last group in which it has written the head
 	mustKeepRecord bool   // no other history may replace its ownership record
-	mustNotWin     bool   // it may never write the ownership record
-	mayPause       bool   // it has stopped uncleanly while its answers did not wait for the store
+	mustNotWin     bool   // it may never write the head
+	mayDoubt       bool   // it has stopped uncleanly while its answers did not wait for the store
 	finalEpoch     uint64 // the last epoch that has sent a final record
 }
+
+func (c *shardHistory) state() schema.State { return c.ledger.view(c.id).State() }
+
+func (c *shardHistory) isForeign() bool { return c.state().Ownership.Foreign }
 
 // A node is one epoch of a shard. It has the parts that package node puts together in the product,
 // and it takes the place of arbiter.Loop itself.
@@ -61,6 +74,7 @@ type node struct {
 	beforeRecord time.Duration
 
 	serving, stopped bool
+	missedPoll       bool
 	cutDue           bool
 	inFlight         []*arbiter.Group
 
@@ -82,9 +96,7 @@ func (w *world) addShard() {
 }
 
 func (w *world) newShardHistory(id ids.Shard) *shardHistory {
-	c := &shardHistory{id: id, name: fmt.Sprint("shard", id), ledger: newLedger()}
-	w.coldStarts++
-	c.ledger.coldStart = w.coldStarts
+	c := &shardHistory{id: id, name: fmt.Sprint("shard", id), ledger: newLedger(), gated: true}
 	c.ledger.committed = func(before version, keys []string) {
 		if w.ownershipChecker != nil {
 			w.ownershipChecker.committed(c, before, slices.Clone(keys))
@@ -111,7 +123,12 @@ func (w *world) elect(c *shardHistory, after time.Duration) {
 	n := &node{w: w, name: fmt.Sprintf("%s.%d", c.name, len(c.nodes)), shardHistory: c, replica: replica{w: w, ledger: &c.ledger}}
 	c.nodes = append(c.nodes, n)
 	w.spawn(n.name, after, func() {
-		if err := n.start(); err != nil {
+		w.current.host = c
+		if err := n.start(); errors.Is(err, errStuck) {
+			w.reach(stuckAtGate)
+			w.logf("%v", err)
+			w.turnOff(c)
+		} else if err != nil {
 			n.stop(err)
 		}
 	})
@@ -121,6 +138,14 @@ func (n *node) start() (err error) {
 	w := n.w
 	id := n.shardHistory.id
 	ctx := context.Background()
+	if c := n.shardHistory; c.gated {
+		if err := n.passGate(); err != nil {
+			return err
+		}
+		if c.keptSince != 0 {
+			w.vouched[c.ledger.coldStart] = c.keptSince
+		}
+	}
 	n.witnessed = w.now
 	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly, CachedRows: 16}
 	n.order, err = arbiter.Begin(ctx, &n.replica, settings)
@@ -132,6 +157,7 @@ func (n *node) start() (err error) {
 	n.owner = ownership.New(ownership.Options{
 		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Clock: n, Log: slog.New(slog.DiscardHandler),
 		Period: w.period(), Spacing: w.period() / 10, Epoch: n.name, EndEpoch: n.stop,
+		Claimed: n.shardHistory.claimed, AwaitPoll: n.awaitPoll,
 		Shipper: n.newShipper(), AnswerSpacing: 40 * time.Millisecond,
 		WaitsForStore: func() bool { return !w.replicated }, Await: n.awaitClosed,
 		// Most claims leave out nothing, so that chance does not hide a claim that is not exclusive.
@@ -145,6 +171,11 @@ func (n *node) start() (err error) {
 		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},
 		Log:    slog.New(slog.DiscardHandler), Trouble: func() error { return nil },
 	}
+	if w.upgraded[id] {
+		if err := n.MigrateBeforeServing(ctx); err != nil {
+			return err
+		}
+	}
 	if err := n.Start(ctx, w.mix.Shards); err != nil {
 		return err
 	}
@@ -156,7 +187,10 @@ func (n *node) start() (err error) {
 	w.logf("serves")
 	n.serving = true
 	tasks := slices.Concat(n.Tasks(w.mix.Sizes.Batch), n.collector.Tasks())
-	if w.doubting {
+	if w.upgraded[id] {
+		tasks = append(tasks, n.Migration(), n.FinishUpgrade(w.bucket, n.collector.Log))
+	}
+	if w.ownershipChecker != nil { // In other schedules these tasks would never find any work.
 		tasks = append(tasks, n.DoubtTasks(w.mix.Sizes.Batch)...)
 	}
 	tasks = append(tasks, n.sandboxTasks()...)
@@ -311,6 +345,7 @@ func (n *node) cut() {
 // complete waits for the groups in flight, and answers their callers. A deposed node keeps running
 // after a failed commit, as one would that froze before it could notice.
 func (n *node) complete() {
+	n.w.current.host = n.shardHistory
 	for len(n.inFlight) > 0 {
 		n.order.Complete(n.inFlight[0], n.inFlight[0].Wait())
 		n.inFlight = n.inFlight[1:]
@@ -326,8 +361,12 @@ func (n *node) complete() {
 func (n *node) repeat(c task.Task) {
 	w := n.w
 	w.current.turn = &n.turn
+	w.current.host = n.shardHistory
 	for w.sleep(0); !n.stopped; {
 		interval, err := c.Step(context.Background())
+		if errors.Is(err, shipper.ErrSuperseded) {
+			n.watchHead()
+		}
 		if !n.keepsItsInterval(c, err) && (interval >= 50*time.Millisecond || err != nil) {
 			interval += w.pace/2 + w.upTo(w.pace)
 			if err == nil && n.mostlyIdle(c) {
@@ -341,7 +380,7 @@ func (n *node) repeat(c task.Task) {
 				n.pausing = append(n.pausing, s)
 				w.after(interval, func() { s.notifier = nil })
 			}
-			n.pausing = slices.DeleteFunc(n.pausing, (*sleeper).over)
+			n.wakeSleepers()
 		})
 	}
 }
@@ -380,6 +419,8 @@ func (n *node) keepsItsInterval(c task.Task, err error) bool {
 	}
 	return err == nil && n.w.freshLoads && c.Name == "compare loads"
 }
+
+func (n *node) wakeSleepers() { n.pausing = slices.DeleteFunc(n.pausing, (*sleeper).over) }
 
 // over wakes the sleeper if its notifier has fired, and reports whether it has stopped sleeping.
 func (s *sleeper) over() bool {

@@ -48,7 +48,9 @@ type holder struct {
 	name, host string
 	fenceAsked bool
 	fenced     moment // when FenceHost replied
+	born       moment
 	ticket     []byte
+	groups     [maxShards]uint64 // the latest of each shard that it has heard of
 }
 
 // A pauseState is what an operator can know about whether a shard's collector is paused.
@@ -66,6 +68,7 @@ type layer struct {
 	parent   *layer
 	children []*layer
 	depth    int
+	born     moment
 
 	guards          int    // references in force on it or on its descendants
 	dropped         moment // when it last lost one of those references
@@ -78,15 +81,15 @@ type layer struct {
 // A ref is a hold or a snapshot. It is in force from its grant until somebody asks for its end,
 // whether or not that request arrives.
 type ref struct {
-	name       string
-	layer      *layer
-	holder     *holder // nil for a snapshot
-	labels     map[string]string
-	nameAsked  bool
-	endAsked   bool
-	ended      moment
-	endShipped bool // a durable release has been answered
-	receipt    []byte
+	name        string
+	layer       *layer
+	holder      *holder // nil for a snapshot
+	labels      map[string]string
+	nameAsked   bool
+	endAsked    bool
+	born, ended moment
+	endShipped  bool // a durable release has been answered
+	receipt     []byte
 }
 
 func newOracle(w *world) *oracle {
@@ -98,7 +101,7 @@ func (o *oracle) newLayer(name string, spec *api.LayerSpec, parent *layer) *laye
 	if err != nil || o.byID[id] != nil {
 		o.w.failf("reused ID: %q is not a new layer", name)
 	}
-	l := &layer{id: id, name: name, spec: spec, parent: parent, depth: 1, deleteConfirmed: o.unnamed[id]}
+	l := &layer{id: id, name: name, spec: spec, parent: parent, depth: 1, born: moment(o.w.step), deleteConfirmed: o.unnamed[id]}
 	if parent != nil {
 		l.depth = parent.depth + 1
 		parent.children = append(parent.children, l)
@@ -112,7 +115,7 @@ func (o *oracle) newRef(name string, head *layer, h *holder) *ref {
 	if o.refNames[name] != nil {
 		o.w.failf("reused ID: %s was granted to two tokens", name)
 	}
-	r := &ref{name: name, layer: head, holder: h, endAsked: h != nil && h.fenceAsked}
+	r := &ref{name: name, layer: head, holder: h, born: moment(o.w.step), endAsked: h != nil && h.fenceAsked}
 	o.refs = append(o.refs, r)
 	o.refNames[name] = r
 	for l := head; l != nil && !r.endAsked; l = l.parent {
@@ -185,9 +188,6 @@ func (o *oracle) deleteSent(from *shardHistory, id ids.Layer) {
 		return // no reply ever named it
 	}
 	l.deletedBy = append(l.deletedBy, from)
-	if o.w.keepsConfirmed && l.guards > 0 {
-		o.w.breach("protected layer condemned: %s is held or published, but a DELETE was sent for it", l.name)
-	}
 	o.condemned(l, "a DELETE was sent for it")
 	for _, child := range l.children {
 		if !child.deleteConfirmed && !o.w.early.mayOutlive(child) {

@@ -2,7 +2,7 @@ package sim
 
 import (
 	"context"
-	"slices"
+	"strconv"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
@@ -20,7 +20,12 @@ type blockClaim struct {
 	block uint64
 }
 
-func (b *bucket) recordsOf(shard ids.Shard) []string { return b.records[shard][:b.count] }
+func (b *bucket) recordsOf(shard ids.Shard) (values []string) {
+	for _, record := range b.records[shard][:b.count] {
+		values = append(values, string(record.Data))
+	}
+	return values
+}
 
 func (b *bucket) Generation() int { return 0 }
 
@@ -29,18 +34,10 @@ func (b *bucket) Buckets() int { return b.count }
 // NoteMissing does nothing, because no simulated node has other buckets than the rest.
 func (b *bucket) NoteMissing(ids.Shard, bool) {}
 
-func (b *bucket) Founded(_ context.Context, shard ids.Shard) (bool, error) {
-	founded := b.records[shard][b.w.logOf(shard).bucket()] != ""
-	b.w.sleep(b.w.stall())
-	if b.fails() {
-		return false, errStore
-	}
-	return founded, nil
-}
-
 // ClaimSerials may claim a block even when it returns an error.
 func (b *bucket) ClaimSerials(_ context.Context, shard ids.Shard, lowest uint64) (uint64, error) {
 	b.w.sleep(b.w.delay())
+	b.served[shard] = true
 	claim := blockClaim{shard, lowest}
 	for b.claimed[claim] {
 		claim.block++
@@ -53,18 +50,18 @@ func (b *bucket) ClaimSerials(_ context.Context, shard ids.Shard, lowest uint64)
 	return claim.block, nil
 }
 
-func (b *bucket) ReadRecords(_ context.Context, shard ids.Shard) ([]store.Record, error) {
+func (b recorder) ReadRecords(_ context.Context, shard ids.Shard) ([]store.Record, error) {
 	records := make([]store.Record, b.count)
 	for i := range records {
-		if value := b.records[shard][i]; value != "" && !b.denies(recordDenied) {
-			records[i] = store.Record{Data: []byte(value), Version: value}
+		if record := b.records[shard][i]; record.Data != nil && !b.denies(recordDenied) {
+			records[i] = record
 		}
 		b.w.sleep(b.w.delay())
 	}
-	if b.fails() {
+	if b.fails() || b.n.shardHistory.noBucket {
 		return nil, errStore
 	}
-	return b.w.logOf(shard).withHead(records), nil
+	return records, nil
 }
 
 type signingDateKey struct{}
@@ -90,62 +87,76 @@ type recorder struct {
 	n *node
 }
 
-// WriteRecords writes to the buckets in turn, the log's first. A write that fails may have been lost, or may have
-// taken effect. It may also take effect much later, if the record then still has the value that was
-// read.
-func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.Record, data []byte) ([]store.Record, error) {
+// WriteRecords writes to the buckets in turn, the log's first.
+func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.Record, object []byte) ([]store.Record, error) {
 	w := b.w
-	log := w.logOf(shard)
-	data = log.recordOf(data)
-	value := string(data)
+	value := store.RecordIn(object, "").Data
 	began := w.now
+	written := make([]store.Record, len(read))
 	for turn := range read {
-		i := (log.bucket() + turn) % len(read)
-		old := read[i]
+		i := (w.logOf(shard).bucket() + turn) % len(read)
 		if turn > 0 && b.n.stopped {
 			return nil, errStore
 		}
 		if w.ownershipChecker != nil {
-			w.ownershipChecker.recordSent(b.n, i, old.Version, value)
+			w.ownershipChecker.recordSent(b.n, string(read[i].Data), string(value))
 		}
-		b.writesSent++
-		sent := b.writesSent
-		land := func() bool {
-			if b.records[shard][i] != old.Version || slices.Contains(log.fenced, b.n.shardHistory) {
-				return false
-			}
+		err := b.replace(i, read[i], object, func() {
 			w.logf("%s lands in bucket %d", value, i)
-			b.records[shard][i] = value
+			written[i] = b.records[shard][i]
 			b.lastRecordAt[shard] = w.now
-			if old.Version == "" && sent < b.lastLanded[shard][i] {
-				b.revived[shard][i] = value
-			}
-			b.lastLanded[shard][i] = max(b.lastLanded[shard][i], sent)
 			if w.ownershipChecker != nil {
-				w.ownershipChecker.recordLanded(b.n.shardHistory, i, old.Version, value)
+				w.ownershipChecker.recordLanded(b.n, i, read[i].Data == nil, string(value))
 			}
-			log.recordLanded(i)
-			return true
+		})
+		if err != nil {
+			w.reachIf(turn > 0 && written[i].Data == nil, recordsDiffer)
+			return nil, err
 		}
-		w.sleep(w.delay())
-		if w.chance(w.faults.RecordLost) {
-			w.reachIf(turn > 0, recordsDiffer)
-			if w.chance(0.6) {
-				w.after(oneOf(w, w.stall, w.late)(), func() { w.reachIf(land(), recordLandedLate) })
-			}
-			return nil, errStore
-		}
-		landed := land()
-		if !landed {
-			return nil, errStore
-		}
-		w.sleep(w.delay())
-		if b.fails() {
-			return nil, errStore
-		}
+		object = value
 	}
 	b.n.beforeRecord = began
-	return log.withHead(slices.Repeat([]store.Record{{Data: data, Version: value}}, len(read))), nil
+	return written, nil
+}
+
+// replace is a conditional write to one bucket. One that fails may have been lost, or may have taken
+// effect. It may also take effect much later, if the object is then still the one that was read.
+func (b recorder) replace(bucket int, old store.Record, object []byte, landed func()) error {
+	w, c := b.w, b.n.shardHistory
+	b.writesSent++
+	sent := b.writesSent
+	land := func() bool {
+		stored := &b.records[c.id][bucket]
+		if stored.Version != old.Version {
+			return false
+		}
+		*stored = store.RecordIn(object, strconv.Itoa(sent))
+		if old.Version == "" && sent < b.lastLanded[c.id][bucket] {
+			b.revived[c.id][bucket] = string(stored.Data)
+		}
+		b.lastLanded[c.id][bucket] = max(b.lastLanded[c.id][bucket], sent)
+		landed()
+		w.logOf(c.id).recordLanded(bucket)
+		return true
+	}
+	w.sleep(w.delay())
+	if c.noBucket {
+		return errStore
+	}
+	if w.chance(w.faults.RecordLost) {
+		if w.chance(0.6) {
+			w.after(oneOf(w, w.stall, w.late)(), func() { w.reachIf(land(), recordLandedLate) })
+		}
+		return errStore
+	}
+	if hasLanded := land(); !hasLanded {
+		return errStore
+	}
+	w.sleep(w.delay())
+	if b.fails() {
+		return errStore
+	}
+	return nil
 }
 
 // denies reports whether the store says, falsely, that an object does not exist.

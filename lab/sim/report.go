@@ -8,174 +8,109 @@ import (
 
 // A path is a rare situation that the schedules are meant to reach. The tests count them, so that a
 // simulation which has stopped reaching one fails, and does not pass for lack of trying.
-type path int
+type path string
 
 const (
-	commitStale path = iota
-	commitLandedLate
-	groupsInFlight
-	readFailed
-	deposedAsked
-	rootForwarded
-	childForwarded
-	forwardExpired
-	linkReleased
-	linkPinReleased
-	linkPinExpired
-	linkParentGone
-	pinnedUnderLink
-	fencesCopied
-	fenceFinishedAlone
-	putAfterDelete
-	deleteReplyLost
-	keyStuck
-	listingCutShort
-	lossNoticed
-	horizonCaughtUp
-	replayedAfterEnd
-	replayedBelowHorizon
-	expiredAfterGrant
-	refusedCondemned
-	refusedForgotten
-	refusedUnsealed
-	refusedFenced
-	refusedTooDeep
-	refusedMismatch
-	refusedNamed
-	namingLost
+	commitStale          path = "a commit failed its guard"
+	commitLandedLate     path = "a commit landed after it had timed out"
+	groupsInFlight       path = "several groups were in flight"
+	readFailed           path = "a read failed"
+	deposedAsked         path = "a deposed arbiter got a call"
+	rootForwarded        path = "a root was forwarded"
+	childForwarded       path = "a popular parent's child was forwarded"
+	forwardExpired       path = "a forward expired"
+	linkReleased         path = "a link was released"
+	linkPinReleased      path = "a link's pin was repeated after its release"
+	linkPinExpired       path = "a link's token expired"
+	linkParentGone       path = "a link's parent was condemned first"
+	pinnedUnderLink      path = "a pinned chain crossed shards"
+	fencesCopied         path = "a joining shard copied fences"
+	fenceFinishedAlone   path = "a fence was finished without its caller"
+	putAfterDelete       path = "a PUT landed after the DELETE"
+	deleteReplyLost      path = "a DELETE's reply was lost"
+	keyStuck             path = "one key kept failing"
+	listingCutShort      path = "a listing was cut short"
+	lossNoticed          path = "a lost object raised the alarm"
+	horizonCaughtUp      path = "a horizon made up for downtime"
+	replayedAfterEnd     path = "a retry was told released or deleted"
+	replayedBelowHorizon path = "a retry older than the window found its grant"
+	expiredAfterGrant    path = "a granted token expired"
+	refusedCondemned     path = "layer_condemned"
+	refusedForgotten     path = "not_found, for something forgotten"
+	refusedUnsealed      path = "layer_not_sealed"
+	refusedFenced        path = "holder_fenced"
+	refusedTooDeep       path = "chain_too_deep"
+	refusedMismatch      path = "token_mismatch"
+	refusedNamed         path = "snapshot_named"
+	namingLost           path = "a naming lost to a deletion"
 
-	startedCold
-	stoppedCleanly
-	layerDenied
-	recordDenied
-	alarmEnded
-	listingStale
-	recordLandedLate
-	recordsDiffer
+	startedCold      path = "a shard started cold"
+	stoppedCleanly   path = "a shard wrote a final record"
+	layerDenied      path = "the store denied a layer that it had"
+	recordDenied     path = "the store denied a record that it had"
+	alarmEnded       path = "an alarm ended"
+	listingStale     path = "a listing was stale"
+	recordLandedLate path = "a record landed after its write had failed"
+	recordsDiffer    path = "a record reached only one of two buckets"
 
-	twinFounded
-	copyOfOneShard
-	originalDown
-	allDisksBlank
-	recordDeleted
-	foreignNoticed
-	copyWon
-	grantedByLoser
+	twinFounded    path = "two clusters were founded together"
+	copyOfOneShard path = "a copy of one shard ran among the original's others"
+	originalDown   path = "a copy waited while one of the original's shards was down"
+	allDisksBlank  path = "all disks were blank"
+	recordDeleted  path = "somebody deleted a record"
+	foreignNoticed path = "a shard read a foreign record"
+	copyWon        path = "a copy won a head with no operator"
+	grantedByLoser path = "a history granted after it had lost the record"
 
-	followedAcrossShards
-	copiedAcrossShards
-	datedByForeignHold
+	followedAcrossShards path = "a snapshot followed one on another shard"
+	copiedAcrossShards   path = "a snapshot was the copy of one on another shard"
+	datedByForeignHold   path = "a late writer was dated by its hold on another shard"
 
-	holeForced
-	shippedWithoutBase
-	loadedFromBucket
-	segmentReplayed
-	logObjectLandedLate
-	logTrimmed
-	logTrimmedLate
+	holeForced          path = "a log dropped its entries"
+	shippedWithoutBase  path = "an upgraded shard shipped before its first base"
+	loadedFromBucket    path = "a shard started from the bucket alone"
+	segmentReplayed     path = "a segment was replayed"
+	logObjectLandedLate path = "a segment or a part landed late"
+	logTrimmed          path = "the bucket's log was trimmed"
+	logTrimmedLate      path = "a DELETE of the log's objects landed late"
 
-	oldDisksRegrouped
-	emptyDisksRegrouped
-	tailWon
-	pinLost
-	addLost
-	pinRestored
-	addedAgain
-	addedAgainUnderLink
-	gapsVoided
-	pathCount
+	oldDisksRegrouped   path = "a shard regrouped on old disks"
+	emptyDisksRegrouped path = "a shard regrouped from the bucket alone"
+	tailWon             path = "a deposed leader's uncommitted decisions won"
+	pinLost             path = "an early pin was lost"
+	addLost             path = "an early add was lost"
+	pinRestored         path = "a receipt restored a pin"
+	addedAgain          path = "a receipt added layers again"
+	addedAgainUnderLink path = "it did so under a link"
+	gapsVoided          path = "a shard sent its gaps to another"
+
+	claimObjected      path = "a leader objected to a claim"
+	returnedToGate     path = "a group found its head claimed, and returned to the gate"
+	stuckAtGate        path = "old or empty disks waited for a recovery"
+	trapSprung         path = "a shard lost its disks under a call between shards"
+	doubtInherited     path = "a group inherited a doubt"
+	wokeDeposed        path = "an old cluster woke after its recovery"
+	wokeDuringRecovery path = "an old cluster woke during its recovery"
+	deposedAlive       path = "a history was deposed while it ran"
+	grantedByDeposed   path = "a ticket holder acted on the grant of a deposed history"
+	oldGroupRejected   path = "a ticket holder rejected an earlier group's grant"
 )
 
-var pathNames = [pathCount]string{
-	commitStale:          "a commit failed its guard",
-	commitLandedLate:     "a commit landed after it had timed out",
-	groupsInFlight:       "several groups were in flight",
-	readFailed:           "a read failed",
-	deposedAsked:         "a deposed arbiter got a call",
-	rootForwarded:        "a root was forwarded",
-	childForwarded:       "a popular parent's child was forwarded",
-	forwardExpired:       "a forward expired",
-	linkReleased:         "a link was released",
-	linkPinReleased:      "a link's pin was repeated after its release",
-	linkPinExpired:       "a link's token expired",
-	linkParentGone:       "a link's parent was condemned first",
-	pinnedUnderLink:      "a pinned chain crossed shards",
-	fencesCopied:         "a joining shard copied fences",
-	fenceFinishedAlone:   "a fence was finished without its caller",
-	putAfterDelete:       "a PUT landed after the DELETE",
-	deleteReplyLost:      "a DELETE's reply was lost",
-	keyStuck:             "one key kept failing",
-	listingCutShort:      "a listing was cut short",
-	lossNoticed:          "a lost object raised the alarm",
-	horizonCaughtUp:      "a horizon made up for downtime",
-	replayedAfterEnd:     "a retry was told released or deleted",
-	replayedBelowHorizon: "a retry older than the window found its grant",
-	expiredAfterGrant:    "a granted token expired",
-	refusedCondemned:     "layer_condemned",
-	refusedForgotten:     "not_found, for something forgotten",
-	refusedUnsealed:      "layer_not_sealed",
-	refusedFenced:        "holder_fenced",
-	refusedTooDeep:       "chain_too_deep",
-	refusedMismatch:      "token_mismatch",
-	refusedNamed:         "snapshot_named",
-	namingLost:           "a naming lost to a deletion",
-
-	startedCold:      "a shard started cold",
-	stoppedCleanly:   "a shard wrote a final record",
-	layerDenied:      "the store denied a layer that it had",
-	recordDenied:     "the store denied a record that it had",
-	alarmEnded:       "an alarm ended",
-	listingStale:     "a listing was stale",
-	recordLandedLate: "a record landed after its write had failed",
-	recordsDiffer:    "a record reached only one of two buckets",
-
-	twinFounded:    "two clusters were founded together",
-	copyOfOneShard: "a copy of one shard ran among the original's others",
-	originalDown:   "a copy waited while one of the original's shards was down",
-	allDisksBlank:  "all disks were blank",
-	recordDeleted:  "somebody deleted a record",
-	foreignNoticed: "a shard read a foreign record",
-	copyWon:        "a copy won a record with no operator",
-	grantedByLoser: "a history granted after it had lost the record",
-
-	followedAcrossShards: "a snapshot followed one on another shard",
-	copiedAcrossShards:   "a snapshot was the copy of one on another shard",
-	datedByForeignHold:   "a late writer was dated by its hold on another shard",
-
-	oldDisksRegrouped:   "a shard regrouped on old disks",
-	emptyDisksRegrouped: "a shard regrouped from the bucket alone",
-	tailWon:             "a deposed leader's uncommitted decisions won",
-	pinLost:             "an early pin was lost",
-	addLost:             "an early add was lost",
-	pinRestored:         "a receipt restored a pin",
-	addedAgain:          "a receipt added layers again",
-	addedAgainUnderLink: "it did so under a link",
-	gapsVoided:          "a shard sent its gaps to another",
-
-	holeForced:          "a log dropped its entries",
-	shippedWithoutBase:  "an upgraded shard shipped before its first base",
-	loadedFromBucket:    "a shard started from the bucket alone",
-	segmentReplayed:     "a segment was replayed",
-	logObjectLandedLate: "a segment or a part landed late",
-	logTrimmed:          "the bucket's log was trimmed",
-	logTrimmedLate:      "a DELETE of the log's objects landed late",
-}
-
 // Paths counts the schedules that reached each rare path.
-type Paths [pathCount]int
+type Paths map[path]int
 
 // Add adds other's counts.
-func (p *Paths) Add(other Paths) {
-	for i, n := range other {
-		p[i] += n
+func (p Paths) Add(other Paths) {
+	for reached, n := range other {
+		p[reached] += n
 	}
 }
 
 // Missed names the family's paths that were never reached.
 func (f Family) Missed(p Paths) (names []string) {
-	for i := f.from; i < f.to; i++ {
-		if p[i] == 0 {
-			names = append(names, pathNames[i])
+	for _, wanted := range f.paths {
+		if p[wanted] == 0 {
+			names = append(names, string(wanted))
 		}
 	}
 	return names
@@ -184,8 +119,8 @@ func (f Family) Missed(p Paths) (names []string) {
 // Table has a line for each of the family's paths.
 func (f Family) Table(p Paths) string {
 	var b strings.Builder
-	for i := f.from; i < f.to; i++ {
-		fmt.Fprintf(&b, "%9d  %s\n", p[i], pathNames[i])
+	for _, wanted := range f.paths {
+		fmt.Fprintf(&b, "%9d  %s\n", p[wanted], wanted)
 	}
 	return b.String()
 }

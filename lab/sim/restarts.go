@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/tidemark/tidemark/api"
@@ -12,10 +11,11 @@ import (
 
 // restarts is the script of the family Restarts. The cluster suffers power cuts, clean stops and a
 // store that gives false answers for a while. It loses no commit and has no copy, so it must keep
-// every promise. Only a replicated shard that has stopped uncleanly gets help from an operator.
+// every promise. An operator only vouches for callers with no ticket, if there are any.
 func (w *world) restarts() {
-	w.replicated = w.chance(0.5)
+	w.chooseEngine(0.5)
 	w.ownershipChecker = newOwnershipChecker(w)
+	w.early.noOperator = w.chance(0.5)
 	w.mix.distrustStore(w)
 	w.mix.Weights["pause"] = 0
 	if w.chance(0.2) {
@@ -31,7 +31,7 @@ func (w *world) restarts() {
 	w.work()
 	w.endFaults()
 	w.sleep(maxSlow) // until the last false answer has been acted on
-	w.eventually(w.needsMoreThanResuming)
+	w.eventually(w.stillInDoubt)
 	w.bucket.lied = false
 	w.resolveOpenCalls()
 	w.finish()
@@ -45,50 +45,28 @@ func (w *world) restartSome() {
 	}
 	for _, c := range oneOf(w, w.shards, w.shards, []*shardHistory{w.anyShard()}) {
 		w.client(w.hop(), func() { restart(c) })
-		if w.replicated && !w.misled {
-			w.client(maxSlow, func() { w.resumeSoon(c) })
+		if w.replicated {
+			w.client(maxSlow, func() { w.vouchSoon(c) })
 		}
 	}
 }
 
-// resumeSoon ends the pause after an unclean stop as soon as it can, so that deletion still meets
-// faults. It gives up after a while.
-func (w *world) resumeSoon(c *shardHistory) {
-	for end := w.now + w.mix.Span; w.now < end; w.sleep(maxSlow / 2) {
-		if c.state().Doubt.NeedsOperator {
-			w.once(w.resumeAfterUncleanStop(c))
-		}
-	}
-}
-
-func (w *world) resumeAfterUncleanStop(c *shardHistory) clientCall {
-	return clientCall{c.id, saying("ResumeCollector after an unclean stop"), func(n *node, _ moment) error {
-		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{UncleanStop: true})
-		return err
-	}}
-}
-
-// needsMoreThanResuming is needsOperator for an operator who ends the pauses after unclean stops.
-func (w *world) needsMoreThanResuming() string {
-	for _, c := range w.shards {
-		if c.state().Doubt.NeedsOperator {
-			w.once(w.resumeAfterUncleanStop(c))
-		}
-	}
-	return w.needsOperator()
-}
-
-// cutPower ends all of a shard's nodes. Their requests to the store may still land.
+// cutPower ends all of a shard's nodes, and starts it cold. Their requests to the store may still land.
 func (w *world) cutPower(c *shardHistory) {
 	w.logf("%s loses power", c.name)
 	w.reach(startedCold)
 	clean := c.finalEpoch == c.ledger.guard.Epoch && !slices.ContainsFunc(w.bucket.recordsOf(c.id), isNotFinal)
-	c.mayPause = c.mayPause || w.replicated && !clean
-	w.coldStarts++
-	c.ledger.coldStart = w.coldStarts
-	c.ledger.begin()
+	c.mayDoubt = c.mayDoubt || w.answersEarly && !clean
+	c.gated = true
+	c.keptSince = 0
+	c.endProcesses(errors.New("no power"))
+}
+
+func (c *shardHistory) endProcesses(why error) {
 	for _, n := range c.nodes {
-		n.stop(errors.New("no power"))
+		n.replica.off = true
+		n.replica.cutOff = true
+		n.stop(why)
 	}
 }
 
@@ -100,14 +78,17 @@ func (w *world) fullDisks() {
 
 // fillDisks is a cold start whose processes live on, and vouch that no commit is lost.
 func (w *world) fillDisks(c *shardHistory) {
+	if c.gated {
+		return
+	}
 	previous := c.ledger.coldStart
 	o := c.state().Ownership
 	inDoubt := o.ColdStart != previous || o.Waiting && !o.LostNothing
-	mayPause := c.mayPause || inDoubt && w.replicated
+	mayDoubt := c.mayDoubt || inDoubt && w.answersEarly
 	w.logf("the disks of %s are full", c.name)
 	w.cutPower(c)
-	c.mayPause = mayPause
-	w.vouched[c.ledger.coldStart] = previous
+	c.mayDoubt = mayDoubt
+	c.keptSince = previous
 }
 
 // keptBetween reports whether the engine has vouched for every cold start after one, up to another.
@@ -140,21 +121,4 @@ func (w *world) writeFinalRecord(c *shardHistory) {
 	w.logf("%s writes a final record", n.name)
 	_, err := n.owner.WriteFinalRecord(context.Background(), &api.WriteFinalRecordRequest{})
 	w.reachIf(err == nil, stoppedCleanly)
-}
-
-// needsOperator describes a shard that does not grant or does not delete, or returns "" if there is
-// none.
-func (w *world) needsOperator() string {
-	for _, c := range w.shards {
-		state := c.state()
-		switch {
-		case state.Serving() != nil:
-			return fmt.Sprintf("needs an operator: shard %d says that %v", c.id, state.Serving())
-		case state.WhyPaused() != "":
-			return fmt.Sprintf("needs an operator: shard %d is paused with %q", c.id, state.WhyPaused())
-		case state.Losses.Unaccounted > 0:
-			return fmt.Sprintf("needs an operator: shard %d has objects that are unaccounted for", c.id)
-		}
-	}
-	return ""
 }

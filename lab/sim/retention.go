@@ -37,7 +37,7 @@ func (w *world) retention() {
 	} else {
 		w.mix.Weights["clock"] = oneOf(w, 0, 1)
 	}
-	w.replicated = w.chance(0.7)
+	w.chooseEngine(0.7)
 	w.bootstrap()
 	c.setRule()
 	for range 2 + w.rand.IntN(policy.MostMarks-1) {

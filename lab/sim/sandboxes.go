@@ -44,7 +44,7 @@ func (w *world) sandboxes() {
 	m.Weights = map[string]int{"checkpoint": 1, "end": 2, "failover": oneOf(w, 0, 3), "fence": oneOf(w, 0, 1), "check": 1, "clock": 1}
 	c := newSandboxChecker(w)
 	w.sandboxChecker = c
-	w.replicated = w.chance(0.7)
+	w.chooseEngine(0.7)
 	w.freshLoads = true // so that the anchors soon hear of a new shard
 	w.bootstrap()
 	w.saveOn(nil)

@@ -48,10 +48,14 @@ func (e *events) Pop() any {
 // A coroutine runs one request or background task at a time, and can wait in simulated time. It is
 // reused when its work is done, because growing a new stack costs more than most of the work.
 type coroutine struct {
-	name   string
-	work   func()
-	site   *site // where its calls go, if it is a client
-	turn   *turn // shared by tasks that may hold one lock while they read
+	name string
+	work func()
+	site *site         // where its calls go, if it is a client
+	turn *turn         // shared by tasks that may hold one lock while they read
+	host *shardHistory // whose process runs it, if any
+	// sources are the histories that have helped to answer the call that it serves.
+	sources []*shardHistory
+
 	resume func()
 	yield  func(struct{}) bool
 	stop   func()
@@ -92,6 +96,8 @@ func (s *scheduler) spawn(name string, d time.Duration, work func()) {
 		t.work = work
 		t.turn = nil
 		t.site = nil
+		t.host = nil
+		t.sources = nil
 		t.resume()
 	})
 }
@@ -123,14 +129,19 @@ func (s *scheduler) catch() {
 	}
 }
 
-// park suspends the current coroutine until it is resumed and no other has its turn.
+// park suspends the current coroutine until it is resumed, its process runs, and no other has its turn.
 func (s *scheduler) park() {
-	for t := s.current; ; s.after(t.turn.until-s.now, t.resume) {
+	for t := s.current; ; {
 		if !t.yield(struct{}{}) {
 			panic(unwind{})
 		}
-		if t.turn == nil || t.turn.owner == nil || t.turn.owner == t {
+		switch {
+		case t.host != nil && s.now < t.host.frozenUntil:
+			s.after(t.host.frozenUntil-s.now, t.resume)
+		case t.turn == nil || t.turn.owner == nil || t.turn.owner == t:
 			return
+		default:
+			s.after(t.turn.until-s.now, t.resume)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package sim is a deterministic simulation of a whole cluster. It runs the real catalog, arbiter,
-// shard, collector and recovery code over a fake engine, network, store and clocks. One run is a
+// shard, collector, shipper and loader over a fake engine, network, store and clocks. One run is a
 // schedule. Its seed chooses the work, the faults and the order of every step, so any failure can
 // be replayed:
 //
@@ -11,16 +11,16 @@
 //
 // An ordinary schedule has three parts. First, clients work while faults happen (clients.go). Then
 // the faults end, and all garbage must be deleted. Last, most schedules end every reference, and
-// nothing at all may be left (heal.go). Other families of schedules add forced starts (force.go),
-// cold starts (restarts.go, waits.go), copies of the cluster (copies.go, rollbacks.go), checks of
-// the dates of snapshots (ages.go), and backups that race with squashes (backups.go).
+// nothing at all may be left (heal.go). Other families of schedules add cold starts (gate.go, restarts.go, waits.go),
+// the loss of what was not shipped (early.go), old disks and copies of the cluster (rollbacks.go, copies.go),
+// recoveries from the bucket (recoveries.go) and upgrades (upgrades.go).
 //
 // These checkers watch a schedule:
 //
-//   - The oracle (oracle.go) checks each reply and each DELETE against what clients were told.
+//   - The oracle (oracle.go) checks each reply and each DELETE against what clients were told. No fault turns it off.
+//   - The early checker (check_early.go) tells the oracle which early grants a shard has lost, and has all the excuses.
 //   - The ownership checker (check_ownership.go) requires proof for each deletion, in every
 //     schedule in which shards start cold or have more than one history.
-//   - The early checker (check_early.go) tells the oracle which early grants a shard has lost.
 //   - The log checker (check_log.go) requires that the bucket alone gives each shard's rows.
 package sim
 
@@ -43,45 +43,75 @@ type Result struct {
 // A Family is a kind of schedule. Each family has its own script, so adding a fault to one family
 // does not change what a seed does in another.
 type Family struct {
-	script   func(*world)
-	from, to path // the rare paths that it is meant to reach
+	script func(*world)
+	paths  []path // the rare paths that it is meant to reach
 }
 
 var (
-	// Ordinary schedules have every fault except the loss of commits.
-	Ordinary = Family{(*world).ordinary, 0, startedCold}
+	// Ordinary schedules have every fault except cold starts.
+	Ordinary = Family{(*world).ordinary, []path{
+		commitStale, commitLandedLate, groupsInFlight, readFailed, deposedAsked, rootForwarded, childForwarded,
+		forwardExpired, linkReleased, linkPinReleased, linkPinExpired, linkParentGone, pinnedUnderLink, fencesCopied,
+		fenceFinishedAlone, putAfterDelete, deleteReplyLost, keyStuck, listingCutShort, lossNoticed, horizonCaughtUp,
+		replayedAfterEnd, replayedBelowHorizon, expiredAfterGrant, refusedCondemned, refusedForgotten, refusedUnsealed,
+		refusedFenced, refusedTooDeep, refusedMismatch, refusedNamed, namingLost,
+	}}
 	// Linked schedules are ordinary ones whose settings make races between links likely.
-	Linked = Family{(*world).linked, rootForwarded, fencesCopied}
-	// Restarts are ordinary schedules with cold starts and a store that gives false answers. No
-	// operator helps, except to end the pause that follows an unclean stop of a replicated shard.
-	Restarts = Family{(*world).restarts, startedCold, twinFounded}
-	// Copies run several histories of a shard, side by side or one after another.
-	Copies = Family{(*world).copies, twinFounded, followedAcrossShards}
-	// Waits test the wait that follows a cold start. Its progress must survive a change of leader,
-	// and must not survive another cold start.
-	Waits = Family{(*world).waits, 0, 0}
-	// Rollbacks run old disks and copies of shards whose answers wait for the store. No operator takes
-	// anything over, so the oracle stays on, and every promise must hold.
-	Rollbacks = Family{(*world).rollbacks, foreignNoticed, grantedByLoser}
-	// ReplicatedRollbacks do that to shards whose answers do not wait, or only sometimes. Those may
-	// give wrong answers, but must delete no layer that a confirmed reference keeps.
-	ReplicatedRollbacks = Family{(*world).replicatedRollbacks, foreignNoticed, grantedByLoser}
-	// FullDisks are Restarts and ReplicatedRollbacks with cold starts for which the engine vouches.
-	// Those need no pause, and must not hide a start that does.
-	FullDisks = Family{(*world).fullDisks, 0, 0}
+	Linked = Family{(*world).linked, []path{
+		rootForwarded, childForwarded, forwardExpired, linkReleased, linkPinReleased, linkPinExpired, linkParentGone, pinnedUnderLink,
+	}}
 	// Ages are ordinary schedules with late publishes, copies and merges, whose dates are checked.
-	Ages = Family{(*world).ages, followedAcrossShards, holeForced}
+	Ages = Family{(*world).ages, []path{followedAcrossShards, copiedAcrossShards, datedByForeignHold}}
+
+	// Restarts are ordinary schedules with cold starts and a store that gives false answers. No
+	// operator helps, except to vouch for callers with no ticket.
+	Restarts = Family{(*world).restarts, []path{
+		startedCold, stoppedCleanly, layerDenied, recordDenied, alarmEnded, listingStale, recordLandedLate, recordsDiffer,
+	}}
+	// Waits test the wait that follows a database's cold start. Its progress must survive a change of leader,
+	// and must not survive another cold start.
+	Waits = Family{script: (*world).waits}
+	// FullDisks are Restarts and ReplicatedRollbacks with cold starts for which the engine vouches.
+	// Those need no doubt, and must not hide a start that does.
+	FullDisks = Family{script: (*world).fullDisks}
+
+	// EarlyGrants have replicated shards regroup on old disks, on empty ones, and with a deposed leader's log. They may lose
+	// early grants and nothing else. Tickets get theirs back, and the others protect their chains until an operator vouches.
+	EarlyGrants = Family{(*world).earlyGrants, lossPaths}
+	// Doubts are EarlyGrants in which all early callers have tickets, so no operator vouches.
+	Doubts = Family{(*world).doubts, lossPaths}
+	// Recoveries load shards from the bucket, often while a call between shards is on its way or a shard is joining.
+	Recoveries = Family{(*world).recoveries, []path{loadedFromBucket, stuckAtGate, trapSprung, fencesCopied, addedAgainUnderLink}}
+	// Wakings recover shards whose old nodes are not gone.
+	Wakings = Family{(*world).wakings, []path{
+		wokeDuringRecovery, wokeDeposed, claimObjected, returnedToGate, grantedByDeposed, oldGroupRejected, pinRestored, addedAgain,
+	}}
+
+	// Copies run several histories of a shard side by side, from its founding on, on a store that gives false answers.
+	Copies = Family{(*world).copies, []path{
+		twinFounded, copyOfOneShard, originalDown, allDisksBlank, recordDeleted, foreignNoticed, copyWon, grantedByLoser,
+		claimObjected, stuckAtGate, deposedAlive,
+	}}
+	// Rollbacks run old disks and copies of shards whose answers all wait. Nothing is excused in them.
+	Rollbacks = Family{(*world).rollbacks, rollbackPaths}
+	// ReplicatedRollbacks do that to shards that answer early, always or only sometimes.
+	ReplicatedRollbacks = Family{(*world).replicatedRollbacks, rollbackPaths}
+
 	// Shipping has logs with tiny segments and frequent bases, holes in them, and shards that start from the bucket alone.
-	Shipping = Family{(*world).shipping, holeForced, logTrimmedLate + 1}
-	// EarlyGrants have replicated shards regroup on old disks, on empty ones, and with a deposed leader's log. They may
-	// lose early grants and nothing else, and even those protect their chains until an operator resumes deletion.
-	EarlyGrants = Family{(*world).earlyGrants, oldDisksRegrouped, pinRestored}
-	// Doubts are EarlyGrants with tickets. Their holders must get every lost grant back, with no operator.
-	Doubts = Family{(*world).doubts, oldDisksRegrouped, gapsVoided + 1}
+	Shipping = Family{(*world).shipping, []path{holeForced, loadedFromBucket, segmentReplayed, logObjectLandedLate, logTrimmed, logTrimmedLate}}
 	// ShippingCopies are Copies with such logs.
-	ShippingCopies = Family{(*world).shippingCopies, segmentReplayed, logTrimmedLate}
+	ShippingCopies = Family{(*world).shippingCopies, []path{segmentReplayed, logObjectLandedLate, logTrimmed}}
 	// TrimmingCopies are ShippingCopies whose logs are trimmed while the faults last, and not mostly afterwards.
-	TrimmingCopies = Family{(*world).trimmingCopies, segmentReplayed, logTrimmedLate + 1}
+	TrimmingCopies = Family{(*world).trimmingCopies, []path{segmentReplayed, logObjectLandedLate, logTrimmed, logTrimmedLate}}
+	// Upgrades migrate shards that have no log yet, and lose disks meanwhile.
+	Upgrades = Family{(*world).upgrades, []path{shippedWithoutBase, loadedFromBucket, oldDisksRegrouped}}
+)
+
+var (
+	lossPaths = []path{
+		oldDisksRegrouped, emptyDisksRegrouped, tailWon, pinLost, addLost, pinRestored, addedAgain, addedAgainUnderLink, gapsVoided, doubtInherited,
+	}
+	rollbackPaths = []path{foreignNoticed, copyWon, stuckAtGate, deposedAlive}
 )
 
 // Run runs the schedule that a seed chooses.
@@ -100,16 +130,15 @@ type world struct {
 	mix    mix
 	faults faults // those now in force; none at the start or at the end
 
-	shards     []*shardHistory // the original cluster's shards, or the histories that replaced them
-	histories  []*shardHistory // every history of every shard, running or not
-	sites      []*site         // the copies that run beside the original cluster
-	coldStarts uint64
+	shards    []*shardHistory // the original cluster's shards, or the histories that replaced them
+	histories []*shardHistory // every history of every shard, running or not
+	sites     []*site         // the copies that run beside the original cluster
+	groups    uint64          // how many have been numbered
 	// vouched has the cold starts that full disks have caused, each with the one before it. It is nil
 	// in the families whose disks never fill.
-	vouched  map[uint64]uint64
-	bucket   *bucket
-	oracle   *oracle
-	operator *operator
+	vouched map[uint64]uint64
+	bucket  *bucket
+	oracle  *oracle
 
 	logs        [maxShards + 1]*shardLog
 	logSettings logSettings
@@ -117,19 +146,16 @@ type world struct {
 	upgraded    [maxShards + 1]bool // the shard has had a record with no log
 
 	ownershipChecker *ownershipChecker // nil unless shards start cold in the schedule
-	ageChecker       *ageChecker       // nil except in the families Ages and Backups
+	ageChecker       *ageChecker       // nil except in the families Ages and Retention
 	sandboxChecker   *sandboxChecker   // nil except in the family Sandboxes
-	early            *earlyChecker     // nil except in the families EarlyGrants and Doubts
-	// doubting is set if an unclean stop begins a doubt, and not a pause.
-	doubting bool
-	// misled is set once commits may have been lost. From then on the oracle only remembers what
-	// clients know, and its objections are ignored.
-	misled bool
-	// keepsConfirmed forbids the DELETE of a layer that a confirmed reference keeps, even once the
-	// oracle is misled.
-	keepsConfirmed bool
-	// replicated is set while answers do not wait for the ownership record.
-	replicated bool
+	early            *earlyChecker
+	trap             trap
+
+	// replicated is set while answers may be early, and answersEarly if they ever could.
+	replicated, answersEarly bool
+	// onDatabase says that a cold start makes no claim, as on PostgreSQL.
+	onDatabase bool
+	noTickets  bool
 
 	template  *layer   // the popular parent, if there is one
 	linkHolds []string // the IDs of links' holds, seen in calls between shards
@@ -142,16 +168,14 @@ type world struct {
 	reached    Paths
 	tracing    bool
 	trace      []string
-
-	registered int // how many holders there have been, also under earlier oracles
 }
 
 func (f Family) run(seed uint64, tracing bool) Result {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), tracing: tracing, doubting: true}
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), tracing: tracing, reached: Paths{}}
 	w.mix = w.drawMix()
 	w.bucket = newBucket(w)
 	w.oracle = newOracle(w)
-	w.operator = newOperator()
+	w.early = newEarlyChecker(w)
 	w.runUntilEndOf("script", func() { f.script(w) })
 	for _, s := range w.shippers {
 		s.Close()
@@ -169,7 +193,7 @@ func (f Family) run(seed uint64, tracing bool) Result {
 
 // ordinary is the script of the family Ordinary.
 func (w *world) ordinary() {
-	w.replicated = w.chance(0.7)
+	w.chooseEngine(0.7)
 	w.bootstrap()
 	w.work()
 	w.heal()
@@ -185,13 +209,15 @@ func (w *world) linked() {
 	w.ordinary()
 }
 
-// failf reports a violation that the oracle has found, unless lost commits have made the oracle
-// unreliable.
-func (w *world) failf(format string, args ...any) {
-	if !w.misled {
-		w.breach(format, args...)
-	}
+// chooseEngine decides whether the shards are replicated, given how likely that is. The others are on a database, or have one replica.
+func (w *world) chooseEngine(replicated float64) {
+	w.replicated = w.chance(replicated)
+	w.answersEarly = w.replicated
+	w.onDatabase = !w.replicated && w.chance(0.6)
 }
+
+// failf reports a violation that the oracle has found.
+func (w *world) failf(format string, args ...any) { w.breach(format, args...) }
 
 func (w *world) logf(format string, args ...any) {
 	if w.tracing && w.violation == "" {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -42,9 +43,13 @@ func TestAges(t *testing.T)      { try(t, Ages) }
 
 func TestASecondHistoryGivesNoWrongAnswer(t *testing.T) { try(t, Rollbacks) }
 
-func TestASecondHistoryOfAReplicatedShardDeletesNothingConfirmed(t *testing.T) {
+func TestASecondHistoryOfAReplicatedShardLosesOnlyEarlyGrants(t *testing.T) {
 	try(t, ReplicatedRollbacks)
 }
+
+func TestRecoveries(t *testing.T)        { try(t, Recoveries) }
+func TestAnOldClusterWakes(t *testing.T) { try(t, Wakings) }
+func TestUpgrades(t *testing.T)          { tryFewer(t, Upgrades, 8) }
 
 func try(t *testing.T, f Family) { tryFewer(t, f, 1) }
 
@@ -77,6 +82,7 @@ func tryFewer(t *testing.T, f Family, every uint64) {
 // runSeeds runs seeds on all cores. It starts no more after a failure, but finishes every lower
 // seed, so the lowest failing seed is always found.
 func runSeeds(f Family, next, end uint64) (total Result, failed []uint64) {
+	total.Reached = Paths{}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -102,13 +108,16 @@ func runSeeds(f Family, next, end uint64) (total Result, failed []uint64) {
 }
 
 func TestASeedReplays(t *testing.T) {
-	for seed := range uint64(40) {
-		f := []Family{Ordinary, Doubts, Restarts, Copies}[seed/10]
-		plain := f.Run(seed)
-		first := f.Trace(seed)
-		second := f.Trace(seed)
-		if plain.Steps != first.Steps || !slices.Equal(first.Trace, second.Trace) {
-			t.Errorf("seed %d took %d, %d and %d steps, or left different traces", seed, plain.Steps, first.Steps, second.Steps)
-		}
+	for seed := range uint64(50) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := []Family{Ordinary, Recoveries, Restarts, Copies, Wakings}[seed/10]
+			plain := f.Run(seed)
+			first := f.Trace(seed)
+			second := f.Trace(seed)
+			if plain.Steps != first.Steps || !slices.Equal(first.Trace, second.Trace) {
+				t.Errorf("seed %d took %d, %d and %d steps, or left different traces", seed, plain.Steps, first.Steps, second.Steps)
+			}
+		})
 	}
 }

@@ -11,6 +11,22 @@ import (
 
 // This file is what a holder with a ticket does (H2, H3, L3).
 
+// offerTicket has most holders take a ticket.
+func (w *world) offerTicket(h *holder) {
+	if !w.noTickets && w.chance(0.8) {
+		w.spawn("client", 0, func() { w.keepTicket(h) })
+	}
+}
+
+// learnGroups notes the groups of a reply, and reports whether the holder has heard of a later one (B10).
+func (h *holder) learnGroups(progress []*api.Progress) (isOutdated bool) {
+	for _, p := range progress {
+		isOutdated = isOutdated || p.Group < h.groups[p.Shard]
+		h.groups[p.Shard] = max(h.groups[p.Shard], p.Group)
+	}
+	return isOutdated
+}
+
 // keepTicket takes a ticket for a holder, and answers the roll calls until the holder is fenced.
 func (w *world) keepTicket(h *holder) {
 	var token ids.Token
@@ -23,7 +39,14 @@ func (w *world) keepTicket(h *holder) {
 			w.sleep(w.pace)
 		}
 	}
+	if w.ownershipChecker == nil {
+		return // With no cold start there is no roll call.
+	}
 	for answers := uint64(0); h.fenced == 0; {
+		w.current.site = nil
+		if len(w.sites) > 0 && w.chance(0.2) {
+			w.current.site = oneOf(w, w.sites...)
+		}
 		var called uint64
 		w.once(w.answerRollCall(h, answers, &called))
 		answers = 0
@@ -40,6 +63,7 @@ func (w *world) takeTicket(h *holder, token ids.Token) clientCall {
 		reply, err := n.TakeTicket(context.Background(), &api.TakeTicketRequest{Token: token.String(), Holder: h.name})
 		if err == nil {
 			h.ticket = reply.Ticket
+			h.learnGroups(reply.Groups)
 		}
 		return err
 	}}
@@ -51,6 +75,7 @@ func (w *world) answerRollCall(h *holder, answers uint64, called *uint64) client
 		if !h.fenceAsked {
 			w.expect("AnswerRollCall", err)
 		}
+		h.learnGroups(reply.GetGroups())
 		if *called == 0 { // A late copy must not change what the holder has heard.
 			*called = reply.GetRollCall()
 		}

@@ -45,6 +45,7 @@ type request struct {
 	// These are for early grants.
 	settlement    *api.Settlement
 	settled, lost bool
+	linkLost      bool     // the hold of its layers' link was lost
 	again         *request // what its receipt has added in the place of its layers
 }
 
@@ -90,7 +91,7 @@ func (r *request) clientCall(w *world) clientCall {
 		honest := w.oracle.age(r) >= 0
 		w.oracle.sawFuture = w.oracle.sawFuture || !honest
 		err := r.serve(n, asked)
-		if reason := reasonOf(err); err != nil && !reason.Retryable() && !w.early.ignores(r, n) {
+		if reason := reasonOf(err); err != nil && !reason.Retryable() && !w.early.ignores(r) {
 			w.oracle.refused(r, reason, asked)
 		}
 		if honest && r.copies == 1 && r.outcome != "" && !r.reusesToken {
@@ -119,24 +120,24 @@ func (r *request) serve(n *node, asked moment) error {
 		}
 		req.Durable, req.Ticket = r.durable, r.ticket
 		reply, err := n.Pin(ctx, req)
-		if err != nil || n.w.early.ignores(r, n) {
+		if err != nil || !n.w.early.accepts(r, reply.Hold, asked) {
 			return err
 		}
 		consistent := o.granted(r, reply.Hold.Id, asked)
 		if consistent {
 			o.pinned(r, reply, asked)
-			n.w.noteSettlement(r, reply.Hold.Settlement)
+			n.w.early.accepted(r, reply.Hold)
 		}
 		return nil
 	case add:
 		reply, err := n.AddLayers(ctx, r.addRequest())
-		if err != nil || n.w.early.ignores(r, n) {
+		if err != nil || !n.w.early.accepts(r, reply.Hold, asked) {
 			return err
 		}
 		consistent := o.granted(r, reply.Hold.Id, asked)
 		if consistent {
 			o.added(r, reply, asked)
-			n.w.noteSettlement(r, reply.Hold.Settlement)
+			n.w.early.accepted(r, reply.Hold)
 		}
 		return nil
 	}

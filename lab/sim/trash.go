@@ -12,7 +12,7 @@ import (
 
 // Trash schedules are ordinary ones in which a few named snapshots are also deleted, undeleted and purged, by requests
 // that arrive late and often (I17). The oracle does not know these snapshots, only that something keeps their layers.
-var Trash = Family{(*world).trash, 0, 0}
+var Trash = Family{script: (*world).trash}
 
 const (
 	trashNamespace = "trash"
@@ -34,7 +34,7 @@ type recycled struct {
 }
 
 func (w *world) trash() {
-	w.replicated = w.chance(0.7)
+	w.chooseEngine(0.7)
 	w.mix.Weights["clock"] = 0 // The store's clock, which makes up for a slow node, is not simulated.
 	w.mix.Actions /= 3
 	w.bootstrap()
@@ -266,4 +266,8 @@ func (p peers) DeleteNamedSnapshot(_ context.Context, req *api.DeleteSnapshotReq
 func (p peers) DeleteUnnamedSnapshot(_ context.Context, req *api.DeleteUnnamedSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
 	id := req.Request.Snapshot
 	return relay(p, shardOf(id), (*shard.Shard).DeleteUnnamedSnapshot, req, saying("DeleteUnnamedSnapshot %s under %d", id, req.Unnaming))
+}
+
+func (p peers) ConfirmSuccessors(_ context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
+	return relay(p, ids.Shard(req.Shard), (*shard.Shard).ConfirmSuccessors, req, saying("ConfirmSuccessors %v", req.Snapshots))
 }

@@ -9,13 +9,15 @@ import (
 // waits is the script of the family Waits.
 func (w *world) waits() {
 	if w.chance(0.5) {
-		w.replicated = w.chance(0.5)
+		w.chooseEngine(0.5)
+		w.onDatabase = true
 		w.restlessCluster()
 		return
 	}
 	// The disks that are copied have been through a whole wait already. That must not shorten the
 	// copies' own wait.
 	w.withCopies(func() {
+		w.onDatabase = true
 		w.bootstrapHealthy()
 		w.restartWhileLeadersMove()
 		w.copyHealthyCluster()
@@ -67,7 +69,7 @@ func (w *world) restartWhileLeadersMove() {
 		}
 	}
 	w.pace = pace
-	w.eventually(w.needsMoreThanResuming)
+	w.eventually(w.stillInDoubt)
 }
 
 func (w *world) allKnowOfTheirStart() bool {

@@ -140,7 +140,12 @@ func (k Key) HolderAt(i int) uint32 {
 	return binary.BigEndian.Uint32(k[i:])
 }
 
-func (k Key) ShardAt(i int) ids.Shard { return ids.Shard(k.HolderAt(i) >> 16) }
+func (k Key) ShardAt(i int) ids.Shard {
+	if len(k) < i+2 {
+		return 0
+	}
+	return ids.Shard(binary.BigEndian.Uint16(k[i:]))
+}
 
 func (k Key) TextAt(i int) string { return string(k[i:max(i, len(k)-1)]) }
 
