@@ -41,11 +41,14 @@ type audit struct {
 	done    atomic.Bool   // ends them sooner
 	// majorityStopped says that a fault has stopped most of the nodes at once.
 	majorityStopped atomic.Bool
-	// keepsPause holds endUncleanPauses back, from a loss until the resume that follows its recovery.
-	keepsPause atomic.Bool
+	// keepsDoubts holds vouchForOthers back, from a loss until the resume that follows its recovery.
+	keepsDoubts atomic.Bool
+	// onlyTickets makes the SDK's hosts take tickets, and the audit's own calls durable.
+	onlyTickets bool
 
 	ctx         context.Context // ends with the timeout
 	working     context.Context // ends once the users have
+	rest        context.CancelFunc
 	users       sync.WaitGroup
 	background  sync.WaitGroup
 	binary, dir string
@@ -63,8 +66,6 @@ type audit struct {
 
 func TestAudit(t *testing.T) {
 	a := startWatched(t, *engine, *duration)
-	var rest context.CancelFunc
-	a.working, rest = context.WithCancel(a.ctx)
 	a.raceForNames()
 	a.watchHosts()
 	pruner := a.register("pruner", "1")
@@ -78,7 +79,7 @@ func TestAudit(t *testing.T) {
 	a.users.Go(a.breakStore)
 	a.users.Wait()
 	a.clearUp()
-	rest()
+	a.rest()
 	a.background.Wait()
 	a.judge(t, "fault", "set", "replay", "pin", "delete", "prune", "recovered", "leftovers", "agent", "zombie", "push", "restore", "lazy")
 }
@@ -154,6 +155,7 @@ func (a *audit) join(t *testing.T, file clusterfile.File, credential string) {
 	a.file, a.credential, a.dir, a.nodes, a.began = file, credential, t.TempDir(), file.URLs(), time.Now()
 	var cancel context.CancelFunc
 	a.ctx, cancel = context.WithTimeout(t.Context(), a.storms+*calm+*timeout)
+	a.working, a.rest = context.WithCancel(a.ctx)
 	t.Cleanup(cancel)
 	connect := func(c client.Config) *client.Client {
 		c.Nodes = a.nodes
@@ -166,10 +168,11 @@ func (a *audit) join(t *testing.T, file clusterfile.File, credential string) {
 	}
 	a.sdk = connect(client.Config{Credential: credential})
 	var operator sync.WaitGroup
-	operator.Go(a.endUncleanPauses)
+	operator.Go(a.vouchForOthers)
 	t.Cleanup(func() {
 		cancel()
 		operator.Wait()
+		a.background.Wait()
 	})
 	a.distant = connect(client.Config{NodeHTTP: &http.Client{Transport: slowPins{a.https.Transport}}})
 }
@@ -245,7 +248,7 @@ func tally(r record) string {
 	for _, e := range r {
 		kind := e.Op
 		switch e.Op {
-		case "fault", "push", "await", "leak", "status", "why", "steer", "forced", excused, "granting", "quota", "secret":
+		case "fault", "push", "await", "leak", "status", "why", "steer", "recovery", excused, "granting", "quota", "secret":
 			kind += ", " + e.Name
 		case "look":
 			kind += ", " + e.Got

@@ -34,7 +34,8 @@ func TestRestoredBackup(t *testing.T) {
 	}
 	backup := taken[len(taken)/2]
 	a.loseCatalog(backup)
-	a.acceptLoss()
+	a.command(nil, "fsck") // it exits with 5 if layers are missing
+	a.mustRun("gc", "accept-loss", "--yes")
 	a.mustRun("fsck")
 	holder = a.register("vm", "1")
 	a.mustRun("gc", "resume", "--restored", "--yes")

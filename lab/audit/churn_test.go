@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -59,8 +60,9 @@ type churn struct {
 	jobs  sync.WaitGroup
 	slots chan struct{} // for the jobs that are not asleep
 	over  chan struct{} // wakes the sleepers
-	// forgetful says that releases and deletions may be lost.
+	// forgetful says that releases may be lost.
 	forgetful bool
+	repeated  atomic.Bool // some request has been chosen for a late retry
 
 	mu        sync.Mutex
 	holders   []string
@@ -247,7 +249,7 @@ func (j *job) ask(e event, method string, req fields) (granted, bool) {
 	}
 	reply, ok := send(first)
 	e.Op = "again"
-	if rand.N(8) == 0 {
+	if rand.N(8) == 0 || !j.repeated.Swap(true) {
 		j.later(func() { send(j.begin(e)) })
 	}
 	return reply, ok
@@ -264,8 +266,7 @@ func (a *audit) anyhow(method string, req fields, reply any) string {
 func (a *audit) onMux(sdk *client.Client, method string, req fields, reply any) string {
 	call := reflect.ValueOf(sdk.Raw()).MethodByName(method)
 	request := reflect.New(call.Type().In(1).Elem())
-	text, _ := json.Marshal(req) // as in try
-	a.local(protojson.Unmarshal(text, request.Interface().(proto.Message)))
+	a.local(protojson.Unmarshal(a.encode(method, req), request.Interface().(proto.Message)))
 	results := call.Call([]reflect.Value{reflect.ValueOf(a.ctx), request})
 	if err, failed := results[1].Interface().(error); failed {
 		return string(api.ReasonOf(err))

@@ -9,12 +9,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -83,13 +85,22 @@ func (a *audit) send(via *http.Client, limit time.Duration, method, url string, 
 	return resp.StatusCode, reply
 }
 
+func (a *audit) encode(method string, req fields) []byte {
+	if a.onlyTickets && slices.Contains([]string{"Pin", "AddLayers", "Release"}, method) {
+		req = maps.Clone(req)
+		req["durable"] = true
+	}
+	body, _ := json.Marshal(req) // it has only strings, numbers and maps of them
+	return body
+}
+
 // try sends a call once, and returns the reason for which it failed, or "". A
 // method of another service than the repository's is written AdminService/Check.
 func (a *audit) try(via *http.Client, limit time.Duration, node, method string, req fields, reply any) string {
+	body := a.encode(method, req)
 	if !strings.Contains(method, "/") {
 		method = "RepositoryService/" + method
 	}
-	body, _ := json.Marshal(req) // it has only strings, numbers and maps of them
 	status, text := a.send(via, limit, http.MethodPost, node+"/tidemark.v1."+method, map[string]string{"Content-Type": "application/json"}, body)
 	var failure struct{ Message string }
 	switch status {

@@ -64,14 +64,13 @@ func emptyDisk(p *local.Process) error {
 // that knows too little.
 func (a *audit) outvote(b *local.Process) error {
 	others := slices.DeleteFunc(a.cluster.Nodes(), func(p *local.Process) bool { return p == b })
-	old := b.Dir + ".old"
 	a.majorityStopped.Store(true)
 	b.Kill()
-	err := errors.Join(os.CopyFS(old, os.DirFS(b.Dir)), b.Start(), b.Ready(a.ctx))
+	err := errors.Join(copyDisk(b), b.Start(), b.Ready(a.ctx))
 	others[1].Kill()
 	time.Sleep(2 * time.Second)
 	others[0].Kill()
-	err = errors.Join(err, emptyDisk(b), os.Rename(old, b.Dir), b.Start(), others[1].Start())
+	err = errors.Join(err, rollBackDisk(b), b.Start(), others[1].Start())
 	time.Sleep(2 * time.Second)
 	return err
 }
@@ -107,8 +106,10 @@ func (a *audit) firstLeader() (leader []*local.Process) {
 // storm harms one target at a time. Some faults, and some gaps between them,
 // are longer than the silence that makes a suspect.
 func (a *audit) storm(random *rand.Rand, targets ...target) {
-	for time.Sleep(time.Second); a.stormy(); time.Sleep(spell(random)) {
+	time.Sleep(time.Second)
+	for struck := false; !struck || a.stormy(); struck = true { // setting up may have taken all the time
 		a.strike(random, targets[random.IntN(len(targets))])
+		time.Sleep(spell(random))
 	}
 }
 
@@ -138,14 +139,15 @@ func (a *audit) strike(random *rand.Rand, t target) {
 	a.end(e)
 }
 
-// endUncleanPauses is an operator who ends the pause after an unclean stop at once, so that deletion
-// still meets faults. It leaves a pause that no fault explains, and the bucket then never empties.
-func (a *audit) endUncleanPauses() {
+// vouchForOthers is an operator who says at once that no caller without a ticket has lost a hold, so that deletion
+// still meets faults. It leaves a doubt that no fault explains, and the bucket then never empties.
+func (a *audit) vouchForOthers() {
+	if a.onlyTickets || a.cluster != nil && *engine == config.EnginePostgres {
+		return
+	}
 	for ; a.ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
-		if a.keepsPause.Load() {
-			continue
-		}
-		if a.cluster != nil && (*engine == config.EnginePostgres || !a.majorityStopped.Load()) {
+		explained := a.cluster == nil || a.majorityStopped.Load()
+		if !explained || a.keepsDoubts.Load() {
 			continue
 		}
 		var topology struct{ Leaders []string }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -93,18 +94,38 @@ func longLives(ctx context.Context, host *client.Host, snapshot string, vms []cl
 	}
 }
 
+// A lifespan says when an agent is killed.
+type lifespan int
+
+const (
+	whileRecovering lifespan = iota
+	whileWorking
+	// atTheEnd leaves the agent idle once it has recovered. It still has to answer roll calls, or deletion would wait for its ticket.
+	atTheEnd
+)
+
 // crashAgents kills one host's agent again and again, also while it recovers.
 func (a *audit) crashAgents(host string) {
 	holder := a.register(host, "1")
 	args := append([]string{filepath.Join(a.dir, host+".journal"), holder, a.publish(holder, "", nil)}, a.nodes...)
-	a.repeat(50*time.Millisecond, func() {
-		a.agentsLife(holder, args, true)
-		a.agentsLife(holder, args, false)
+	a.users.Go(func() {
+		for lived := false; !lived || a.stormy(); lived = true {
+			a.agentsLife(holder, args, whileRecovering)
+			a.agentsLife(holder, args, whileWorking)
+			time.Sleep(50 * time.Millisecond)
+		}
+		a.users.Add(1) // until it has recovered
+		a.background.Go(func() { a.agentsLife(holder, args, atTheEnd) })
 	})
 }
 
-func (a *audit) agentsLife(holder string, args []string, brief bool) {
-	ctx, kill := context.WithCancel(a.ctx)
+func (a *audit) agentsLife(holder string, args []string, until lifespan) {
+	idle := func() {}
+	if until == atTheEnd {
+		idle = sync.OnceFunc(a.users.Done)
+		defer idle()
+	}
+	ctx, kill := context.WithCancel(a.working)
 	defer kill()
 	cmd := exec.CommandContext(ctx, os.Args[0], args...)
 	cmd.Env = append(os.Environ(), "AUDIT_HOST_AGENT=1", "TIDEMARK_CREDENTIAL="+a.credential)
@@ -115,7 +136,7 @@ func (a *audit) agentsLife(holder string, args []string, brief bool) {
 		a.note(event{Op: "host agent", Holder: holder, Err: err.Error()})
 		return
 	}
-	if brief {
+	if until == whileRecovering {
 		time.AfterFunc(rand.N(40*time.Millisecond), kill)
 	}
 	for lines := bufio.NewScanner(out); lines.Scan(); {
@@ -126,6 +147,10 @@ func (a *audit) agentsLife(holder string, args []string, brief bool) {
 			e.Op, e.Err = "host agent", lines.Text()
 		case "recovered":
 			e.Got = strings.Join(a.holds(holder), " ")
+			if until == atTheEnd {
+				idle()
+				break
+			}
 			fmt.Fprintln(in)
 			time.AfterFunc(rand.N(150*time.Millisecond), kill)
 		}

@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-// These rules check "What a forced start can lose", in docs/how-to/operations.md.
+// These rules check "What a recovery can lose", in docs/how-to/operations.md, for hosts that have no ticket.
 //
 // A "loss" event lists the recovered shards. Between its Start and its End they may have lost pins, adds
-// and releases, which are answered early. They may lose no publish, deletion, name or fence.
+// and releases, which are answered early. They may lose nothing else.
 
 const (
 	// undone is the Err of a release that may be lost.
@@ -24,37 +24,38 @@ const (
 // A loss knows what one recovery puts in doubt.
 type loss struct {
 	event
-	settled, resumed time.Duration
-	// shaky has the layers whose row or seal may be lost, and their descendants.
+	resumed time.Duration
+	// shaky has the layers whose add may be lost, and which were never published.
 	shaky map[string]bool
 }
 
 func newLoss(e event, r record) loss {
-	l := loss{event: e, settled: never, resumed: never, shaky: map[string]bool{}}
-	for _, step := range r.of("settled", "resume") {
-		if step.Start > l.End && step.Op == "settled" {
-			l.settled = min(l.settled, step.End)
-		} else if step.Start > l.End {
-			l.resumed = min(l.resumed, step.Start)
+	l := loss{event: e, resumed: never, shaky: map[string]bool{}}
+	for _, resume := range r.of("resume") {
+		if resume.Start > l.End {
+			l.resumed = min(l.resumed, resume.Start)
 		}
 	}
-	parent := newLedger(r).parent
-	safe := map[string]bool{}
-	for _, e := range grants(r, "hold", "save") {
-		kept := e.End < l.Start || e.Op == "save" && e.End < l.End
-		for id := e.Got; kept && id != "" && !safe[id]; id = parent[id] {
-			safe[id] = true
-		}
+	published := map[string]bool{}
+	for _, save := range grants(r, "save") {
+		published[save.Got] = true
 	}
-	for _, e := range r.of("layer") { // parents come first
-		l.shaky[e.Layer] = l.shaky[e.Name] || l.forced(e.Layer) && e.End < l.End && !safe[e.Layer]
+	for _, add := range grants(r, "add") {
+		for _, id := range add.List {
+			l.shaky[id] = l.mayUndo(add) && !published[add.Got]
+		}
 	}
 	return l
 }
 
-func (l loss) forced(id string) bool { return id != "" && slices.Contains(l.List, shardOf(id)[1:]) }
+func (l loss) recovered(id string) bool { return id != "" && slices.Contains(l.List, shardOf(id)[1:]) }
 
 func (l loss) during(e event) bool { return l.Start < e.End && e.End < l.End }
+
+// mayUndo is for a pin or an add. An add also rests on the shard of its parent.
+func (l loss) mayUndo(grant event) bool {
+	return l.during(grant) && (l.recovered(grant.Got) || l.recovered(grant.Layer))
+}
 
 // withDoubts marks the events that a recovery may have undone. All others are
 // judged as if there had been none.
@@ -67,31 +68,15 @@ func withDoubts(r record) record {
 }
 
 func (l loss) mark(r record) {
-	lost := map[string]bool{} // tokens, snapshots and names
-	for i, e := range r {
-		if e.End > l.Start && e.Err == "" && slices.Contains([]string{"hold", "add"}, e.Op) {
-			if until, inDoubt := l.doubts(e); inDoubt {
-				r[i].Op = doubtful
-				r[i].Until = until
-				lost[e.Token] = true
-			}
-		}
-		// It is not known on which shards these left their records.
-		if l.during(e) && e.Op == "add" {
-			lost[e.Token] = true
-		}
-	}
-	delete(lost, "")
+	lost := map[string]bool{} // tokens
 	for i, e := range r {
 		switch {
-		case e.Op == "release":
-			if l.during(e) && l.forced(e.Hold) {
-				r[i].Err = cmp.Or(e.Err, undone)
-			}
-		case e.Op == "fetch":
-			if e.Err == "" && l.shaky[e.Layer] { // strays go in any order
-				r[i].Op = "fetch in doubt"
-			}
+		case e.Op == "release" && l.during(e) && l.recovered(e.Hold):
+			r[i].Err = cmp.Or(e.Err, undone)
+		case e.Err == "" && (e.Op == "hold" || e.Op == "add") && l.mayUndo(e):
+			r[i].Op = doubtful
+			r[i].Until = l.resumed
+			lost[e.Token] = true
 		case l.explains(e, lost):
 			r[i] = event{Op: excused, Name: e.Op, Start: e.Start, End: e.End}
 			lost[e.Token] = e.Token != ""
@@ -99,31 +84,12 @@ func (l loss) mark(r record) {
 	}
 }
 
-func (l loss) doubts(grant event) (bytesUntil time.Duration, inDoubt bool) {
-	onForced := l.forced(grant.Got)
-	switch {
-	case onForced && l.during(grant), !onForced && l.shaky[grant.Got] && grant.End < l.settled:
-		return l.resumed, true
-	}
-	// A layer that has lost its seal is a draft again, and drafts need no object. Its publication is judged.
-	return 0, grant.Op == "add" && l.shaky[grant.Layer]
-}
-
 func (l loss) explains(e event, lost map[string]bool) bool {
 	switch e.Op {
 	case "again":
 		return lost[e.Token]
-	case "state":
-		return e.End > l.Start && (l.shaky[e.Layer] || l.forced(e.Layer) && e.Start < l.settled)
-	case "why", "call": // asked about a hold that was lost meanwhile
-		return e.End > l.Start && e.Start < l.settled && (e.Op == "why" || strings.HasSuffix(e.Name, "/ExplainLayer"))
-	case "hold", "add", "save", "see":
-		switch e.Err {
-		case "layer_condemned":
-			return l.forced(e.Layer) && l.during(e) || l.shaky[e.Layer] && e.Start < l.settled
-		case "not_found", "snapshot_deleted", "layer_not_sealed":
-			return e.Snapshot == "" && l.shaky[e.Layer]
-		}
+	case "save":
+		return l.shaky[e.Layer] && (e.Err == "not_found" || e.Err == "layer_condemned")
 	}
 	return false
 }

@@ -50,12 +50,8 @@ func (a *audit) joinElsewhere(t *testing.T) {
 }
 
 // mainJob churns, and then waits for the other users and the cluster's health.
-func (a *audit) mainJob(t *testing.T, c *churn) {
-	a.users.Go(func() {
-		for time.Sleep(time.Second); a.stormy(); time.Sleep(2 * time.Second) {
-			c.fenceOne()
-		}
-	})
+func (a *audit) mainJob(t *testing.T, c *churn, work ...string) {
+	a.repeat(2*time.Second, c.fenceOne)
 	a.repeat(100*time.Millisecond, c.misspell)
 	t.Logf("the load began at %v", a.began)
 	c.run(a.stormy)
@@ -83,7 +79,7 @@ func (a *audit) mainJob(t *testing.T, c *churn) {
 	for _, e := range a.soFar().of("leak", "status") {
 		t.Logf("at %v, after a wait of %v: %s", e.End.Round(time.Second), (e.End - e.Start).Round(time.Millisecond), e.Name)
 	}
-	work := []string{"hold", "add", "save", "again", "fetch", "fence", "on record", "misspelt"}
+	work = append(work, "hold", "add", "save", "again", "fetch", "fence", "on record", "misspelt")
 	if len(a.soFar().of("add")) > 1000 { // a short run may have no popular parent
 		work = append(work, "forwarded")
 	}

@@ -74,7 +74,7 @@ func (a *audit) raceForNames() {
 	a.repeat(10*time.Millisecond, func() { a.getName(a.hotName()) })
 	a.repeat(10*time.Millisecond, func() { a.listName(a.hotName()) })
 	for i := range 6 {
-		host := a.distant.Host(a.register(fmt.Sprint("reader", i), "1"))
+		host := a.host(a.distant, fmt.Sprint("reader", i))
 		a.repeat(0, func() { a.pinName(host, a.hotName()) })
 	}
 }
@@ -159,7 +159,11 @@ func (a *audit) pinName(host *client.Host, name string) {
 	}
 	e.Got = hold.Snapshot()
 	a.end(e)
-	e = a.begin(event{Op: "read", Snapshot: hold.Snapshot()})
+	a.readAndRelease(hold)
+}
+
+func (a *audit) readAndRelease(hold *client.Hold) {
+	e := a.begin(event{Op: "read", Snapshot: hold.Snapshot()})
 	data, err := hold.Read(a.ctx, 0)
 	e.Got, e.Err = string(data), message(errors.Join(err, hold.Release(a.ctx)))
 	a.end(e)
@@ -185,12 +189,12 @@ func (a *audit) prune(holder string) {
 	a.point(round+":early", all[2])
 	run := func(flags ...string) event {
 		e := a.begin(event{Op: "prune", Name: strings.Join(flags, " "), List: all})
-		_, e.Err = a.command(nil, append(flags, "prune", "--now=true", "--namespace=pruned", "--label=round="+round, "--label=kind=cache")...)
+		e.Output, e.Err = a.command(nil, append(flags, "prune", "--now=true", "--namespace=pruned", "--label=round="+round, "--label=kind=cache")...)
 		return e
 	}
 	survey := func(e event, want []string) {
-		e.Want = strings.Join(want, " ")
-		e.Got = strings.Join(slices.DeleteFunc(slices.Clone(all), func(id string) bool {
+		e.Want = "left: " + strings.Join(want, " ")
+		e.Got = "left: " + strings.Join(slices.DeleteFunc(slices.Clone(all), func(id string) bool {
 			return a.call("GetSnapshot", fields{"snapshot": id}, nil) != ""
 		}), " ")
 		a.end(e)

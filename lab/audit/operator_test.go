@@ -157,8 +157,13 @@ func TestStatus(t *testing.T) {
 	nodes[1].Kill()
 	unwell("two nodes are dead", nodes[0].URL, nodes[1].URL)
 	a.local(a.startAll(nil))
+	says("a crash with no holders needs no operator", 0, status, "All is well")
+	c := a.newChurn()
+	nodes[0].Kill()
+	nodes[1].Kill()
+	a.local(a.startAll(nil))
 	if *engine == config.EngineRaft {
-		unwell("most nodes have crashed", "gc resume --unclean-stop")
+		unwell("most nodes have crashed under callers without tickets", "gc resume --unclean-stop")
 		a.mustRun("gc", "resume", "--unclean-stop")
 	}
 	a.mustRun("gc", "pause", "--reason=an-audit")
@@ -166,7 +171,6 @@ func TestStatus(t *testing.T) {
 	a.mustRun("gc", "resume")
 
 	// The silent host alone keeps one layer, and shares its parent with a snapshot.
-	c := a.newChurn()
 	j := job{churn: c, holder: a.register("silent", "1")}
 	var draft granted
 	var head *link

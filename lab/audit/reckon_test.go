@@ -111,7 +111,8 @@ type status struct {
 		Collector     struct {
 			Paused                                 string
 			Layers, Bytes, Snapshots, Holds, Links int `json:",string"`
-			Losses                                 findings
+			UncleanStop                            bool
+			Problems                               []struct{ Kind, What string }
 		}
 	}
 }
@@ -134,6 +135,11 @@ func (s status) ailments() (found string) {
 	}
 	for i, shard := range s.Shards {
 		found += shard.Error + shard.Collector.Paused
+		for _, p := range shard.Collector.Problems {
+			if p.Kind == "doubt" {
+				found += p.What
+			}
+		}
 		if len(ready) > 0 && ready[i] < 3 { // PostgreSQL has none
 			found += fmt.Sprintf("shard %d has %d replicas; ", i, ready[i])
 		}

@@ -32,6 +32,8 @@ type event struct {
 	Got  string   `json:"got,omitempty"`
 	List []string `json:"list,omitempty"`
 	Over bool     `json:"over,omitempty"` // the reply said released, or deleted
+	// Output is what a command printed. No rule reads it.
+	Output string `json:"output,omitempty"`
 	// Want is what a user who works alone knows that Got must be.
 	Want string `json:"want,omitempty"`
 }

@@ -25,7 +25,6 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
@@ -38,6 +37,7 @@ const (
 
 // TestTrespass tries what docs/how-to/security.md forbids.
 func TestTrespass(t *testing.T) {
+	t.Parallel()
 	a := &audit{}
 	a.start(t, local.Options{Engine: *engine, Secure: true, Configure: func(_ int, c *config.Node) {
 		c.Access.Grants = false // its table is that of a fleet with one tenant
@@ -57,6 +57,7 @@ func TestTrespass(t *testing.T) {
 
 // TestTrespassWithGrants goes through the same table with the default settings, in which hosts need grants.
 func TestTrespassWithGrants(t *testing.T) {
+	t.Parallel()
 	a := &audit{}
 	a.start(t, local.Options{Engine: *engine, Secure: true})
 	a.tryRoles(t, true)
@@ -202,45 +203,6 @@ func (a *audit) tryRoles(t *testing.T, hostsNeedGrants bool) {
 	if _, refused := a.command(nil, "certs", "issue", "user", "eve", "--namespace=ml/eve", "--dir", a.cluster.Authority()); refused == "" {
 		a.point("ml/eve/app:1", a.publish(holder, "ml/eve", nil))
 		a.expect("trespass", "a user of ml removes a name of ml/eve", a.answer(bearers["ada"].https, a.nodes[0], "SetName", fields{"token": token(), "name": "ml/eve/app:1"}), denied)
-	}
-}
-
-// trySandboxes checks who gets past the guard of SandboxService. Sandboxes are off, so those callers are
-// told that. TestSandboxesOfTenants, in package test, checks what the shards refuse when they are on.
-func (a *audit) trySandboxes(bearers map[string]bearer, holder string, hostsNeedGrants bool) {
-	const switchedOff = "invalid_argument"
-	hosts := []string{"vm", "vm2", "v", "ml"}
-	id := ids.Sandbox{Serial: 1}.String()
-	change := fields{"token": token(), "sandbox": id}
-	for _, row := range []struct {
-		method  string
-		req     fields
-		may     string // besides the admin
-		anyHost bool   // hosts may too, unless they need grants
-	}{
-		{"CreateSandbox", fields{"token": token(), "name": "ml/box"}, "ada", true},
-		{"GetSandbox", fields{"sandbox": id}, "ada bob", true},
-		{"ListSandboxes", fields{"namespace": "ml"}, "ada", false},
-		{"ListCheckpoints", fields{"sandbox": id}, "ada bob", false},
-		{"CloseSandbox", fields{"sandbox": id, "holder": holder}, "vm", false},
-		{"RollBackSandbox", change, "ada bob", false},
-		{"SetSandboxExpiry", change, "ada bob", false},
-		{"DeleteSandbox", change, "ada bob", false},
-		{"UndeleteSandbox", change, "ada bob", false},
-	} {
-		for who, b := range bearers {
-			asHost := row.anyHost && slices.Contains(hosts, who)
-			want := denied
-			switch {
-			case asHost && hostsNeedGrants:
-				want = "not_granted"
-			case asHost, who == "admin", slices.Contains(strings.Fields(row.may), who):
-				want = switchedOff
-			}
-			for _, node := range a.nodes {
-				a.expect("trespass", who+" calls "+row.method, a.answer(b.https, node, "SandboxService/"+row.method, row.req), want)
-			}
-		}
 	}
 }
 

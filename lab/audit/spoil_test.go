@@ -183,11 +183,11 @@ var lies = map[string]map[string]record{
 		"a lost hold":     inTurn(event{Op: "pinned", Name: "a"}, event{Op: "restored"}),
 		"a dangling name": inTurn(event{Op: "restored"}, event{Op: "listed name", Name: "x:1", Snapshot: "s"}),
 	},
-	"a forced shard waits, and then is well": {"an object goes": inTurn(event{Op: "forced", Want: "0", Got: "1"})},
+	"a recovery goes as its runbook says": {"an object goes": inTurn(event{Op: "recovery", Want: "0", Got: "1"})},
 	"lost references keep their bytes until the resume": {
 		"an ancestor goes": inTurn(aChild, event{Op: doubtful, Hold: "a", Got: "child", Until: time.Hour}, aLoss),
 	},
-	"a forced start keeps the rest": {
+	"a recovery keeps the rest": {
 		"a snapshot goes":    inTurn(aSave, event{Op: "stock"}),
 		"a hold goes":        inTurn(aHold, event{Op: "stock"}),
 		"a name goes":        inTurn(aSet, event{Op: "stock"}),

@@ -9,33 +9,24 @@ import (
 	"github.com/tidemark/tidemark/internal/local"
 )
 
-// These tests stage, with no load, the forced starts that once broke a promise.
+// These tests stage, with no load, the recovery of one shard beside others that lose nothing.
 
 // staged starts a cluster that has three templates, and nothing under way.
-func staged(t *testing.T, o local.Options) (*forcing, *job) {
+func staged(t *testing.T, o local.Options) (*disaster, *job) {
 	a := &audit{}
-	also := o.Configure
-	o.Configure = func(i int, c *config.Node) {
-		c.Testing.RecordEvery = time.Second // a forced shard waits for three periods
-		if also != nil {
-			also(i, c)
-		}
-	}
 	a.start(t, o)
-	f := a.newForcing()
+	f := a.newDisaster()
 	return f, &job{churn: f.churn, holder: f.holders[0]}
 }
 
 // lose recovers one shard on a node whose log lacks some work. The others keep all their disks.
-func (f *forcing) lose(shard string, work func()) {
+func (f *disaster) lose(shard string, work func()) {
 	nodes := f.cluster.Nodes()
 	f.flush()
-	cut := f.cutOff(nodes)
+	f.leaveBehind(nodes, 0)
 	work()
 	f.flush() // a late retry would do the work again
-	nodes[1].Kill()
-	nodes[2].Kill()
-	f.force(nodes[0], cut, []string{shard})
+	f.recoverOn(nodes[0], f.crashWithoutStore(), []string{shard})
 	f.startNodes()
 }
 
@@ -55,21 +46,21 @@ func (j *job) forkUntil(parent *link, willDo func(shard string) bool) (child sav
 }
 
 // collect gives the collector time to do its worst, and looks at what is left.
-func (f *forcing) collect() {
+func (f *disaster) collect() {
 	f.flush()
 	time.Sleep(5 * time.Second)
 	f.takeStock()
 }
 
-// TestRecoveryOfAParentsShard loses the hold of another shard's link. That
-// shard lost nothing, so its snapshot alone must keep the parent.
+// TestRecoveryOfAParentsShard has a disk that lacks the hold of another shard's link.
+// The child's snapshot alone must keep the parent.
 func TestRecoveryOfAParentsShard(t *testing.T) {
 	f, j := staged(t, local.Options{})
 	parent := f.templates[0]
 	child := saved{}
 	home := shardOf(parent.head.id)
 	f.lose(home[1:], func() { child = j.forkUntil(parent.head, func(shard string) bool { return shard != home }) })
-	f.recover()
+	f.resume()
 	f.dropAll("", "none") // the holds that the operator took
 	f.remove(parent.id)
 	f.collect()
@@ -77,8 +68,7 @@ func TestRecoveryOfAParentsShard(t *testing.T) {
 	f.finish(t)
 }
 
-// TestRecoveryOfAChildsShard loses a link. The parent must stay for the
-// forgotten child's VM until the resume, and then go.
+// TestRecoveryOfAChildsShard has a disk that lacks a link. The child must keep its deleted parent.
 func TestRecoveryOfAChildsShard(t *testing.T) {
 	f, j := staged(t, local.Options{})
 	parent := f.templates[0]
@@ -87,8 +77,8 @@ func TestRecoveryOfAChildsShard(t *testing.T) {
 		j.forkUntil(parent.head, func(shard string) bool { return shard[1:] == other })
 		f.remove(parent.id)
 	})
-	f.recover()
-	f.finish(t, doubtful)
+	f.resume()
+	f.finish(t)
 }
 
 // TestRecoveryKeepsASeal has a disk with a parent, but not its publication. A child on another shard must keep it.
@@ -108,17 +98,17 @@ func TestRecoveryKeepsASeal(t *testing.T) {
 		f.await("the parent is published", publish)
 		child = j.forkUntil(parent, func(shard string) bool { return shard != shardOf(parent.id) })
 	})
-	f.recover()
-	f.expect("forced", "the child is kept", f.call("GetSnapshot", fields{"snapshot": child.id}, nil), "")
+	f.resume()
+	f.expect("recovery", "the child is kept", f.call("GetSnapshot", fields{"snapshot": child.id}, nil), "")
 	f.remove(again.id)
 	f.release(draft.Hold.ID)
 	f.collect()
 	f.askWhoKeeps(parent.id, []string{child.id})
-	f.finish(t, doubtful)
+	f.finish(t)
 }
 
-// TestRecoveryAndNewShards forces shard 0 from a log that lacks a whole shard, whose
-// child must keep its parent. A holder that was forgotten too then holds only on a later shard.
+// TestRecoveryAndNewShards recovers shard 0 on a disk that lacks a whole shard, whose
+// child must keep its parent. A holder that it lacks too then holds only on a later shard.
 func TestRecoveryAndNewShards(t *testing.T) {
 	f, j := staged(t, local.Options{Configure: func(i int, c *config.Node) { c.Shards = max(3, i+1) }})
 	on := func(shard string) func(string) bool { return func(s string) bool { return s == shard } }
@@ -134,7 +124,7 @@ func TestRecoveryAndNewShards(t *testing.T) {
 		grow(4)
 		child, forgotten.holder = j.forkUntil(parent.head, on("l3")), f.register("forgotten", "1")
 	})
-	f.recover()
+	f.resume()
 	f.dropAll("", "none") // the holds that the operator took
 	f.remove(parent.id)
 	f.collect()
@@ -149,7 +139,7 @@ func TestRecoveryAndNewShards(t *testing.T) {
 	f.finish(t)
 }
 
-// TestRecoveryKeepsAHost forces shard 0, twice, from logs that lack a host's
+// TestRecoveryKeepsAHost recovers shard 0, twice, on disks that lack a host's
 // registration. Hosts have credentials of their own.
 func TestRecoveryKeepsAHost(t *testing.T) {
 	f, j := staged(t, local.Options{Secure: true, Configure: func(_ int, c *config.Node) { c.Access.Grants = false }})
@@ -175,7 +165,7 @@ func TestRecoveryKeepsAHost(t *testing.T) {
 			Holder string
 			Hold   hold
 		}
-		f.expect("forced", "a host registers", as(host, "RegisterHost", fields{"host": host, "bootId": "1"}, &reply), "")
+		f.expect("recovery", "a host registers", as(host, "RegisterHost", fields{"host": host, "bootId": "1"}, &reply), "")
 		e := f.begin(event{Op: "hold", Token: token(), Holder: reply.Holder, Layer: s.head.id, Got: s.head.id})
 		e.Err = as(host, "Pin", fields{"token": e.Token, "holder": e.Holder, "layer": e.Layer}, &reply)
 		e.Hold = reply.Hold.ID
@@ -187,8 +177,8 @@ func TestRecoveryKeepsAHost(t *testing.T) {
 		var lost event
 		f.lose("0", func() { lost = boot(host) })
 		f.note(event{Op: "register", Name: churned, Holder: lost.Holder})
-		f.recover()
-		f.expect("forced", "a host that was kept has its ID", boot("old").Holder, lives[0].Holder)
+		f.resume()
+		f.expect("recovery", "a host that was kept has its ID", boot("old").Holder, lives[0].Holder)
 		lives = append(lives, lost)
 		for _, host := range []string{host + "-newcomer"} {
 			fresh := boot(host)
@@ -199,8 +189,8 @@ func TestRecoveryKeepsAHost(t *testing.T) {
 			f.expect("trespass", "a newcomer releases another's hold", as(host+"-newcomer", "Release", fields{"hold": life.Hold}, nil), denied)
 			f.expect("trespass", "a newcomer fences another", as(host+"-newcomer", "FenceHost", fields{"holder": life.Holder}, nil), denied)
 		}
-		f.expect("forced", "a host keeps its ID", boot(host).Holder, lost.Holder)
-		f.expect("forced", "a holder keeps its hold", slices.Contains(f.holds(lost.Holder), lost.Hold), true)
+		f.expect("recovery", "a host keeps its ID", boot(host).Holder, lost.Holder)
+		f.expect("recovery", "a holder keeps its hold", slices.Contains(f.holds(lost.Holder), lost.Hold), true)
 	}
 	f.remove(s.id)
 	f.collect()

@@ -19,6 +19,7 @@ import (
 // TestStuckKeys frees many chains in one decision, so that their heads share a
 // DELETE. The store refuses every other one.
 func TestStuckKeys(t *testing.T) {
+	t.Parallel()
 	a := &audit{}
 	var stuck sync.Map // by key
 	a.start(t, local.Options{Engine: *engine, Front: func(name, listen string) (string, error) {

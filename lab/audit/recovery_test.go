@@ -2,7 +2,6 @@ package audit
 
 import (
 	"flag"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -16,33 +15,28 @@ import (
 	"github.com/tidemark/tidemark/internal/local"
 )
 
-var safeFor = flag.Duration("forced", 0, "with -cluster: somebody will force a start, from logs that have at least this much of the load")
+var safeFor = flag.Duration("safe-for", 0, "with -cluster: somebody will destroy disks and run recover, but makes no fault for this much of the load")
 
-// A forcing breaks a cluster under the main job, and is its operator afterwards.
-type forcing struct {
+// A disaster destroys disks under the main job, whose hosts have no tickets, and is the operator afterwards.
+type disaster struct {
 	*churn
 	random *rand.Rand
-	// doomed has the objects that forced shards must not delete yet.
-	doomed map[string]bool
-	// recovering has the shards that were forced since the last resume.
-	recovering map[string]bool
 }
 
-// TestRecovery loses two nodes of three for good, and seconds of every shard.
-// After the resume it loses the survivor, and is forced from a disk that never saw that.
+// TestRecovery loses two nodes of three for good. After the resume it loses
+// the survivor, and recovers on a disk that never saw the first recovery.
 func TestRecovery(t *testing.T) {
-	underLoad(t, true, func(f *forcing) {
+	underLoad(t, true, func(f *disaster) {
 		nodes := f.shuffled()
 		all := []string{"0", "1", "2"}
-		cut := f.leaveBehind(nodes, 10*time.Second)
-		f.force(nodes[0], cut, all)
+		f.leaveBehind(nodes, 10*time.Second)
+		f.recoverOn(nodes[0], f.crashWithoutStore(), all)
 		nodes[0].Kill() // as soon as it is recovered
 		f.local(nodes[0].Start())
 		f.crash(nodes[:1])
-		f.recover()
+		f.resume()
 
-		nodes[0].Kill()
-		f.force(nodes[1], cut, all)
+		f.recoverOn(nodes[1], f.crashWithoutStore(), all)
 		living := nodes[1:2:2]
 		for range 2 {
 			p, err := f.cluster.AddNode()
@@ -51,22 +45,23 @@ func TestRecovery(t *testing.T) {
 		}
 		f.crash(living)
 		f.storm(living, all)
-		f.recover()
+		f.resume()
 		for _, p := range []*local.Process{nodes[0], nodes[2]} {
 			f.mustRun("node", "remove", p.URL, "--node", living[0].URL)
 		}
-		f.strike(f.random, target{"all nodes", func() []*local.Process { return living }, harms[:1]}) // the pause must not come back
+		f.strike(f.random, target{"all nodes", func() []*local.Process { return living }, harms[:1]})
 	})
 }
 
-// TestRecoveryOfSomeShards forces one or two shards at a time, while the others
+// TestRecoveryOfSomeShards recovers one or two shards at a time, while the others
 // lose nothing. Every other time, a second loss follows before the resume.
 func TestRecoveryOfSomeShards(t *testing.T) {
-	underLoad(t, false, func(f *forcing) {
+	underLoad(t, false, func(f *disaster) {
 		sets := [][]string{{"1"}, {"0"}, {"0", "2"}, {"2"}, {"1", "2"}, {"0", "1"}}
 		lose := func(shards []string) {
 			nodes := f.shuffled()
-			f.force(nodes[0], f.leaveBehind(nodes, time.Duration(2+f.random.IntN(12))*time.Second), shards)
+			f.leaveBehind(nodes, time.Duration(2+f.random.IntN(12))*time.Second)
+			f.recoverOn(nodes[0], f.crashWithoutStore(), shards)
 			f.startNodes()
 		}
 		for round := 0; round < 3 || time.Since(f.began) < *duration; round++ {
@@ -75,55 +70,54 @@ func TestRecoveryOfSomeShards(t *testing.T) {
 				lose(sets[f.random.IntN(len(sets))])
 			}
 			f.crash(f.cluster.Nodes())
-			f.recover()
+			f.resume()
 		}
 	})
 }
 
-// TestRecoveryElsewhere is the operator of a cluster that somebody else breaks and forces, once.
+// TestRecoveryElsewhere is the operator of a cluster that somebody else breaks and recovers, once.
 func TestRecoveryElsewhere(t *testing.T) {
 	if *safeFor == 0 {
-		t.Skip("it needs -cluster and -forced")
+		t.Skip("it needs -cluster and -safe-for")
 	}
 	a := &audit{storms: *duration}
-	a.keepsPause.Store(true)
+	a.keepsDoubts.Store(true)
 	a.joinElsewhere(t)
-	a.forcing(t, func(f *forcing) {
-		t.Logf("keep every replica up until %v, and force the start before %v", a.began.Add(*safeFor+2*time.Second), a.began.Add(*duration))
+	a.throughDisaster(t, func(f *disaster) {
+		t.Logf("make no fault until %v, and run recover before %v", a.began.Add(*safeFor+2*time.Second), a.began.Add(*duration))
 		var shards []string
-		f.await("a start is forced, and every shard answers", func() (all bool) {
+		f.await("a shard is in doubt, and every shard answers", func() (all bool) {
 			time.Sleep(time.Second)
-			shards, all = f.status().forced()
+			shards, all = f.status().needingOperator()
 			return all && shards != nil
 		})
-		t.Logf("shards %v were forced; make no more faults", shards)
+		t.Logf("shards %v are in doubt; make no more faults", shards)
 		f.noteLoss(*safeFor, shards)
-		f.recover()
+		f.resume()
 		t.Log("deletion is resumed; every shard now needs three replicas")
 	})
 }
 
-func underLoad(t *testing.T, secure bool, operate func(*forcing)) {
+func underLoad(t *testing.T, secure bool, operate func(*disaster)) {
 	a := &audit{storms: 4*time.Minute + *duration}
 	a.start(t, local.Options{Secure: secure, Configure: func(_ int, c *config.Node) {
 		c.Collector.TokenWindow = *window
-		c.Testing.RecordEvery = 4 * time.Second
 	}})
-	a.forcing(t, func(f *forcing) {
+	a.throughDisaster(t, func(f *disaster) {
 		time.Sleep(8 * time.Second)
 		operate(f)
 	})
 }
 
-func (a *audit) newForcing() *forcing {
-	f := &forcing{churn: a.newChurn(), random: rand.New(rand.NewPCG(*seed, 5)), doomed: map[string]bool{}, recovering: map[string]bool{}}
+func (a *audit) newDisaster() *disaster {
+	f := &disaster{churn: a.newChurn(), random: rand.New(rand.NewPCG(*seed, 5))}
 	f.forgetful = true
 	return f
 }
 
-// forcing runs the main job, with fences and names, for as long as the operator works.
-func (a *audit) forcing(t *testing.T, operate func(*forcing)) {
-	f := a.newForcing()
+// throughDisaster runs the main job, with fences and names, for as long as the operator works.
+func (a *audit) throughDisaster(t *testing.T, operate func(*disaster)) {
+	f := a.newDisaster()
 	a.repeat(1500*time.Millisecond, f.fenceOne)
 	a.users.Go(func() { operate(f); a.done.Store(true) })
 	for range 3 {
@@ -142,12 +136,12 @@ func (a *audit) forcing(t *testing.T, operate func(*forcing)) {
 }
 
 // finish drops everything that is listed. Then nothing may be left, or paused.
-func (f *forcing) finish(t *testing.T, work ...string) {
+func (f *disaster) finish(t *testing.T, work ...string) {
 	f.flush()
-	f.acceptLateUploads()
+	f.fsck()
 	each(list[named](f.audit, "ListNames", "names", fields{}), func(n named) { f.point(n.Name, "") })
 	f.awaitMatch("every hold has a holder that is listed", func() (unlisted string) {
-		listed := map[string]bool{} // a forgotten holder may be listed under another ID
+		listed := map[string]bool{}
 		for _, h := range list[holder](f.audit, "ListHolders", "holders", fields{}) {
 			for _, id := range f.holds(h.ID) {
 				listed[id] = true
@@ -165,7 +159,7 @@ func (f *forcing) finish(t *testing.T, work ...string) {
 }
 
 // name publishes, names and deletes a snapshot, with time for a loss between the steps.
-func (f *forcing) name() {
+func (f *disaster) name() {
 	j := job{churn: f.churn, holder: choose(f.churn, &f.holders)}
 	s, ok := j.extend(choose(f.churn, &f.live).head, 1)
 	if !ok {
@@ -184,7 +178,7 @@ func (f *forcing) name() {
 
 // breed makes a parent that is a draft for a while, and then popular. It returns a child
 // on another shard to go on from, so that new chains cross shards many times.
-func (f *forcing) breed(from *link) (next *link) {
+func (f *disaster) breed(from *link) (next *link) {
 	j := job{churn: f.churn, holder: choose(f.churn, &f.holders)}
 	draft, parent, contents, ok := j.add(from, 1)
 	if !ok {
@@ -208,13 +202,13 @@ func (f *forcing) breed(from *link) (next *link) {
 	return next
 }
 
-func (f *forcing) shuffled() []*local.Process {
+func (f *disaster) shuffled() []*local.Process {
 	nodes := f.cluster.Nodes()
 	f.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return nodes
 }
 
-func (f *forcing) awaitVoters(nodes []*local.Process) {
+func (f *disaster) awaitVoters(nodes []*local.Process) {
 	f.await("every shard has three voters", func() bool {
 		voting := 0
 		for _, p := range nodes {
@@ -229,32 +223,42 @@ func (f *forcing) awaitVoters(nodes []*local.Process) {
 	})
 }
 
-// cutOff kills the first node, and returns a time up to which its logs surely have
-// everything: after it, each shard has committed while another node was frozen.
-func (f *forcing) cutOff(nodes []*local.Process) time.Duration {
+// leaveBehind lets the others work on without the first node.
+func (f *disaster) leaveBehind(nodes []*local.Process, by time.Duration) {
 	f.awaitVoters(nodes)
-	f.majorityStopped.Store(true) // as it soon will be
-	nodes[1].Freeze()
-	cut := time.Since(f.began)
-	each([]int{0, 1, 2}, func(shard int) { f.must("AdminService/GetCollector", fields{"shard": shard}, nil) })
-	nodes[1].Thaw()
 	nodes[0].Kill()
-	return cut
-}
-
-// leaveBehind lets the others work on without the first node, and then kills them.
-func (f *forcing) leaveBehind(nodes []*local.Process, by time.Duration) time.Duration {
-	cut := f.cutOff(nodes)
 	time.Sleep(by)
-	nodes[1].Kill()
-	nodes[2].Kill()
-	return cut
 }
 
-// force recovers some shards on the only node that is up, whose own logs are behind the bucket's.
-func (f *forcing) force(survivor *local.Process, cut time.Duration, shards []string) {
-	time.Sleep(time.Second) // for the last DELETEs and replies
-	f.noteLoss(cut, shards)
+// shipAll returns a time up to which the bucket has every answer. A refusal waits until the bucket has its own commit.
+func (a *audit) shipAll() time.Duration {
+	holder := a.register("prober", "1")
+	shipped := time.Since(a.began)
+	for shard := range a.status().Shards {
+		a.call("Pin", fields{"token": token(), "holder": holder, "layer": ids.Layer{Shard: ids.Shard(shard), Serial: 1}.String()}, nil)
+	}
+	return shipped
+}
+
+// crashWithoutStore kills all nodes after a second in which they could ship nothing. It returns the time from which answers may be lost.
+func (f *disaster) crashWithoutStore() time.Duration {
+	store := f.cluster.Stores()[0]
+	shipped := f.shipAll()
+	store.Kill()
+	time.Sleep(time.Second)
+	f.keepsDoubts.Store(true)
+	f.majorityStopped.Store(true)
+	for _, p := range f.cluster.Nodes() {
+		p.Kill()
+	}
+	f.local(store.Start())
+	return shipped
+}
+
+// recoverOn recovers some shards on one node, whose own logs are behind the bucket's.
+func (f *disaster) recoverOn(survivor *local.Process, shipped time.Duration, shards []string) {
+	time.Sleep(time.Second) // for the last replies
+	f.noteLoss(shipped, shards)
 	f.local(survivor.Start())
 	args := []string{"recover", "--yes", "--shard", strings.Join(shards, ","), "--node", survivor.URL}
 	for _, p := range f.cluster.Nodes() {
@@ -265,23 +269,13 @@ func (f *forcing) force(survivor *local.Process, cut time.Duration, shards []str
 	f.mustRun(args...)
 }
 
-func (f *forcing) noteLoss(cut time.Duration, shards []string) {
-	f.keepsPause.Store(true)
-	e := event{Op: "loss", Start: cut, List: shards}
-	for _, shard := range shards {
-		f.recovering[shard] = true
-	}
-	l := loss{event: f.end(e)}
-	found := f.lookInBucket()
-	for _, e := range f.soFar().of("layer") {
-		if _, ok := found[e.Got]; ok && l.forced(e.Layer) {
-			f.doomed[e.Got] = true
-		}
-	}
+func (f *disaster) noteLoss(shipped time.Duration, shards []string) {
+	f.end(event{Op: "loss", Start: shipped, List: shards})
+	f.lookInBucket()
 }
 
 // probe tries once on each node to have a shard decide a pin of no layer, and returns its answer.
-func (f *forcing) probe(shard, holder string) (reason string) {
+func (f *disaster) probe(shard, holder string) (reason string) {
 	n, _ := strconv.Atoi(shard)
 	req := fields{"token": token(), "holder": holder, "layer": ids.Layer{Shard: ids.Shard(n), Serial: 1}.String()}
 	for _, node := range f.nodes {
@@ -294,15 +288,14 @@ func (f *forcing) probe(shard, holder string) (reason string) {
 }
 
 // startNodes does not wait for them.
-func (f *forcing) startNodes() {
+func (f *disaster) startNodes() {
 	for _, p := range f.cluster.Nodes() {
 		f.local(p.Start())
 	}
 }
 
-// crash lets the shards settle, and kills nodes as they do.
-func (f *forcing) crash(nodes []*local.Process) {
-	f.cluster.Stores()[0].Thaw()
+// crash kills nodes while the shards are in doubt.
+func (f *disaster) crash(nodes []*local.Process) {
 	for range 3 {
 		time.Sleep(time.Duration(f.random.IntN(1200)) * time.Millisecond)
 		some := nodes[f.random.IntN(len(nodes)):][:1]
@@ -310,89 +303,77 @@ func (f *forcing) crash(nodes []*local.Process) {
 	}
 }
 
-// storm harms nodes and the store in every way, and the forced shards must stay paused.
-func (f *forcing) storm(nodes []*local.Process, forced []string) {
+// storm harms nodes and the store in every way, and the recovered shards must go on waiting for the operator.
+func (f *disaster) storm(nodes []*local.Process, recovered []string) {
 	targets := []target{{"a node", func() []*local.Process { return nodes[f.random.IntN(len(nodes)):][:1] }, harms},
 		{"all nodes", func() []*local.Process { return nodes }, harms}, {"the store", f.cluster.Stores, harms}}
 	for i, began := 0, time.Now(); i < len(targets) || time.Since(began) < min(*duration, time.Minute); i++ {
 		f.strike(f.random, targets[i%len(targets)])
 		var paused []string
-		f.await("every shard answers", func() (all bool) { paused, all = f.status().forced(); return all })
-		f.expect("forced", "the shards that say why they are paused", paused, forced)
+		f.await("every shard answers", func() (all bool) { paused, all = f.status().needingOperator(); return all })
+		f.expect("recovery", "the shards that wait for the operator", paused, recovered)
 		time.Sleep(spell(f.random))
 	}
 }
 
-func (s status) forced() (shards []string, allAnswer bool) {
+func (s status) needingOperator() (shards []string, allAnswer bool) {
 	for i, shard := range s.Shards {
 		if shard.Error != "" {
 			return nil, false
-		} else if strings.Contains(shard.Collector.Paused, "unclean stop") {
+		} else if shard.Collector.UncleanStop {
 			shards = append(shards, strconv.Itoa(i))
 		}
 	}
 	return shards, true
 }
 
-// recover takes steps 3 and 4 of "A majority is lost", once each.
-func (f *forcing) recover() {
-	for shard := range f.recovering {
-		f.await("a forced shard settles by itself, once it owns the bucket", func() bool {
-			return f.probe(shard, f.holders[len(f.holders)-1]) != noAnswer
-		})
-	}
-	clear(f.recovering)
-	e := f.begin(event{Op: "settled"})
-	f.acceptLoss()
+// resume lets hosts pin again what they may have lost, and then ends the doubts.
+func (f *disaster) resume() {
 	f.fsck()
-	f.end(e)
 	f.takeStock()
 	f.fencesHold()
 	f.pinAgain()
 
-	time.Sleep(5 * time.Second) // two rests of the reconciler, for the other shards to do their worst
-	found := f.lookInBucket()
-	maps.DeleteFunc(found, func(key string, _ int64) bool { return !f.doomed[key] })
-	f.expect("forced", "no object of a forced shard has gone", differ(f.doomed, found), "")
-	clear(f.doomed)
+	time.Sleep(5 * time.Second) // two rests of the reconciler, for the shards to do their worst
+	f.lookInBucket()
 	f.note(event{Op: "resume"})
 	for shard := range f.status().Shards {
 		f.operateOn("ResumeCollector", fields{"shard": shard, "uncleanStop": true}, nil)
 	}
-	f.keepsPause.Store(false)
-	f.operate([]string{"gc", "resume"}, "ResumeCollector")
 
 	time.Sleep(6 * time.Second)
 	f.takeStock()
 	f.fsck()
 	for _, shard := range f.status().Shards {
-		f.expect("forced", "one resume lasts", shard.Collector.Paused, "")
+		f.expect("recovery", "one resume lasts", shard.Collector.Paused != "" || shard.Collector.UncleanStop, false)
+	}
+	f.keepsDoubts.Store(false)
+}
+
+func (f *disaster) fsck() {
+	if f.cluster != nil {
+		f.mustRun("fsck")
+		return
+	}
+	for shard := range f.status().Shards {
+		var reply struct{ Problems []string }
+		f.operateOn("Check", fields{"shard": shard}, &reply)
+		f.expect("recovery", "fsck finds nothing", strings.Join(reply.Problems, "; "), "")
 	}
 }
 
-func (f *forcing) fsck() { f.operate([]string{"fsck"}, "Settle", "Check") }
-
-// operate runs a command or, with no binary, its calls on every shard.
-func (f *forcing) operate(command []string, methods ...string) {
-	if f.cluster != nil {
-		f.mustRun(command...)
-		return
-	}
-	for _, method := range methods {
-		for shard := range f.status().Shards {
-			var reply struct{ Problems []string }
-			req := fields{"shard": shard}
-			if method == "Settle" {
-				clear(req)
-			}
-			f.operateOn(method, req, &reply)
-			f.expect("forced", method, strings.Join(reply.Problems, "; "), "")
-		}
-	}
+// operateOn makes an operator's call, which may take long, and must succeed.
+func (a *audit) operateOn(method string, req fields, reply any) {
+	reason := noAnswer
+	a.until(func() bool {
+		reason = a.try(a.https, time.Minute, pick(a.nodes), "AdminService/"+method, req, reply)
+		return reason != noAnswer
+	})
+	a.expect("recovery", method, reason, "")
 }
 
 // lookInBucket notes each layer that was published and has no object, as a read would.
-func (f *forcing) lookInBucket() (found map[string]int64) {
+func (f *disaster) lookInBucket() (found map[string]int64) {
 	r := f.soFar()
 	e := f.begin(event{Op: "fetch", Err: missing})
 	f.until(func() bool {
@@ -418,7 +399,7 @@ func (f *forcing) lookInBucket() (found map[string]int64) {
 }
 
 // takeStock lists all snapshots, holds and names, and then the bucket.
-func (f *forcing) takeStock() {
+func (f *disaster) takeStock() {
 	stock := f.begin(event{Op: "stock"})
 	pins := map[string]event{}
 	fenced := fences(withDoubts(f.soFar())) // their holds may be on their way out
@@ -429,7 +410,7 @@ func (f *forcing) takeStock() {
 		stock.List = append(stock.List, s.ID)
 		f.end(event{Op: "stocked", Start: stock.Start, Snapshot: s.ID, Got: s.Head})
 	}
-	for _, e := range f.soFar().of("register") { // shard 0 may not list them all
+	for _, e := range f.soFar().of("register") {
 		for _, id := range f.holds(e.Holder) {
 			stock.List = append(stock.List, id)
 			if pins[id].Got != "" && fenced.at(e.Holder) == never {
@@ -450,35 +431,34 @@ func (f *forcing) takeStock() {
 			f.end(e)
 			f.call("GetName", fields{"name": n.Name}, &now)
 		}
-		f.expect("forced", "a name has its snapshot, and keeps it", now.Snapshot, "")
+		f.expect("recovery", "a name has its snapshot, and keeps it", now.Snapshot, "")
 	})
 	f.lookInBucket()
 }
 
 // fencesHold tries each fenced holder on each shard.
-func (f *forcing) fencesHold() {
+func (f *disaster) fencesHold() {
 	shards := len(f.status().Shards)
 	each(grants(withDoubts(f.soFar()), "fence"), func(e event) {
 		for shard := range shards {
 			reason := noAnswer
 			f.until(func() bool { reason = f.probe(strconv.Itoa(shard), e.Holder); return reason != noAnswer })
-			f.expect("forced", "a fence that some shard has is on all", reason, "holder_fenced")
+			f.expect("recovery", "a fence is on every shard", reason, "holder_fenced")
 		}
 	})
 }
 
-// pinAgain has a new holder pin the heads of half the references that may be lost, for good.
-func (f *forcing) pinAgain() {
+// pinAgain has a new holder pin the heads of half the pins that may be lost, for good.
+func (f *disaster) pinAgain() {
 	r := withDoubts(f.soFar())
 	holder := f.register(churned+"-again", token())
 	l := newLedger(r)
-	each(r.of(doubtful).where(func(e event) bool { return e.Until == never && l.until(e) == never && rand.N(2) == 0 }), func(lost event) {
+	pins := r.of(doubtful).where(func(e event) bool { return e.List == nil }) // an add lists its layers
+	each(pins.where(func(e event) bool { return e.Until == never && l.until(e) == never && rand.N(2) == 0 }), func(lost event) {
 		var vm granted
 		e := f.begin(event{Op: "hold", Token: token(), Holder: holder, Layer: lost.Got})
 		e.Err = f.call("Pin", fields{"token": e.Token, "holder": holder, "layer": lost.Got}, &vm)
 		e.Hold, e.Got = vm.Hold.ID, vm.Hold.Layer
-		if e.Err != "layer_not_sealed" || lost.List == nil { // a draft has a List
-			f.end(e)
-		}
+		f.end(e)
 	})
 }

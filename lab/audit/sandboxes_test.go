@@ -1,0 +1,91 @@
+package audit
+
+import (
+	"slices"
+	"strings"
+)
+
+// trySandboxes has everybody who may not make a call try it on a sandbox of the namespace "ml". Then one
+// who may makes it, and so shows that the others have changed nothing.
+func (a *audit) trySandboxes(bearers map[string]bearer, holder string, hostsNeedGrants bool) {
+	hosts := []string{"vm", "vm2", "v", "ml"}
+	try := func(who, method string, req fields, want string) {
+		for _, node := range a.nodes {
+			a.expect("trespass", who+" calls "+method, a.answer(bearers[who].https, node, "SandboxService/"+method, req), want)
+		}
+	}
+	for _, rightful := range []string{"ada vm", "admin admin"} {
+		user, host, _ := strings.Cut(rightful, " ")
+		id := a.openSandbox(holder)
+		change := func(req fields) func() fields {
+			return func() fields {
+				req["token"], req["sandbox"], req["expectedGeneration"] = token(), id, a.generationOf(id)
+				return req
+			}
+		}
+		for _, row := range []struct {
+			method string
+			req    func() fields
+			by     string
+			// anyHost says that hosts may too, unless they need grants.
+			anyHost bool
+			// stranger is what a user of other namespaces gets. An ID that is not theirs names nothing.
+			stranger string
+		}{
+			{"CreateSandbox", func() fields { return fields{"token": token(), "name": "ml/" + token()} }, user, true, denied},
+			{"GetSandbox", func() fields { return fields{"sandbox": id} }, user, true, "not_found"},
+			{"ListSandboxes", func() fields { return fields{"namespace": "ml"} }, user, false, denied},
+			{"ListCheckpoints", func() fields { return fields{"sandbox": id} }, user, false, "not_found"},
+			{"CloseSandbox", func() fields { return fields{"sandbox": id, "holder": holder, "generation": a.generationOf(id)} }, host, false, denied},
+			{"RollBackSandbox", change(fields{"expectedSequence": 1, "toSequence": 1}), user, false, "not_found"},
+			{"SetSandboxExpiry", func() fields { return fields{"token": token(), "sandbox": id, "ttlMs": 3600_000} }, user, false, "not_found"},
+			{"DeleteSandbox", change(fields{"expectedSequence": 2, "trashForMs": 3600_000}), user, false, "not_found"},
+			{"UndeleteSandbox", change(fields{}), user, false, "not_found"},
+		} {
+			for _, who := range append([]string{"ada", "bob"}, hosts...) {
+				want := denied
+				switch asHost := row.anyHost && slices.Contains(hosts, who); {
+				case who == "ada" && row.method != "CloseSandbox", who == "vm" && row.method == "CloseSandbox":
+					continue
+				case asHost && hostsNeedGrants:
+					want = "not_granted"
+				case asHost:
+					want = ""
+				case who == "bob":
+					want = row.stranger
+				}
+				try(who, row.method, row.req(), want)
+			}
+			try(row.by, row.method, row.req(), "")
+		}
+	}
+}
+
+// openSandbox returns a new sandbox that has one checkpoint, and a holder as its writer.
+func (a *audit) openSandbox(holder string) string {
+	var created struct{ Sandbox withID }
+	a.must("SandboxService/CreateSandbox", fields{"token": token(), "name": "ml/" + token()}, &created)
+	id := created.Sandbox.ID
+	var draft granted
+	content := token()
+	a.must("AddLayers", fields{"token": token(), "holder": holder, "beside": id, "presign": true, "layers": []fields{spec(content)}}, &draft)
+	for _, l := range draft.Layers {
+		a.put(l.Transfer, content)
+	}
+	a.must("Publish", fields{"token": token(), "holder": holder, "head": draft.Hold.Layer, "namespace": "ml", "checkpoint": fields{"sandbox": id}}, nil)
+	a.must("Pin", fields{"token": token(), "holder": holder, "sandbox": id}, nil)
+	return id
+}
+
+// generationOf also finds a sandbox in the trash.
+func (a *audit) generationOf(id string) (generation string) {
+	type sandbox struct{ ID, Generation string }
+	for _, deleted := range []bool{false, true} {
+		for _, box := range list[sandbox](a, "SandboxService/ListSandboxes", "sandboxes", fields{"namespace": "ml", "deleted": deleted}) {
+			if box.ID == id {
+				return box.Generation
+			}
+		}
+	}
+	return "0"
+}
