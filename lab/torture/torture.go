@@ -257,12 +257,12 @@ func (r *run) runScript(ctx context.Context, s script) error {
 	defer cancel()
 	if r.injector != nil {
 		supervisor.Go(func() { r.injector.Supervise(ctx) })
-		supervisor.Go(func() { r.injector.EndUncleanPauses(ctx) })
+		supervisor.Go(func() { r.injector.VouchForHosts(ctx) })
 	} else {
-		// Somebody else injects the faults, so the run cannot tell whether a pause has a reason.
+		// Somebody else injects the faults, so the run cannot tell whether a doubt has a reason.
 		supervisor.Go(func() {
 			for clock.Sleep(ctx, time.Second) {
-				r.users.EndUncleanPauses(ctx)
+				r.users.Vouch(ctx)
 			}
 		})
 	}

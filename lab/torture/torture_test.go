@@ -159,7 +159,7 @@ func TestVolumesThatAreAttachedLateLoseNothing(t *testing.T) {
 }
 
 // A node that has fallen behind must not become the truth while the others cannot sync, and nothing
-// may be confirmed while none can. Neither fault may need a forced start.
+// may be confirmed while none can. Neither fault may need a recovery.
 func TestFailingSyncsLoseNothing(t *testing.T) {
 	if err := failingsync.Available(); err != nil {
 		testreport.CannotRun(t, err)
@@ -285,9 +285,15 @@ func TestFailoverDuringMarkAndSweep(t *testing.T) {
 		if err := failOver(ctx, r, "a mark is under way", func(c *api.GetCollectorResponse) bool { return c.MarkedLayers > 0 }); err != nil {
 			return err
 		}
+		// A fifth of the keys, and their ancestors, stay until just before the kill. So the sweep cannot end unseen.
+		finishSweep := sync.OnceFunc(r.network.Disturb(proxy.Disturbance{MessageFault: proxy.FailKeys, Share: 0.2}))
 		resumeStore()
 		return failOver(ctx, r, "the sweep is under way", func(c *api.GetCollectorResponse) bool {
-			return c.DeletedLayers > rows/10 && c.Layers > rows/10
+			underWay := c.DeletedLayers > rows/10 && c.Layers > rows/10
+			if underWay {
+				finishSweep()
+			}
+			return underWay
 		})
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -105,11 +104,13 @@ func goodStory() story {
 	return s
 }
 
+var holder = h.Thing{ID: "holder"}
+
 // loseTheLastHold is lose for a chain that only a hold of the last seconds keeps.
 func (s story) loseTheLastHold() {
 	s.lose(3)
 	s.at(22, "delete", h.Event{Op: h.DeleteSnapshot, Snapshot: "snap"})
-	s["survey"].Things = nil
+	s["survey"].Things = []h.Thing{holder}
 }
 
 // lose ends the story with the loss of a majority, from logs that have all before a
@@ -120,7 +121,7 @@ func (s story) lose(logsEnd float64) {
 	}
 	s.at(logsEnd, "loss", h.Event{Op: h.Loss})
 	s["loss"].End = 25 * time.Second
-	s.at(30, "survey", h.Event{Op: h.Survey, Things: []h.Thing{snapshot, hold}, Keys: []string{key("root"), key("leaf")}})
+	s.at(30, "survey", h.Event{Op: h.Survey, Things: []h.Thing{holder, snapshot, hold}, Keys: []string{key("root"), key("leaf")}})
 	s.at(35, "resume", h.Event{Op: h.Resume})
 	s.at(45, "discard", h.Event{Op: h.Discard})
 }
@@ -129,12 +130,6 @@ func (s story) lose(logsEnd float64) {
 func (s story) refuseSeal(denial float64) {
 	s.at(9, "seal", h.Event{Op: h.Seal, Layer: "leaf", Result: layerNotSealed})
 	s.at(denial, "denial", h.Event{Op: h.Denial, Keys: []string{key("root")}})
-}
-
-// deleteSegment has a node delete a segment of the list of deletions, which was so old when the story began.
-func (s story) deleteSegment(age time.Duration) {
-	key := fmt.Sprintf("tidemark/repo/deleted/0/%d-%s", began.Add(-age).Unix(), strings.Repeat("A", 26))
-	s["sweep root"].Keys = append(s["sweep root"].Keys, key)
 }
 
 func (s story) judge(t *testing.T) []Violation {
@@ -162,10 +157,9 @@ func (s story) judge(t *testing.T) []Violation {
 }
 
 var allowed = map[string]func(story){
-	"an expired segment of the list goes": func(s story) { s.deleteSegment(21 * time.Minute) },
-	"the plain story":                     func(story) {},
-	"a pin that beats the sweep":          func(s story) { s.pinAt(45) },
-	"a pin that loses to the sweep":       func(s story) { s.refusedPinAt(45, layerCondemned) },
+	"the plain story":               func(story) {},
+	"a pin that beats the sweep":    func(s story) { s.pinAt(45) },
+	"a pin that loses to the sweep": func(s story) { s.refusedPinAt(45, layerCondemned) },
 	"a retry after the release": func(s story) {
 		e := s.again("pin", 60)
 		e.Things[0].Gone = true
@@ -182,7 +176,7 @@ var allowed = map[string]func(story){
 	"a loss that keeps everything":         func(s story) { s.lose(22) },
 	"a hold of the last seconds is forgotten": func(s story) {
 		s.lose(3)
-		s["survey"].Things = []h.Thing{snapshot}
+		s["survey"].Things = []h.Thing{holder, snapshot}
 	},
 	"a deletion that takes effect long after its only attempt gave up": func(s story) {
 		s["delete"].Result = h.Unavailable
@@ -279,9 +273,8 @@ var forbidden = map[Rule]map[string]func(story){
 		"a layer is forgotten too soon":       func(s story) { s.at(45, "look", h.Event{Op: h.GetLayer, Layer: "leaf", Result: notFound}) },
 	},
 	OwnKeysOnly: {
-		"a backup is swept":                func(s story) { s["sweep root"].Keys = []string{"backups/1"} },
-		"a decoy is gone":                  func(s story) { s["empty bucket"].Keys = nil },
-		"a segment of the list goes early": func(s story) { s.deleteSegment(18 * time.Minute) },
+		"a backup is swept": func(s story) { s["sweep root"].Keys = []string{"backups/1"} },
+		"a decoy is gone":   func(s story) { s["empty bucket"].Keys = nil },
 	},
 	Linearizable: {
 		"a publish is forgotten":          func(s story) { refuse(s["get"], notFound) },
@@ -349,9 +342,25 @@ var forbidden = map[Rule]map[string]func(story){
 		"a copy sweeps, even garbage": func(s story) { s["sweep leaf"].Node = h.Copy },
 	},
 	SurvivesLoss: {
+		"a deletion of the last second is undone": func(s story) {
+			s.loseTheLastHold()
+			s["survey"].Things = []h.Thing{holder, snapshot}
+		},
+		"a fence of the last second is undone": func(s story) {
+			s.lose(3)
+			s.at(22, "fence", h.Event{Op: h.FenceHost, Holder: "holder"})
+		},
+		"a registration of the last second is undone": func(s story) {
+			s.lose(1.7)
+			s["survey"].Things = []h.Thing{snapshot}
+		},
+		"a release that was shipped is undone": func(s story) {
+			s.lose(22)
+			s["survey"].Things = append(s["survey"].Things, h.Thing{ID: "draft"})
+		},
 		"a hold in the logs is lost": func(s story) {
 			s.lose(22)
-			s["survey"].Things = []h.Thing{snapshot}
+			s["survey"].Things = []h.Thing{holder, snapshot}
 		},
 		"its root is not in the bucket": func(s story) {
 			s.lose(22)

@@ -4,7 +4,6 @@ import (
 	"path"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -200,27 +199,11 @@ func (c *checker) addRead(e *history.Event) {
 // scratchKey matches the objects that nodes write only to delete them again.
 var scratchKey = regexp.MustCompile(`^tidemark/(probes/[A-Z2-7]{26}(-[A-Z2-7]{26})?|ballast/([0-9]{2}-[0-9]{2}|whole|trial))$`)
 
-// segmentKey matches a segment of a list of deletions, and captures its repository and the time at which it was written.
-var segmentKey = regexp.MustCompile(`^tidemark/([a-z0-9]+)/deleted/[0-9]+/([0-9]+)-[A-Z2-7]{26}$`)
-
-// segmentLife is how long a recovery may need a segment.
-const segmentLife = 20 * time.Minute
-
-// isScratch reports whether nodes may delete an object at a time, although it is no layer.
-func (c *checker) isScratch(key string, at time.Duration) bool {
-	match := segmentKey.FindStringSubmatch(key)
-	if match == nil || match[1] != c.Setting.Repository {
-		return scratchKey.MatchString(key)
-	}
-	written, err := strconv.ParseInt(match[2], 10, 64)
-	return err == nil && c.Setting.Began.Add(at).Sub(time.Unix(written, 0)) > segmentLife
-}
-
 // addDelete records a DELETE. Only a condemned layer may be named in one, so it counts even if the
 // store never carried it out.
 func (c *checker) addDelete(e *history.Event) {
 	for _, key := range e.Keys {
-		if c.isScratch(key, e.Start) {
+		if scratchKey.MatchString(key) {
 			continue
 		}
 		if !c.isLayerKey(key) {
@@ -236,7 +219,7 @@ func (c *checker) addDelete(e *history.Event) {
 		l.sawGone(span{e.Start, e.Start, e.Op, "sent to the store"})
 	}
 	for _, key := range e.Confirmed {
-		if c.isScratch(key, e.Start) {
+		if scratchKey.MatchString(key) {
 			continue
 		}
 		l := c.layer(history.LayerOf(key))

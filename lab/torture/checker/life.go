@@ -73,6 +73,17 @@ func (l *life) see(low, high stage, when span) {
 	l.sightings = append(l.sightings, s, s)
 }
 
+// seenGone returns when an answer first showed that the object was gone.
+func (l *life) seenGone() time.Duration {
+	first := never
+	for _, s := range l.sightings {
+		if s.low == gone {
+			first = min(first, s.end)
+		}
+	}
+	return first
+}
+
 type lifeState struct {
 	stage   stage
 	allowed [gone + 1]bool

@@ -6,7 +6,7 @@ import (
 	"github.com/tidemark/tidemark/lab/torture/history"
 )
 
-// The loss of a majority's disks takes the catalog back in time, so no one order
+// The loss of a majority's disks undoes the last pins, adds and releases, so no one order
 // explains the answers from before and after it. The checker judges the two parts
 // of the record apart, each by all the rules. The second part has other hosts and
 // namespaces. This file has what a recovery promises across the loss.
@@ -21,6 +21,9 @@ type past struct {
 	// keptLayers has their chains. They last until the test discards them.
 	kept       []string
 	keptLayers map[string]*layer
+	// ended has every snapshot and holder that was seen deleted or fenced, and the holds whose end was shipped.
+	ended   []string
+	holders []string
 }
 
 func (c *checker) addLoss(e *history.Event) {
@@ -34,6 +37,12 @@ func (c *checker) addLoss(e *history.Event) {
 	}
 	for _, t := range c.things {
 		c.past.used[t.ID] = true
+		if end := t.life.seenGone(); end < e.Start || end != never && t.kind != holdKind {
+			c.past.ended = append(c.past.ended, t.ID)
+		}
+		if t.kind == holderKind && t.known != never {
+			c.past.holders = append(c.past.holders, t.ID)
+		}
 		mayBeLost := t.kind == holdKind && t.known >= e.Start
 		if t.kind == holderKind || mayBeLost || t.life.allowed[gone] != never {
 			continue
@@ -59,7 +68,7 @@ func (c *checker) checkUnused(name string, e *history.Event) {
 // layer had to survive the loss.
 func (c *checker) checkPastLayer(name, sign string, e *history.Event) {
 	if c.past.keptLayers[name] != nil {
-		c.fail(SurvivesLoss, "layer %s has a reference in the surviving logs, but %s at %s", id(name), sign, e.Start)
+		c.fail(SurvivesLoss, "layer %s has a reference that no recovery may lose, but %s at %s", id(name), sign, e.Start)
 	} else if l := c.past.untilResume[name]; l != nil {
 		c.fail(UntilResume, "layer %s was needed by %s at the loss, but %s at %s, before the resume", id(name), id(l.needed.by), sign, e.Start)
 	}
@@ -75,7 +84,17 @@ func (c *checker) addSurvey(e *history.Event) {
 	}
 	for _, name := range c.past.kept {
 		if !found[name] {
-			c.fail(SurvivesLoss, "%s is in the surviving logs, but is not listed at %s", id(name), e.Start)
+			c.fail(SurvivesLoss, "%s was acknowledged, but is not listed at %s", id(name), e.Start)
+		}
+	}
+	for _, name := range c.past.ended {
+		if found[name] {
+			c.fail(SurvivesLoss, "%s had ended before the loss, but is alive at %s", id(name), e.Start)
+		}
+	}
+	for _, name := range c.past.holders {
+		if _, listed := found[name]; !listed {
+			c.fail(SurvivesLoss, "%s was registered, but is not listed at %s", id(name), e.Start)
 		}
 	}
 	layers := map[string]*layer{}

@@ -2,7 +2,7 @@
 // faults, and several can be in force at once.
 //
 // Faults come in storms of 45 seconds. After each storm the cluster must recover with no help,
-// except the end of the pause that follows an unclean stop. Otherwise a restart in a later storm
+// except an operator's word for the hosts, which have no tickets. Otherwise a restart in a later storm
 // could hide that it had been stuck.
 package faults
 
@@ -128,8 +128,8 @@ type Injector struct {
 	nodeStops atomic.Int32
 	// recovering is set from the loss of a majority until the operator resumes deletion.
 	recovering bool
-	// keepsPause is set for about as long, and holds EndUncleanPauses back.
-	keepsPause atomic.Bool
+	// keepsDoubts is set for about as long, and holds VouchForHosts back.
+	keepsDoubts atomic.Bool
 	// logsLost is set if, in this storm, half of a shard's disks may have been damaged at once.
 	logsLost atomic.Bool
 	// oneCopy is set from a recovery in a storm until all replicas are rebuilt. No image is taken

@@ -35,21 +35,13 @@ func (f *fault) loseMajority(stopUsers func()) (lost, survivors []*process) {
 	lost = nodes[:len(nodes)/2+1]
 	survivors = nodes[len(lost):]
 
-	// While these are frozen, each commit needs every survivor. So the survivors'
-	// logs have all that was acknowledged before the probe.
-	loss := history.Event{Op: history.Loss, Start: f.record.Now(), Result: history.OK}
-	for _, n := range lost[1:] {
-		n.Freeze()
-	}
-	f.users.Probe(f.ctx)
-	for _, n := range lost[1:] {
-		n.Thaw()
-	}
 	f.crash(survivors...)
 	f.users.Probe(f.ctx)
 	f.wait(3*time.Second, 8*time.Second) // less than replace_after
-	f.users.LeaveDraft(f.ctx)            // no snapshot can be lost, so only a late hold puts a layer at risk
-	f.keepsPause.Store(true)
+	loss := history.Event{Op: history.Loss, Start: f.record.Now(), Result: history.OK}
+	f.users.Ship(f.ctx)
+	f.users.LeaveDraft(f.ctx) // no snapshot can be lost, so only a late hold puts a layer at risk
+	f.keepsDoubts.Store(true)
 	f.crash(lost...)
 	stopUsers()
 	clock.Sleep(f.ctx, time.Second) // for the last DELETEs to be recorded
@@ -61,7 +53,7 @@ func (f *fault) loseMajority(stopUsers func()) (lost, survivors []*process) {
 	return lost, survivors
 }
 
-// startAgain follows steps 1 to 3 of the runbook. The lost nodes come back with empty disks, either
+// startAgain follows the runbook up to the resume. The lost nodes come back with empty disks, either
 // before the recovery or after it.
 func (f *fault) startAgain(lost, survivors []*process) error {
 	f.restart(survivors...)
@@ -86,16 +78,7 @@ func (f *fault) startAgain(lost, survivors []*process) error {
 		return err
 	}
 	f.restart(lost...)
-	err = f.until("the shards have all their copies", func() bool { return f.whyRecovering(f.ctx) == "" })
-	if err != nil {
-		return err
-	}
-	return f.until("the shards have settled", func() bool {
-		ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)
-		defer cancel()
-		_, err := f.users.Admin().Settle(ctx, &api.SettleRequest{})
-		return err == nil
-	})
+	return f.until("the shards have all their copies", func() bool { return f.whyRecovering(f.ctx) == "" })
 }
 
 // allLogsLost reports whether a node says of every shard that most of its logs are lost.
@@ -111,22 +94,14 @@ func (in *Injector) SetUsers(users *workload.Workload) {
 	in.users = users
 }
 
-// AcceptLoss gives up the uploads whose AddLayers was lost. Nothing may be missing. Deletion stays paused.
-func (in *Injector) AcceptLoss(ctx context.Context) (err error) {
-	f := in.newFault(ctx, kind{name: "accept-loss", cause: func(f *fault) {
-		err = errors.Join(f.operate("fsck"), f.operate("gc", "accept-loss", "--yes"), f.operate("fsck"))
-	}})
-	f.run()
-	return err
-}
-
-// Resume lets the shards delete again. From then on they must need no operator.
+// Resume runs fsck, which must find nothing, and ends the doubts. From then on the shards must need no operator.
 func (in *Injector) Resume(ctx context.Context) (err error) {
 	f := in.newFault(ctx, kind{name: "resume", cause: func(f *fault) {
+		err = f.operate("fsck")
 		f.record.Add(history.Event{Op: history.Resume, Start: f.record.Now(), Result: history.OK})
-		err = errors.Join(f.operate("gc", "resume", "--unclean-stop"), f.operate("gc", "resume"))
+		err = errors.Join(err, f.operate("gc", "resume", "--unclean-stop"))
 		f.recovering = false
-		f.keepsPause.Store(false)
+		f.keepsDoubts.Store(false)
 	}})
 	f.run()
 	return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -127,7 +128,7 @@ func (in *Injector) describe() string {
 }
 
 // Unattended records whether the cluster becomes healthy within the timeout, with no operator.
-// Every shard must own the bucket, be collecting, and have no loss that waits to be accepted.
+// Every shard must own the bucket, be collecting, and have no doubt and no missing layer.
 func (in *Injector) Unattended(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, in.Timeout)
 	defer cancel()
@@ -135,8 +136,12 @@ func (in *Injector) Unattended(ctx context.Context) bool {
 	var last *api.GetCollectorResponse
 	well := func(c *api.GetCollectorResponse) bool {
 		last = c
-		collects := c.Paused == "" && c.Losses.GetMissingLayers() == 0 && c.Losses.GetUnaccountedObjects() == 0
-		return c.Ownership.GetState() == api.OwnershipState_OWNERSHIP_STATE_OWNER && (collects || in.recovering)
+		inDoubt := slices.ContainsFunc(c.Problems, func(p *api.Problem) bool { return p.Kind == "doubt" })
+		if inDoubt != in.recovering {
+			return false
+		}
+		owns := c.Ownership.GetState() == api.OwnershipState_OWNERSHIP_STATE_OWNER
+		return owns && c.Paused == "" && c.Losses.GetMissingLayers() == 0
 	}
 	defer in.logsLost.Store(false)
 	for !in.everyShard(ctx, in.users.Admin(), well) {
@@ -153,17 +158,17 @@ func (in *Injector) Unattended(ctx context.Context) bool {
 	return e.Result == history.OK
 }
 
-// EndUncleanPauses is an operator who ends the pause after an unclean stop at once, so that deletion
-// still meets faults. It runs until ctx ends. It leaves a pause that has no reason, and Unattended
-// then fails: answers wait for the store, or fewer than two nodes have been stopped.
-func (in *Injector) EndUncleanPauses(ctx context.Context) {
+// VouchForHosts is an operator who ends each doubt at once, so that deletion still meets faults. The hosts have no
+// tickets, so no doubt would end by itself. It runs until ctx ends. It leaves a doubt that has no reason, and
+// Unattended then fails: answers wait for the store, or fewer than two nodes have been stopped.
+func (in *Injector) VouchForHosts(ctx context.Context) {
 	if in.WaitForStore == config.WaitAlways || in.WaitForStore == "" && len(in.databases) > 0 {
 		return
 	}
 	for clock.Sleep(ctx, 500*time.Millisecond) {
-		mayBePaused := in.nodeStops.Load() >= 2 || len(in.databases) > 0 || in.logsLost.Load()
-		if mayBePaused && !in.keepsPause.Load() {
-			in.currentUsers().EndUncleanPauses(ctx)
+		mayDoubt := in.nodeStops.Load() >= 2 || len(in.databases) > 0 || in.logsLost.Load()
+		if mayDoubt && !in.keepsDoubts.Load() {
+			in.currentUsers().Vouch(ctx)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // A sync that fails destroys nothing that was synced before. So these faults may befall any number of
-// disks at once, and give no excuse for a loss, a forced start, or the exit of a node.
+// disks at once, and give no excuse for a loss, a recovery, or the exit of a node.
 
 // syncKinds are in the deck only with Options.FailingSyncs.
 var syncKinds = []kind{

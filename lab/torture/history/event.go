@@ -56,7 +56,7 @@ const Copy = "copy"
 // These are the steps of a run that loses a majority's disks.
 const (
 	// Loss divides the record. All that was acknowledged before its Start is in the
-	// surviving logs. No call from before its End is ever sent again.
+	// bucket. No call from before its End is ever sent again.
 	Loss Op = "loss"
 	// Survey has the Things from before the loss that are listed, and the Keys of every object.
 	Survey Op = "survey"
@@ -126,6 +126,8 @@ type Event struct {
 	// Writer and Step make a Publish a checkpoint of a running VM.
 	Writer string `json:"writer,omitempty"`
 	Step   int64  `json:"step,omitempty"`
+	// Durable marks a Pin that asks to be answered only once the bucket has it.
+	Durable bool `json:"durable,omitempty"`
 	// Settled marks a listing made after the cluster has had time to catch up.
 	Settled bool `json:"settled,omitempty"`
 

@@ -55,13 +55,20 @@ func (w *Workload) Shards() int { return len(w.anchored()) }
 
 // Probe returns once every shard has committed a write that was sent after
 // the call, and reports whether that was before ctx ended.
-func (w *Workload) Probe(ctx context.Context) bool {
+func (w *Workload) Probe(ctx context.Context) bool { return w.probe(ctx, false) }
+
+// Ship returns once the bucket has all that was answered before the call.
+func (w *Workload) Ship(ctx context.Context) bool { return w.probe(ctx, true) }
+
+func (w *Workload) probe(ctx context.Context, durable bool) bool {
 	var probes sync.WaitGroup
 	for _, anchor := range w.anchored() {
 		probes.Go(func() {
 			s := w.Session(ctx, w.operator)
 			retry(ctx, func() bool { // a token may expire while its shard is down
-				hold := s.Call(s.Request(history.Pin, anchor)).Live()
+				pin := s.Request(history.Pin, anchor)
+				pin.Durable = durable
+				hold := s.Call(pin).Live()
 				return hold != "" && s.Call(history.Event{Op: history.Release, Hold: hold}).OK()
 			})
 		})
@@ -244,9 +251,8 @@ func (w *Workload) inspect(ctx context.Context, timeout time.Duration, empty boo
 	}
 }
 
-// EndUncleanPauses tries once to end the pause that follows an unclean stop, on each shard that has
-// it. A shard refuses until the shards agree again.
-func (w *Workload) EndUncleanPauses(ctx context.Context) {
+// Vouch tries once to tell each shard whose doubt waits for an operator that no host has lost a hold.
+func (w *Workload) Vouch(ctx context.Context) {
 	for shard := range uint32(w.Shards()) {
 		limited, cancel := context.WithTimeout(ctx, attemptTimeout)
 		status, _ := w.Admin().GetCollector(limited, &api.GetCollectorRequest{Shard: shard})

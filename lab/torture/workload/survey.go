@@ -20,13 +20,14 @@ func (w *Workload) Successor(ctx context.Context) (*Workload, error) {
 	return next, next.anchor(ctx, w.Shards())
 }
 
-// Survey records which of the workload's snapshots and holds are listed, and what the bucket has.
+// Survey records which of the workload's snapshots, holds and holders are listed, and what the bucket has.
 func (w *Workload) Survey(ctx context.Context) error {
 	e := history.Event{Op: history.Survey, Start: w.record.Now(), Result: history.OK}
 	e.Things = gather(w.holders, func(holder string) Answer {
 		return w.unrecorded(ctx, history.Event{Op: history.ListHolds, Holder: holder})
 	})
 	e.Things = append(e.Things, w.listedSnapshots(ctx)...)
+	e.Things = append(e.Things, w.unrecorded(ctx, history.Event{Op: history.ListHolders}).Things...)
 	var err error
 	retry(ctx, func() bool {
 		e.Keys, err = w.listBuckets(ctx)
