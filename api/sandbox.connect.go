@@ -55,6 +55,9 @@ const (
 	// SandboxServiceListCheckpointsProcedure is the fully-qualified name of the SandboxService's
 	// ListCheckpoints RPC.
 	SandboxServiceListCheckpointsProcedure = "/tidemark.v1.SandboxService/ListCheckpoints"
+	// SandboxServiceConfirmSandboxProcedure is the fully-qualified name of the SandboxService's
+	// ConfirmSandbox RPC.
+	SandboxServiceConfirmSandboxProcedure = "/tidemark.v1.SandboxService/ConfirmSandbox"
 	// SandboxServiceCloseSandboxProcedure is the fully-qualified name of the SandboxService's
 	// CloseSandbox RPC.
 	SandboxServiceCloseSandboxProcedure = "/tidemark.v1.SandboxService/CloseSandbox"
@@ -78,6 +81,7 @@ type SandboxServiceClient interface {
 	GetSandbox(context.Context, *GetSandboxRequest) (*SandboxResponse, error)
 	ListSandboxes(context.Context, *ListSandboxesRequest) (*ListSandboxesResponse, error)
 	ListCheckpoints(context.Context, *ListCheckpointsRequest) (*ListSnapshotsResponse, error)
+	ConfirmSandbox(context.Context, *ConfirmSandboxRequest) (*ConfirmSandboxResponse, error)
 	CloseSandbox(context.Context, *CloseSandboxRequest) (*CloseSandboxResponse, error)
 	RollBackSandbox(context.Context, *RollBackSandboxRequest) (*SandboxResponse, error)
 	SetSandboxExpiry(context.Context, *SetSandboxExpiryRequest) (*SandboxResponse, error)
@@ -120,6 +124,12 @@ func NewSandboxServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(sandboxServiceMethods.ByName("ListCheckpoints")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmSandbox: connect.NewClient[ConfirmSandboxRequest, ConfirmSandboxResponse](
+			httpClient,
+			baseURL+SandboxServiceConfirmSandboxProcedure,
+			connect.WithSchema(sandboxServiceMethods.ByName("ConfirmSandbox")),
+			connect.WithClientOptions(opts...),
+		),
 		closeSandbox: connect.NewClient[CloseSandboxRequest, CloseSandboxResponse](
 			httpClient,
 			baseURL+SandboxServiceCloseSandboxProcedure,
@@ -159,6 +169,7 @@ type sandboxServiceClient struct {
 	getSandbox       *connect.Client[GetSandboxRequest, SandboxResponse]
 	listSandboxes    *connect.Client[ListSandboxesRequest, ListSandboxesResponse]
 	listCheckpoints  *connect.Client[ListCheckpointsRequest, ListSnapshotsResponse]
+	confirmSandbox   *connect.Client[ConfirmSandboxRequest, ConfirmSandboxResponse]
 	closeSandbox     *connect.Client[CloseSandboxRequest, CloseSandboxResponse]
 	rollBackSandbox  *connect.Client[RollBackSandboxRequest, SandboxResponse]
 	setSandboxExpiry *connect.Client[SetSandboxExpiryRequest, SandboxResponse]
@@ -196,6 +207,15 @@ func (c *sandboxServiceClient) ListSandboxes(ctx context.Context, req *ListSandb
 // ListCheckpoints calls tidemark.v1.SandboxService.ListCheckpoints.
 func (c *sandboxServiceClient) ListCheckpoints(ctx context.Context, req *ListCheckpointsRequest) (*ListSnapshotsResponse, error) {
 	response, err := c.listCheckpoints.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ConfirmSandbox calls tidemark.v1.SandboxService.ConfirmSandbox.
+func (c *sandboxServiceClient) ConfirmSandbox(ctx context.Context, req *ConfirmSandboxRequest) (*ConfirmSandboxResponse, error) {
+	response, err := c.confirmSandbox.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -253,6 +273,7 @@ type SandboxServiceHandler interface {
 	GetSandbox(context.Context, *GetSandboxRequest) (*SandboxResponse, error)
 	ListSandboxes(context.Context, *ListSandboxesRequest) (*ListSandboxesResponse, error)
 	ListCheckpoints(context.Context, *ListCheckpointsRequest) (*ListSnapshotsResponse, error)
+	ConfirmSandbox(context.Context, *ConfirmSandboxRequest) (*ConfirmSandboxResponse, error)
 	CloseSandbox(context.Context, *CloseSandboxRequest) (*CloseSandboxResponse, error)
 	RollBackSandbox(context.Context, *RollBackSandboxRequest) (*SandboxResponse, error)
 	SetSandboxExpiry(context.Context, *SetSandboxExpiryRequest) (*SandboxResponse, error)
@@ -289,6 +310,12 @@ func NewSandboxServiceHandler(svc SandboxServiceHandler, opts ...connect.Handler
 		SandboxServiceListCheckpointsProcedure,
 		svc.ListCheckpoints,
 		connect.WithSchema(sandboxServiceMethods.ByName("ListCheckpoints")),
+		connect.WithHandlerOptions(opts...),
+	)
+	sandboxServiceConfirmSandboxHandler := connect.NewUnaryHandlerSimple(
+		SandboxServiceConfirmSandboxProcedure,
+		svc.ConfirmSandbox,
+		connect.WithSchema(sandboxServiceMethods.ByName("ConfirmSandbox")),
 		connect.WithHandlerOptions(opts...),
 	)
 	sandboxServiceCloseSandboxHandler := connect.NewUnaryHandlerSimple(
@@ -331,6 +358,8 @@ func NewSandboxServiceHandler(svc SandboxServiceHandler, opts ...connect.Handler
 			sandboxServiceListSandboxesHandler.ServeHTTP(w, r)
 		case SandboxServiceListCheckpointsProcedure:
 			sandboxServiceListCheckpointsHandler.ServeHTTP(w, r)
+		case SandboxServiceConfirmSandboxProcedure:
+			sandboxServiceConfirmSandboxHandler.ServeHTTP(w, r)
 		case SandboxServiceCloseSandboxProcedure:
 			sandboxServiceCloseSandboxHandler.ServeHTTP(w, r)
 		case SandboxServiceRollBackSandboxProcedure:
@@ -364,6 +393,10 @@ func (UnimplementedSandboxServiceHandler) ListSandboxes(context.Context, *ListSa
 
 func (UnimplementedSandboxServiceHandler) ListCheckpoints(context.Context, *ListCheckpointsRequest) (*ListSnapshotsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.SandboxService.ListCheckpoints is not implemented"))
+}
+
+func (UnimplementedSandboxServiceHandler) ConfirmSandbox(context.Context, *ConfirmSandboxRequest) (*ConfirmSandboxResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.SandboxService.ConfirmSandbox is not implemented"))
 }
 
 func (UnimplementedSandboxServiceHandler) CloseSandbox(context.Context, *CloseSandboxRequest) (*CloseSandboxResponse, error) {

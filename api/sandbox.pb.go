@@ -540,19 +540,137 @@ func (x *ListCheckpointsRequest) GetCaller() *Caller {
 	return nil
 }
 
-// Frees the writer's place, and ends no hold. It succeeds and does nothing if that generation no longer has the place.
-type CloseSandboxRequest struct {
+// Waits until the bucket has an open. It is refused with `sandbox_taken` if that generation has lost its place.
+type ConfirmSandboxRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sandbox       string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"` // its ID
 	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Holder        string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"` // the one that opened it
+	Holder        string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`   // the one that opened it
+	Receipt       []byte                 `protobuf:"bytes,4,opt,name=receipt,proto3" json:"receipt,omitempty"` // from the open, if it had one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmSandboxRequest) Reset() {
+	*x = ConfirmSandboxRequest{}
+	mi := &file_sandbox_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmSandboxRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmSandboxRequest) ProtoMessage() {}
+
+func (x *ConfirmSandboxRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sandbox_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmSandboxRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmSandboxRequest) Descriptor() ([]byte, []int) {
+	return file_sandbox_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ConfirmSandboxRequest) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *ConfirmSandboxRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ConfirmSandboxRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *ConfirmSandboxRequest) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+type ConfirmSandboxResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard has crashed since the open, and a later open may still be restored, so ask again. Otherwise the place is promised.
+	Provisional   bool `protobuf:"varint,1,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmSandboxResponse) Reset() {
+	*x = ConfirmSandboxResponse{}
+	mi := &file_sandbox_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmSandboxResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmSandboxResponse) ProtoMessage() {}
+
+func (x *ConfirmSandboxResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sandbox_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmSandboxResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmSandboxResponse) Descriptor() ([]byte, []int) {
+	return file_sandbox_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ConfirmSandboxResponse) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+// Frees the writer's place, and ends no hold. It succeeds and does nothing if that generation no longer has the place.
+type CloseSandboxRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Sandbox    string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"` // its ID
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Holder     string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`     // the one that opened it
+	Receipt    []byte                 `protobuf:"bytes,160,opt,name=receipt,proto3" json:"receipt,omitempty"` // from the open, if it had one
+	// As in PinRequest. Without one, the place is freed at once too, but the reply waits until the bucket has that.
+	Ticket        []byte `protobuf:"bytes,161,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Durable       bool   `protobuf:"varint,162,opt,name=durable,proto3" json:"durable,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CloseSandboxRequest) Reset() {
 	*x = CloseSandboxRequest{}
-	mi := &file_sandbox_proto_msgTypes[7]
+	mi := &file_sandbox_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +682,7 @@ func (x *CloseSandboxRequest) String() string {
 func (*CloseSandboxRequest) ProtoMessage() {}
 
 func (x *CloseSandboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sandbox_proto_msgTypes[7]
+	mi := &file_sandbox_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +695,7 @@ func (x *CloseSandboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSandboxRequest.ProtoReflect.Descriptor instead.
 func (*CloseSandboxRequest) Descriptor() ([]byte, []int) {
-	return file_sandbox_proto_rawDescGZIP(), []int{7}
+	return file_sandbox_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CloseSandboxRequest) GetSandbox() string {
@@ -601,15 +719,37 @@ func (x *CloseSandboxRequest) GetHolder() string {
 	return ""
 }
 
+func (x *CloseSandboxRequest) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *CloseSandboxRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *CloseSandboxRequest) GetDurable() bool {
+	if x != nil {
+		return x.Durable
+	}
+	return false
+}
+
 type CloseSandboxResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Settlement    *Settlement            `protobuf:"bytes,160,opt,name=settlement,proto3" json:"settlement,omitempty"` // only with a ticket; repeat the close until it is settled
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CloseSandboxResponse) Reset() {
 	*x = CloseSandboxResponse{}
-	mi := &file_sandbox_proto_msgTypes[8]
+	mi := &file_sandbox_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +761,7 @@ func (x *CloseSandboxResponse) String() string {
 func (*CloseSandboxResponse) ProtoMessage() {}
 
 func (x *CloseSandboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sandbox_proto_msgTypes[8]
+	mi := &file_sandbox_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +774,14 @@ func (x *CloseSandboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSandboxResponse.ProtoReflect.Descriptor instead.
 func (*CloseSandboxResponse) Descriptor() ([]byte, []int) {
-	return file_sandbox_proto_rawDescGZIP(), []int{8}
+	return file_sandbox_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CloseSandboxResponse) GetSettlement() *Settlement {
+	if x != nil {
+		return x.Settlement
+	}
+	return nil
 }
 
 // Publishes an earlier checkpoint's layers again, under the next sequence. It deposes the writer, if there is one.
@@ -652,7 +799,7 @@ type RollBackSandboxRequest struct {
 
 func (x *RollBackSandboxRequest) Reset() {
 	*x = RollBackSandboxRequest{}
-	mi := &file_sandbox_proto_msgTypes[9]
+	mi := &file_sandbox_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +811,7 @@ func (x *RollBackSandboxRequest) String() string {
 func (*RollBackSandboxRequest) ProtoMessage() {}
 
 func (x *RollBackSandboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sandbox_proto_msgTypes[9]
+	mi := &file_sandbox_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +824,7 @@ func (x *RollBackSandboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBackSandboxRequest.ProtoReflect.Descriptor instead.
 func (*RollBackSandboxRequest) Descriptor() ([]byte, []int) {
-	return file_sandbox_proto_rawDescGZIP(), []int{9}
+	return file_sandbox_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RollBackSandboxRequest) GetToken() string {
@@ -735,7 +882,7 @@ type SetSandboxExpiryRequest struct {
 
 func (x *SetSandboxExpiryRequest) Reset() {
 	*x = SetSandboxExpiryRequest{}
-	mi := &file_sandbox_proto_msgTypes[10]
+	mi := &file_sandbox_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +894,7 @@ func (x *SetSandboxExpiryRequest) String() string {
 func (*SetSandboxExpiryRequest) ProtoMessage() {}
 
 func (x *SetSandboxExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sandbox_proto_msgTypes[10]
+	mi := &file_sandbox_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +907,7 @@ func (x *SetSandboxExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSandboxExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetSandboxExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_sandbox_proto_rawDescGZIP(), []int{10}
+	return file_sandbox_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetSandboxExpiryRequest) GetToken() string {
@@ -815,7 +962,7 @@ type DeleteSandboxRequest struct {
 
 func (x *DeleteSandboxRequest) Reset() {
 	*x = DeleteSandboxRequest{}
-	mi := &file_sandbox_proto_msgTypes[11]
+	mi := &file_sandbox_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +974,7 @@ func (x *DeleteSandboxRequest) String() string {
 func (*DeleteSandboxRequest) ProtoMessage() {}
 
 func (x *DeleteSandboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sandbox_proto_msgTypes[11]
+	mi := &file_sandbox_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +987,7 @@ func (x *DeleteSandboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSandboxRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSandboxRequest) Descriptor() ([]byte, []int) {
-	return file_sandbox_proto_rawDescGZIP(), []int{11}
+	return file_sandbox_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteSandboxRequest) GetToken() string {
@@ -905,7 +1052,7 @@ type UndeleteSandboxRequest struct {
 
 func (x *UndeleteSandboxRequest) Reset() {
 	*x = UndeleteSandboxRequest{}
-	mi := &file_sandbox_proto_msgTypes[12]
+	mi := &file_sandbox_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1064,7 @@ func (x *UndeleteSandboxRequest) String() string {
 func (*UndeleteSandboxRequest) ProtoMessage() {}
 
 func (x *UndeleteSandboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sandbox_proto_msgTypes[12]
+	mi := &file_sandbox_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1077,7 @@ func (x *UndeleteSandboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteSandboxRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteSandboxRequest) Descriptor() ([]byte, []int) {
-	return file_sandbox_proto_rawDescGZIP(), []int{12}
+	return file_sandbox_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UndeleteSandboxRequest) GetToken() string {
@@ -965,7 +1112,7 @@ var File_sandbox_proto protoreflect.FileDescriptor
 
 const file_sandbox_proto_rawDesc = "" +
 	"\n" +
-	"\rsandbox.proto\x12\vtidemark.v1\x1a\x10repository.proto\"\x98\x03\n" +
+	"\rsandbox.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\fticket.proto\"\x98\x03\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1009,14 +1156,29 @@ const file_sandbox_proto_rawDesc = "" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"g\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x83\x01\n" +
+	"\x15ConfirmSandboxRequest\x12\x18\n" +
+	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x18\n" +
+	"\areceipt\x18\x04 \x01(\fR\areceipt\":\n" +
+	"\x16ConfirmSandboxResponse\x12 \n" +
+	"\vprovisional\x18\x01 \x01(\bR\vprovisional\"\xb6\x01\n" +
 	"\x13CloseSandboxRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
-	"\x06holder\x18\x03 \x01(\tR\x06holder\"\x16\n" +
-	"\x14CloseSandboxResponse\"\xf4\x01\n" +
+	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x19\n" +
+	"\areceipt\x18\xa0\x01 \x01(\fR\areceipt\x12\x17\n" +
+	"\x06ticket\x18\xa1\x01 \x01(\fR\x06ticket\x12\x19\n" +
+	"\adurable\x18\xa2\x01 \x01(\bR\adurable\"P\n" +
+	"\x14CloseSandboxResponse\x128\n" +
+	"\n" +
+	"settlement\x18\xa0\x01 \x01(\v2\x17.tidemark.v1.SettlementR\n" +
+	"settlement\"\xf4\x01\n" +
 	"\x16RollBackSandboxRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\asandbox\x18\x02 \x01(\tR\asandbox\x12/\n" +
@@ -1045,13 +1207,14 @@ const file_sandbox_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\asandbox\x18\x02 \x01(\tR\asandbox\x12/\n" +
 	"\x13expected_generation\x18\x03 \x01(\x04R\x12expectedGeneration\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller2\x8d\x06\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller2\xe8\x06\n" +
 	"\x0eSandboxService\x12P\n" +
 	"\rCreateSandbox\x12!.tidemark.v1.CreateSandboxRequest\x1a\x1c.tidemark.v1.SandboxResponse\x12J\n" +
 	"\n" +
 	"GetSandbox\x12\x1e.tidemark.v1.GetSandboxRequest\x1a\x1c.tidemark.v1.SandboxResponse\x12V\n" +
 	"\rListSandboxes\x12!.tidemark.v1.ListSandboxesRequest\x1a\".tidemark.v1.ListSandboxesResponse\x12Z\n" +
-	"\x0fListCheckpoints\x12#.tidemark.v1.ListCheckpointsRequest\x1a\".tidemark.v1.ListSnapshotsResponse\x12S\n" +
+	"\x0fListCheckpoints\x12#.tidemark.v1.ListCheckpointsRequest\x1a\".tidemark.v1.ListSnapshotsResponse\x12Y\n" +
+	"\x0eConfirmSandbox\x12\".tidemark.v1.ConfirmSandboxRequest\x1a#.tidemark.v1.ConfirmSandboxResponse\x12S\n" +
 	"\fCloseSandbox\x12 .tidemark.v1.CloseSandboxRequest\x1a!.tidemark.v1.CloseSandboxResponse\x12T\n" +
 	"\x0fRollBackSandbox\x12#.tidemark.v1.RollBackSandboxRequest\x1a\x1c.tidemark.v1.SandboxResponse\x12V\n" +
 	"\x10SetSandboxExpiry\x12$.tidemark.v1.SetSandboxExpiryRequest\x1a\x1c.tidemark.v1.SandboxResponse\x12P\n" +
@@ -1070,7 +1233,7 @@ func file_sandbox_proto_rawDescGZIP() []byte {
 	return file_sandbox_proto_rawDescData
 }
 
-var file_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_sandbox_proto_goTypes = []any{
 	(*Sandbox)(nil),                 // 0: tidemark.v1.Sandbox
 	(*SandboxResponse)(nil),         // 1: tidemark.v1.SandboxResponse
@@ -1079,50 +1242,56 @@ var file_sandbox_proto_goTypes = []any{
 	(*ListSandboxesRequest)(nil),    // 4: tidemark.v1.ListSandboxesRequest
 	(*ListSandboxesResponse)(nil),   // 5: tidemark.v1.ListSandboxesResponse
 	(*ListCheckpointsRequest)(nil),  // 6: tidemark.v1.ListCheckpointsRequest
-	(*CloseSandboxRequest)(nil),     // 7: tidemark.v1.CloseSandboxRequest
-	(*CloseSandboxResponse)(nil),    // 8: tidemark.v1.CloseSandboxResponse
-	(*RollBackSandboxRequest)(nil),  // 9: tidemark.v1.RollBackSandboxRequest
-	(*SetSandboxExpiryRequest)(nil), // 10: tidemark.v1.SetSandboxExpiryRequest
-	(*DeleteSandboxRequest)(nil),    // 11: tidemark.v1.DeleteSandboxRequest
-	(*UndeleteSandboxRequest)(nil),  // 12: tidemark.v1.UndeleteSandboxRequest
-	(*Caller)(nil),                  // 13: tidemark.v1.Caller
-	(TrashMode)(0),                  // 14: tidemark.v1.TrashMode
-	(*ListSnapshotsResponse)(nil),   // 15: tidemark.v1.ListSnapshotsResponse
+	(*ConfirmSandboxRequest)(nil),   // 7: tidemark.v1.ConfirmSandboxRequest
+	(*ConfirmSandboxResponse)(nil),  // 8: tidemark.v1.ConfirmSandboxResponse
+	(*CloseSandboxRequest)(nil),     // 9: tidemark.v1.CloseSandboxRequest
+	(*CloseSandboxResponse)(nil),    // 10: tidemark.v1.CloseSandboxResponse
+	(*RollBackSandboxRequest)(nil),  // 11: tidemark.v1.RollBackSandboxRequest
+	(*SetSandboxExpiryRequest)(nil), // 12: tidemark.v1.SetSandboxExpiryRequest
+	(*DeleteSandboxRequest)(nil),    // 13: tidemark.v1.DeleteSandboxRequest
+	(*UndeleteSandboxRequest)(nil),  // 14: tidemark.v1.UndeleteSandboxRequest
+	(*Caller)(nil),                  // 15: tidemark.v1.Caller
+	(*Settlement)(nil),              // 16: tidemark.v1.Settlement
+	(TrashMode)(0),                  // 17: tidemark.v1.TrashMode
+	(*ListSnapshotsResponse)(nil),   // 18: tidemark.v1.ListSnapshotsResponse
 }
 var file_sandbox_proto_depIdxs = []int32{
 	0,  // 0: tidemark.v1.SandboxResponse.sandbox:type_name -> tidemark.v1.Sandbox
-	13, // 1: tidemark.v1.CreateSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	13, // 2: tidemark.v1.GetSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	15, // 1: tidemark.v1.CreateSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	15, // 2: tidemark.v1.GetSandboxRequest.caller:type_name -> tidemark.v1.Caller
 	0,  // 3: tidemark.v1.ListSandboxesResponse.sandboxes:type_name -> tidemark.v1.Sandbox
-	13, // 4: tidemark.v1.ListCheckpointsRequest.caller:type_name -> tidemark.v1.Caller
-	13, // 5: tidemark.v1.RollBackSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	13, // 6: tidemark.v1.SetSandboxExpiryRequest.caller:type_name -> tidemark.v1.Caller
-	14, // 7: tidemark.v1.DeleteSandboxRequest.trash_mode:type_name -> tidemark.v1.TrashMode
-	13, // 8: tidemark.v1.DeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	13, // 9: tidemark.v1.UndeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	2,  // 10: tidemark.v1.SandboxService.CreateSandbox:input_type -> tidemark.v1.CreateSandboxRequest
-	3,  // 11: tidemark.v1.SandboxService.GetSandbox:input_type -> tidemark.v1.GetSandboxRequest
-	4,  // 12: tidemark.v1.SandboxService.ListSandboxes:input_type -> tidemark.v1.ListSandboxesRequest
-	6,  // 13: tidemark.v1.SandboxService.ListCheckpoints:input_type -> tidemark.v1.ListCheckpointsRequest
-	7,  // 14: tidemark.v1.SandboxService.CloseSandbox:input_type -> tidemark.v1.CloseSandboxRequest
-	9,  // 15: tidemark.v1.SandboxService.RollBackSandbox:input_type -> tidemark.v1.RollBackSandboxRequest
-	10, // 16: tidemark.v1.SandboxService.SetSandboxExpiry:input_type -> tidemark.v1.SetSandboxExpiryRequest
-	11, // 17: tidemark.v1.SandboxService.DeleteSandbox:input_type -> tidemark.v1.DeleteSandboxRequest
-	12, // 18: tidemark.v1.SandboxService.UndeleteSandbox:input_type -> tidemark.v1.UndeleteSandboxRequest
-	1,  // 19: tidemark.v1.SandboxService.CreateSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 20: tidemark.v1.SandboxService.GetSandbox:output_type -> tidemark.v1.SandboxResponse
-	5,  // 21: tidemark.v1.SandboxService.ListSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	15, // 22: tidemark.v1.SandboxService.ListCheckpoints:output_type -> tidemark.v1.ListSnapshotsResponse
-	8,  // 23: tidemark.v1.SandboxService.CloseSandbox:output_type -> tidemark.v1.CloseSandboxResponse
-	1,  // 24: tidemark.v1.SandboxService.RollBackSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 25: tidemark.v1.SandboxService.SetSandboxExpiry:output_type -> tidemark.v1.SandboxResponse
-	1,  // 26: tidemark.v1.SandboxService.DeleteSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 27: tidemark.v1.SandboxService.UndeleteSandbox:output_type -> tidemark.v1.SandboxResponse
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	15, // 4: tidemark.v1.ListCheckpointsRequest.caller:type_name -> tidemark.v1.Caller
+	16, // 5: tidemark.v1.CloseSandboxResponse.settlement:type_name -> tidemark.v1.Settlement
+	15, // 6: tidemark.v1.RollBackSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	15, // 7: tidemark.v1.SetSandboxExpiryRequest.caller:type_name -> tidemark.v1.Caller
+	17, // 8: tidemark.v1.DeleteSandboxRequest.trash_mode:type_name -> tidemark.v1.TrashMode
+	15, // 9: tidemark.v1.DeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	15, // 10: tidemark.v1.UndeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	2,  // 11: tidemark.v1.SandboxService.CreateSandbox:input_type -> tidemark.v1.CreateSandboxRequest
+	3,  // 12: tidemark.v1.SandboxService.GetSandbox:input_type -> tidemark.v1.GetSandboxRequest
+	4,  // 13: tidemark.v1.SandboxService.ListSandboxes:input_type -> tidemark.v1.ListSandboxesRequest
+	6,  // 14: tidemark.v1.SandboxService.ListCheckpoints:input_type -> tidemark.v1.ListCheckpointsRequest
+	7,  // 15: tidemark.v1.SandboxService.ConfirmSandbox:input_type -> tidemark.v1.ConfirmSandboxRequest
+	9,  // 16: tidemark.v1.SandboxService.CloseSandbox:input_type -> tidemark.v1.CloseSandboxRequest
+	11, // 17: tidemark.v1.SandboxService.RollBackSandbox:input_type -> tidemark.v1.RollBackSandboxRequest
+	12, // 18: tidemark.v1.SandboxService.SetSandboxExpiry:input_type -> tidemark.v1.SetSandboxExpiryRequest
+	13, // 19: tidemark.v1.SandboxService.DeleteSandbox:input_type -> tidemark.v1.DeleteSandboxRequest
+	14, // 20: tidemark.v1.SandboxService.UndeleteSandbox:input_type -> tidemark.v1.UndeleteSandboxRequest
+	1,  // 21: tidemark.v1.SandboxService.CreateSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 22: tidemark.v1.SandboxService.GetSandbox:output_type -> tidemark.v1.SandboxResponse
+	5,  // 23: tidemark.v1.SandboxService.ListSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	18, // 24: tidemark.v1.SandboxService.ListCheckpoints:output_type -> tidemark.v1.ListSnapshotsResponse
+	8,  // 25: tidemark.v1.SandboxService.ConfirmSandbox:output_type -> tidemark.v1.ConfirmSandboxResponse
+	10, // 26: tidemark.v1.SandboxService.CloseSandbox:output_type -> tidemark.v1.CloseSandboxResponse
+	1,  // 27: tidemark.v1.SandboxService.RollBackSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 28: tidemark.v1.SandboxService.SetSandboxExpiry:output_type -> tidemark.v1.SandboxResponse
+	1,  // 29: tidemark.v1.SandboxService.DeleteSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 30: tidemark.v1.SandboxService.UndeleteSandbox:output_type -> tidemark.v1.SandboxResponse
+	21, // [21:31] is the sub-list for method output_type
+	11, // [11:21] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_sandbox_proto_init() }
@@ -1131,13 +1300,14 @@ func file_sandbox_proto_init() {
 		return
 	}
 	file_repository_proto_init()
+	file_ticket_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sandbox_proto_rawDesc), len(file_sandbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

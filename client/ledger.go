@@ -29,7 +29,7 @@ type ledger struct {
 	noTickets bool               // set if no more are to be taken
 	tickets   map[uint32]*ticket // by the holder's number
 	answers   map[string]*answer // by key
-	keyOf     map[string]string  // the key in answers of each hold and successor
+	keyOf     map[string]string  // the key in answers of each hold and successor, and of the place that a token has taken
 	groups    map[uint32]uint64  // the latest of each shard
 	shipped   map[uint32]uint64  // how far each shard's latest group has shipped
 	foreign   map[string]ledgerEntry

@@ -71,7 +71,7 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 func abandon[Req any, Resp granted](ctx context.Context, c *Client, n *note, send func(context.Context, *Req) (Resp, error), req *Req) error {
 	resp, err := send(ctx, withoutUploadURLs(req))
 	if pinned, isPin := any(resp).(*api.PinResponse); isPin && err == nil {
-		if err := c.closeUnwanted(ctx, writerIn(pinned.Opened, pinned.Hold.GetHolder())); err != nil {
+		if err := c.ledgerOf(n).closeUnwanted(ctx, writerIn(pinned.Opened, pinned.Hold.GetHolder())); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -16,11 +17,20 @@ type SandboxWriter struct {
 	Generation uint64 `json:"generation"`
 	// Sequence is that of the head. After a checkpoint, set it to the new snapshot's.
 	Sequence uint64 `json:"sequence"`
+	// Provisional says that the place was not yet promised when the open returned. See Host.ConfirmSandbox.
+	Provisional bool `json:"provisional,omitempty"`
+	// Receipt gets such a place back, if the catalog loses it.
+	Receipt []byte `json:"receipt,omitempty"`
+}
+
+// Is reports whether two values are from the same open.
+func (w SandboxWriter) Is(other SandboxWriter) bool {
+	return w.ID == other.ID && w.Generation == other.Generation
 }
 
 // NextCheckpoint returns the value for PublishOptions.Checkpoint.
 func (w SandboxWriter) NextCheckpoint() *api.SandboxCheckpoint {
-	return &api.SandboxCheckpoint{Sandbox: w.ID, Generation: w.Generation, ExpectedSequence: w.Sequence}
+	return &api.SandboxCheckpoint{Sandbox: w.ID, Generation: w.Generation, ExpectedSequence: w.Sequence, Receipt: w.Receipt}
 }
 
 // OpenSandbox makes the holder the writer of a sandbox, given by its name or its ID, and pins the head. If
@@ -72,7 +82,10 @@ func writerIn(opened *api.OpenedSandbox, holder string) *SandboxWriter {
 	if opened == nil {
 		return nil
 	}
-	return &SandboxWriter{ID: opened.Id, Name: opened.Name, Holder: holder, Generation: opened.Generation, Sequence: opened.Sequence}
+	return &SandboxWriter{
+		ID: opened.Id, Name: opened.Name, Holder: holder, Generation: opened.Generation, Sequence: opened.Sequence,
+		Provisional: opened.Provisional, Receipt: opened.Receipt,
+	}
 }
 
 // Beside returns a Host for the same holder that adds its layers on the shard
@@ -83,18 +96,50 @@ func (h *Host) Beside(sandbox string) *Host {
 	return &beside
 }
 
+// ConfirmSandbox waits until a writer's place is promised, which normally takes one write to the bucket. Until
+// then, a catalog that loses its disks may let a rival in. It fails with api.SandboxTaken if the place is lost.
+// Call it before a VM does something that only one copy of it may do.
+func (h *Host) ConfirmSandbox(ctx context.Context, w SandboxWriter) error {
+	var pause backoff.Backoff
+	for {
+		reply, err := h.c.confirm(ctx, h.underPresentID(w))
+		if !reply.GetProvisional() {
+			return err
+		}
+		if err := pause.Wait(ctx); err != nil {
+			return fmt.Errorf("%w: the place is still provisional; tidemark status says what its shard waits for (%w)", api.Unavailable, err)
+		}
+	}
+}
+
+func (c *Client) confirm(ctx context.Context, w SandboxWriter) (*api.ConfirmSandboxResponse, error) {
+	return c.rpc.ConfirmSandbox(ctx, &api.ConfirmSandboxRequest{Sandbox: w.ID, Generation: w.Generation, Holder: w.Holder, Receipt: w.Receipt})
+}
+
+// underPresentID gives a place its holder's new ID, if that has registered again after a salvage.
+func (h *Host) underPresentID(w SandboxWriter) SandboxWriter {
+	if holderNumber(w.Holder) == holderNumber(h.id) {
+		w.Holder = h.id
+	}
+	return w
+}
+
 // CloseSandbox frees a writer's place. It does nothing if the writer has lost it already.
-func (c *Client) CloseSandbox(ctx context.Context, w SandboxWriter) error {
-	_, err := c.rpc.CloseSandbox(ctx, &api.CloseSandboxRequest{Sandbox: w.ID, Generation: w.Generation, Holder: w.Holder})
-	return err
+// It waits for the bucket, unless the Host has a ticket.
+func (h *Host) CloseSandbox(ctx context.Context, w SandboxWriter) error {
+	l := h.c.ledger
+	if h.journal != nil {
+		l = h.journal.ledger
+	}
+	return l.closeSandbox(ctx, h.underPresentID(w))
 }
 
 // closeUnwanted frees the place of an open, if it was one, whose caller has given up or died.
-func (c *Client) closeUnwanted(ctx context.Context, w *SandboxWriter) error {
+func (l *ledger) closeUnwanted(ctx context.Context, w *SandboxWriter) error {
 	if w == nil {
 		return nil
 	}
-	return c.CloseSandbox(ctx, *w)
+	return l.closeSandbox(ctx, *w)
 }
 
 // closeOrphanedSandbox is closeUnwanted for a hold that Recover does not keep. A writer
@@ -107,7 +152,7 @@ func (n *note) closeOrphanedSandbox(ctx context.Context, k *Kept) error {
 	if w := k.Hold.writer; w != nil && n.j.isWriting != nil && n.j.isWriting(*w) {
 		return nil
 	}
-	return n.j.c.closeUnwanted(ctx, k.Hold.writer)
+	return n.j.ledger.closeUnwanted(ctx, k.Hold.writer)
 }
 
 // KeepWriters names the places that are still in use. Recover otherwise closes each sandbox whose open has

@@ -45,7 +45,7 @@ func pushAsWriter(ctx context.Context, host *client.Host, sandbox string, sequen
 	defer func() {
 		closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 		defer cancel()
-		failure := host.Client().CloseSandbox(closing, *hold.Writer())
+		failure := host.CloseSandbox(closing, *hold.Writer())
 		if failure == nil { // Otherwise the journal must keep the open.
 			failure = hold.Release(ctx)
 		}

@@ -205,6 +205,7 @@ var mayCall = map[protoreflect.Name]string{
 	"CreateSandbox":    "admin host other-host user",
 	"GetSandbox":       "admin host other-host user other-user",
 	"ListSandboxes":    "admin user",
+	"ConfirmSandbox":   "admin host",
 	"CloseSandbox":     "admin host",
 	"ListCheckpoints":  "admin user other-user",
 	"RollBackSandbox":  "admin user other-user",

@@ -101,7 +101,7 @@ func hostsOfSandbox(w *world, owner *tenant, original *api.Sandbox) {
 		Token: plain.Token, Holder: second.Host.ID(), Grant: text, Target: &api.PinRequest_Sandbox{Sandbox: box.Id}, TakeOver: deposed.Generation,
 	})
 	w.wantError(err, api.NotGranted)
-	w.wantError(second.sdk.CloseSandbox(w.ctx, deposed.SandboxWriter), api.PermissionDenied)
+	w.wantError(second.sdk.Host(deposed.Holder).CloseSandbox(w.ctx, deposed.SandboxWriter), api.PermissionDenied)
 
 	writer := open(second, deposed.Generation)
 	writer.wantOpened(saved.Head)

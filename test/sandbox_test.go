@@ -125,7 +125,7 @@ func (b *boxWriter) wantOpened(layer string) {
 	}
 }
 
-func (b *boxWriter) close() { b.w.check(b.host.Client().CloseSandbox(b.w.ctx, b.SandboxWriter)) }
+func (b *boxWriter) close() { b.w.check(b.host.CloseSandbox(b.w.ctx, b.SandboxWriter)) }
 
 func TestSandboxes(t *testing.T) {
 	t.Parallel()

@@ -35,6 +35,10 @@ func (r *Router) ListCheckpoints(ctx context.Context, req *api.ListCheckpointsRe
 	return call(ctx, r, shardOf(req.GetSandbox()), sandbox(api.SandboxServiceClient.ListCheckpoints), req)
 }
 
+func (r *Router) ConfirmSandbox(ctx context.Context, req *api.ConfirmSandboxRequest) (*api.ConfirmSandboxResponse, error) {
+	return call(ctx, r, shardOf(req.GetSandbox()), sandbox(api.SandboxServiceClient.ConfirmSandbox), req)
+}
+
 func (r *Router) CloseSandbox(ctx context.Context, req *api.CloseSandboxRequest) (*api.CloseSandboxResponse, error) {
 	return call(ctx, r, shardOf(req.GetSandbox()), sandbox(api.SandboxServiceClient.CloseSandbox), req)
 }

@@ -58,9 +58,13 @@ func modeOfSaveAs(name string) string {
 	return ", saved as " + name
 }
 
-func describeSandbox(place *client.SandboxWriter, head string) *api.OpenedSandbox {
+func describeSandbox(status volume.Status) *api.OpenedSandbox {
+	place := status.Sandbox
 	if place == nil {
 		return nil
 	}
-	return &api.OpenedSandbox{Id: place.ID, Name: place.Name, Generation: place.Generation, Sequence: place.Sequence, Head: head}
+	return &api.OpenedSandbox{
+		Id: place.ID, Name: place.Name, Generation: place.Generation, Sequence: place.Sequence, Head: status.Snapshot,
+		Provisional: status.Standing == volume.Provisional, Deposed: status.Standing == volume.Deposed,
+	}
 }

@@ -303,7 +303,7 @@ func (a *agent) describe(v *volume.Volume) *api.Volume {
 		StoredBytes:  status.StoredBytes,
 		VisibleBytes: status.VisibleBytes,
 		Terms:        status.Terms,
-		Sandbox:      describeSandbox(status.Sandbox, status.Snapshot),
+		Sandbox:      describeSandbox(status),
 	}
 	for _, file := range v.Files() {
 		if !volumefs.IsHidden(file.Name()) {

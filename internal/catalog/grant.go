@@ -138,6 +138,7 @@ func (tx *Tx) holdOf(req Request, rec schema.TokenRecord, err error) (schema.Hol
 	h.Released = !tx.Get(schema.HoldKey(h.ID), &h)
 	if !h.Released {
 		h.Fingerprint = rec.Fingerprint
+		h.Opening = rec.Opening
 		tx.restOnHold(&h, req.Caller)
 		return h, nil
 	}

@@ -15,12 +15,17 @@ func (tx *Tx) restOnHold(h *schema.Hold, caller Caller) {
 		// It may have been restored, and is then newer than its serial.
 		h.Stamp = max(h.Stamp, tx.State.Shipping.Restored)
 	}
+	tx.restOnGrant(h.Stamp, caller)
+}
+
+// restOnGrant lets the grant with a stamp be early only for a caller that may have early grants.
+func (tx *Tx) restOnGrant(stamp uint64, caller Caller) {
 	switch {
 	case caller.Durable:
-		tx.RestsOn(h.Stamp)
-	case caller.HasTicket, !tx.IsEarly(), tx.State.Shipped(h.Stamp):
+		tx.RestsOn(stamp)
+	case caller.HasTicket, !tx.IsEarly(), tx.State.Shipped(stamp):
 	case tx.Env.Others == schema.OthersNeverEarly:
-		tx.RestsOn(h.Stamp)
+		tx.RestsOn(stamp)
 	default: // Whatever history survives must know that an operator is needed (H1).
 		tx.AdmitOthers(true)
 		tx.RestsOn(tx.State.Doubt.Others.Stamp)
@@ -62,8 +67,9 @@ func (tx *Tx) bar(id ids.Hold) {
 }
 
 // Restore brings back a lost pin under its old ID, and does nothing if the hold is not lost or has ended.
-// It does so even if the snapshot has been deleted, since the hold came first (B11).
+// It does so even if the snapshot has been deleted, since the hold came first (B11). An open may get its place back too.
 func (tx *Tx) Restore(r schema.Receipt) {
+	tx.restorePlace(r)
 	h := r.Hold
 	if r.Added > 0 || !restorable(&tx.View, tx.State, h.ID) {
 		return
@@ -83,7 +89,7 @@ func recordOf(r schema.Receipt) *schema.TokenRecord {
 	h := r.Hold
 	return &schema.TokenRecord{
 		Fingerprint: h.Fingerprint, Holder: h.ID.Holder,
-		Outcome: schema.OutcomeHeld, Serial: h.ID.Serial, Layer: h.Layer.Serial, Added: r.Added,
+		Outcome: schema.OutcomeHeld, Serial: h.ID.Serial, Layer: h.Layer.Serial, Added: r.Added, Opening: h.Opening,
 	}
 }
 
@@ -100,6 +106,7 @@ func (tx *Tx) ownRecord(token ids.Token, holder uint32) (key schema.Key, rec sch
 // for the token's record. The holder acts on the first outcome, so nobody would release a second hold.
 func (tx *Tx) reclaimToken(lost schema.Hold) schema.Key {
 	key, rec := tx.ownRecord(lost.Token, lost.ID.Holder)
+	tx.freeSecondPlace(lost.Opening, rec.Opening)
 	switch rec.Outcome {
 	case schema.OutcomeHeld:
 		tx.Release(ids.Hold{Shard: tx.Shard, Holder: rec.Holder, Serial: rec.Serial})

@@ -57,6 +57,7 @@ func (tx *Tx) ShowHold(id ids.Hold, caller Caller) (schema.Hold, error) {
 	if !tx.State.Shipped(h.Stamp) {
 		_, rec := tx.ownRecord(h.Token, id.Holder)
 		h.Fingerprint = rec.Fingerprint
+		h.Opening = rec.Opening
 	}
 	return h, nil
 }

@@ -20,9 +20,9 @@ func init() {
 		if err != nil {
 			return err
 		}
-		a.heading("NAME", "SNAPSHOT", "DEPTH", "STORED", "UNSAVED", "ERROR")
+		a.heading("NAME", "SNAPSHOT", "DEPTH", "STORED", "UNSAVED", "SANDBOX", "ERROR")
 		for _, v := range resp.Volumes {
-			a.row(v.Name, v.Snapshot, v.Depth, byteCount(v.StoredBytes), byteCount(v.DirtyBytes), styled{red, v.Error})
+			a.row(v.Name, v.Snapshot, v.Depth, byteCount(v.StoredBytes), byteCount(v.DirtyBytes), describePlace(v.Sandbox), styled{red, v.Error})
 			err = a.object(v, nil)
 			if err != nil {
 				return err
@@ -31,4 +31,15 @@ func init() {
 		return nil
 	})
 	volumeGroup.AddCommand(cmd)
+}
+
+// describePlace names the sandbox that a volume writes, and says so unless its place there is promised.
+func describePlace(place *api.OpenedSandbox) string {
+	switch {
+	case place.GetDeposed():
+		return place.Name + " (deposed)"
+	case place.GetProvisional():
+		return place.Name + " (provisional)"
+	}
+	return place.GetName()
 }

@@ -20,7 +20,8 @@ share its pages, and what is written to memory.diff beside it goes into the next
 checkpoint's memory. To write to it like any other file, give --memory "".
 
 Where hosts need grants, give --grant or --fork-of. Either says which snapshot to open.`,
-		Example: `  tidemark volume open vm1 python:latest
+		Example: `  tidemark volume open vm --sandbox acme/box
+  tidemark volume open vm1 python:latest
   tidemark volume open fork1 $(tidemark volume checkpoint vm1)
   tidemark volume open vm2 --grant "$GRANT"
   tidemark volume open fork2 --fork-of vm2`,

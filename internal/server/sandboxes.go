@@ -65,6 +65,10 @@ func (c calls) ListCheckpoints(ctx context.Context, req *api.ListCheckpointsRequ
 	return via((*Local).ListCheckpoints, (*peer).ListCheckpoints).byID(ctx, c, "sandbox", req.Sandbox, req)
 }
 
+func (c calls) ConfirmSandbox(ctx context.Context, req *api.ConfirmSandboxRequest) (*api.ConfirmSandboxResponse, error) {
+	return via((*Local).ConfirmSandbox, (*peer).ConfirmSandbox).byID(ctx, c, "sandbox", req.Sandbox, req)
+}
+
 func (c calls) CloseSandbox(ctx context.Context, req *api.CloseSandboxRequest) (*api.CloseSandboxResponse, error) {
 	return via((*Local).CloseSandbox, (*peer).CloseSandbox).byID(ctx, c, "sandbox", req.Sandbox, req)
 }

@@ -154,6 +154,7 @@ func FuzzRequests(f *testing.F) {
 		try(t, data, s.GetSandbox)
 		try(t, data, s.ListShardSandboxes)
 		try(t, data, s.ListCheckpoints)
+		try(t, data, s.ConfirmSandbox)
 		try(t, data, s.CloseSandbox)
 		try(t, data, s.RollBackSandbox)
 		try(t, data, s.SetSandboxExpiry)

@@ -15,7 +15,7 @@ import (
 
 // CountAnchors returns the number of anchors. Shard 0 fixes it when it is first asked, and the others keep a copy.
 func (s *Shard) CountAnchors(ctx context.Context, _ *api.CountAnchorsRequest) (*api.CountShardsResponse, error) {
-	count := sandbox.Anchors(s.Arbiter.Committed().View)
+	count := int(sandbox.Anchors(s.Arbiter.Committed().View).Count)
 	if count != 0 && s.ID != 0 { // Shard 0 has answered with it, so it is final.
 		return &api.CountShardsResponse{Shards: uint32(count)}, nil
 	}
@@ -26,14 +26,16 @@ func (s *Shard) CountAnchors(ctx context.Context, _ *api.CountAnchorsRequest) (*
 		}
 		count = int(chosen.Shards)
 	}
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.CountShardsResponse, error) {
+	return decide(ctx, s, early(func(tx *catalog.Tx) (*api.CountShardsResponse, error) {
 		if s.ID == 0 {
 			sandbox.LearnAnchors(tx, tx.State.Shards)
 		} else {
 			sandbox.LearnAnchors(tx, count)
 		}
-		return &api.CountShardsResponse{Shards: uint32(sandbox.Anchors(&tx.View))}, nil
-	})
+		anchors := sandbox.Anchors(&tx.View)
+		tx.RestsOn(anchors.Stamp)
+		return &api.CountShardsResponse{Shards: anchors.Count}, nil
+	}))
 }
 
 // FindSandbox reads a sandbox by its name.

@@ -15,7 +15,7 @@ import (
 // This file has the calls of a sandbox's writer. An open is a Pin, so that it
 // is journalled, retried, limited and renewed like any other hold.
 
-func (s *Shard) parseOpen(req *api.PinRequest) (sandbox.OpenRequest, error) {
+func (s *Shard) parseOpen(req *api.PinRequest) (_ sandbox.OpenRequest, err error) {
 	f := newForm("open")
 	open := sandbox.OpenRequest{
 		Change:   sandbox.Change{Sandbox: field(f, "sandbox", req.GetSandbox(), ids.ParseSandbox)},
@@ -24,7 +24,11 @@ func (s *Shard) parseOpen(req *api.PinRequest) (sandbox.OpenRequest, error) {
 	}
 	open.Request = f.request(req.GetToken(), req.GetHolder())
 	open.SameMachine = s.sameMachineAs(open.Holder, req.GetGrant())
-	return open, f.err
+	if f.err != nil {
+		return open, f.err
+	}
+	open.Caller, err = s.callerOf(open.Holder.Number, req)
+	return open, err
 }
 
 // openSandbox makes a holder the writer of a sandbox, and pins its head.
@@ -34,6 +38,10 @@ func (s *Shard) openSandbox(ctx context.Context, req *api.PinRequest) (*api.PinR
 		return nil, err
 	}
 	if err := s.checkNumber(ctx, open.Holder); err != nil {
+		return nil, err
+	}
+	open.Receipt, err = s.receiptOfOpen(open.Sandbox, open.Holder, req.Receipt)
+	if err != nil {
 		return nil, err
 	}
 	permit, denied := s.Grants.OpenSandbox(req)
@@ -46,7 +54,7 @@ func (s *Shard) openSandbox(ctx context.Context, req *api.PinRequest) (*api.PinR
 	defer turn.end()
 	decided := s.limitHolds(req.Caller, &open.Request)
 	defer decided()
-	opened, err := decide(ctx, s, func(tx *catalog.Tx) (sandbox.Opened, error) { return sandbox.Open(tx, open) })
+	opened, err := decide(ctx, s, early(func(tx *catalog.Tx) (sandbox.Opened, error) { return sandbox.Open(tx, open) }))
 	if err != nil {
 		return nil, err
 	}
@@ -62,11 +70,8 @@ func (s *Shard) openSandbox(ctx context.Context, req *api.PinRequest) (*api.PinR
 	if err != nil {
 		return nil, err
 	}
-	reply.Opened = &api.OpenedSandbox{Id: req.GetSandbox(), Generation: opened.Generation, Sequence: opened.Sequence, Head: opened.Head.String()}
-	if opened.Name.Own != "" {
-		reply.Opened.Name = opened.Name.String()
-	}
-	return reply, nil
+	reply.Opened, err = s.openedReply(req, opened)
+	return reply, err
 }
 
 func accessToOpen(caller *api.Caller, terms *api.Terms) sandbox.Access {
@@ -91,7 +96,8 @@ func (s *Shard) pinBaseOrClose(ctx context.Context, req *api.PinBaseRequest, ope
 	if api.ReasonOf(err) == api.TokenExpired { // This may be a late copy of an open whose writer has gone on with other holds.
 		return nil, err
 	}
-	closeErr := s.do(ctx, func(tx *catalog.Tx) { sandbox.Close(tx, open.Sandbox, open.Holder, generation) })
+	place := sandbox.Place{Sandbox: open.Sandbox, Holder: open.Holder, Generation: generation}
+	closeErr := s.do(ctx, func(tx *catalog.Tx) { sandbox.Close(tx, place) })
 	return nil, cmp.Or(closeErr, err)
 }
 
@@ -112,27 +118,13 @@ func (s *Shard) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinR
 	defer turn.end()
 	decided := s.limitHolds(req.Request.Caller, &open.Request)
 	defer decided()
-	hold, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Hold, error) {
+	hold, err := decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) {
 		return sandbox.PinBase(tx, open.Request, layer, string(req.WrappedKey))
-	})
+	}))
 	if err != nil {
 		return nil, err
 	}
 	return s.pinReply(req.Request, hold)
-}
-
-// CloseSandbox frees a writer's place.
-func (s *Shard) CloseSandbox(ctx context.Context, req *api.CloseSandboxRequest) (*api.CloseSandboxResponse, error) {
-	f := newForm("close")
-	id := field(f, "sandbox", req.Sandbox, ids.ParseSandbox)
-	holder := field(f, "holder", req.Holder, ids.ParseHolder)
-	if req.Generation == 0 {
-		f.reject("generation", "give the one that the open returned")
-	}
-	if f.err != nil {
-		return nil, f.err
-	}
-	return &api.CloseSandboxResponse{}, s.do(ctx, func(tx *catalog.Tx) { sandbox.Close(tx, id, holder, req.Generation) })
 }
 
 // checkpoint validates the condition on which a publish moves a sandbox's head. It returns nil if there is none.
@@ -163,12 +155,13 @@ func (f *form) checkpoint(req *api.PublishRequest, head ids.Layer) *sandbox.Chec
 
 // sequencer returns catalog.Publish.Sequencer. A grant is used up by its open, and lets a host open
 // no sandbox again. So without a generation, a host may only fill the empty sandbox that its terms name.
-func sequencer(c *sandbox.Checkpoint, permit grants.Permit) catalog.Sequencer {
+func (s *Shard) sequencer(c *sandbox.Checkpoint, req *api.PublishRequest, holder ids.Holder, permit grants.Permit) (_ catalog.Sequencer, err error) {
 	if c == nil {
-		return nil
+		return nil, nil
 	}
 	c.OnlyIfEmpty = c.StayOpen || c.Generation == 0 && permit.Terms != nil
-	return c
+	c.Receipt, err = s.receiptOfOpen(c.Sandbox, holder, req.Checkpoint.Receipt)
+	return c, err
 }
 
 // openedBy returns the place that a checkpoint has taken by staying open, or nil.

@@ -51,7 +51,10 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	publish.LostElsewhere = s.lostElsewhere
 	permit, denied := authorise(ctx, s, s.Grants.Publish, req)
 	applyPermit(&publish.Request, permit, denied)
-	publish.Sequencer = sequencer(checkpoint, permit)
+	publish.Sequencer, err = s.sequencer(checkpoint, req, publish.Holder, permit)
+	if err != nil {
+		return nil, err
+	}
 	publisher := publisherOf(req, permit.Terms)
 	decision := func(tx *catalog.Tx, verdicts catalog.Verdicts) (schema.Snapshot, error) {
 		tx.Actor = publisher

@@ -274,6 +274,7 @@ func (a *audit) tryOtherDoors(callers map[string]*http.Client) {
 	const sandboxes = "POST /tidemark.v1.SandboxService/"
 	doors[sandboxes+"CreateSandbox"] = bearers
 	doors[sandboxes+"GetSandbox"] = bearers
+	doors[sandboxes+"ConfirmSandbox"] = "a host, an admin"
 	doors[sandboxes+"CloseSandbox"] = "a host, an admin"
 	for _, method := range []string{"ListCheckpoints", "RollBackSandbox", "SetSandboxExpiry", "DeleteSandbox", "UndeleteSandbox"} {
 		doors[sandboxes+method] = "a user, an admin"

@@ -4,7 +4,6 @@ package model
 // answered early, and the shard may lose all that the bucket lacks, any number of times. Each open pins the head,
 // a rule keeps only the last checkpoint, and the collector runs. Every checkpoint is a chain of its own, as after
 // a merge, so that no child protects what a host reads. A checkpoint whose decision is lost may be decided again.
-// The product answers no open early yet, which is the shape with durable set.
 
 const resumeLayers = 4 // the first, and one for each checkpoint
 
@@ -179,13 +178,16 @@ func (sh resumeShape) write(s *resume, i uint8, do resumeStep) {
 		return ""
 	})
 	do(working, "sendClose", i, true, func(n *resume) string {
-		n.writers[i] = resumeWriter{phase: boxClosing, generation: w.generation, layer: w.layer}
+		n.writers[i] = resumeWriter{phase: boxClosing, generation: w.generation, layer: w.layer, sequence: w.sequence}
 		return ""
 	})
 	do(w.phase == boxClosing, "closeEarly", i, true, func(n *resume) string {
 		n.rows.holds[i] = resumeReleased
-		if w.generation == r.generation || w.generation > r.generation && !is("closeLeavesNoTrace") {
-			n.rows.generation, n.rows.open = w.generation, false
+		if !is("closeLeavesNoTrace") {
+			n.rows.reinstate(w.generation, w.sequence)
+		}
+		if w.generation == n.rows.generation {
+			n.rows.open = false
 		}
 		if is("forgetsEarlyClose") {
 			n.writers[i].phase = boxEnded

@@ -144,6 +144,9 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 		return nil, errors.Join(err, m.Close())
 	}
 	m.holds.resumeClosing()
+	for _, v := range m.Volumes() {
+		v.confirmPlace()
+	}
 	m.tasks.start(m.watchHolds)
 	m.tasks.start(m.rescueImages)
 	m.tasks.start(m.sweepClosed)

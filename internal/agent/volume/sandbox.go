@@ -31,6 +31,9 @@ func (m *Manager) OpenSandbox(ctx context.Context, name, sandbox string, takeOve
 		defer cancel()
 		_ = m.holds.awaitReleases(ctx) // so that the caller can try another host at once
 	}
+	if err == nil {
+		v.confirmPlace()
+	}
 	return v, err
 }
 
@@ -108,6 +111,8 @@ func (v *Volume) noteSequence(published *client.Draft) {
 	} else {
 		place := *record.Sandbox
 		place.Sequence = sent.ExpectedSequence + 1
+		place.Provisional = false // No lost open can come back after a checkpoint.
+		place.Receipt = nil
 		record.Sandbox = &place
 	}
 	v.setRecord(record)
@@ -127,7 +132,7 @@ func (m *Manager) isWriting(place client.SandboxWriter) bool {
 		v.mu.Lock()
 		own := v.record.Sandbox
 		v.mu.Unlock()
-		if own != nil && own.ID == place.ID && own.Generation == place.Generation {
+		if own != nil && own.Is(place) {
 			return true
 		}
 	}
@@ -136,7 +141,7 @@ func (m *Manager) isWriting(place client.SandboxWriter) bool {
 
 // adviseDeposed says what to do about a checkpoint that its sandbox has refused.
 func adviseDeposed(err error) error {
-	if errors.Is(err, api.SandboxTaken) || errors.Is(err, api.SandboxMoved) || api.UnknownSandbox.In(err) {
+	if isDeposed(err) {
 		return fmt.Errorf("%w\nThe volume keeps its writes. Save them as a new sandbox with --save-as, or close it with --discard", err)
 	}
 	return err

@@ -17,7 +17,8 @@ import (
 
 // A place as a sandbox's writer never expires, so it must not be forgotten. Until a volume's record has it, the
 // journal of holds does. From before that record goes until the catalog has freed it, an empty file does.
-// That file needs no sync, since a machine that reboots fences its earlier holder.
+// After that the journal has the close, until the bucket does.
+// The file needs no sync, since a machine that reboots fences its earlier holder.
 
 // closingPrefix begins the name of such a file. The sandbox's ID, the generation and the holder follow, after dots.
 const closingPrefix = "closing."
@@ -71,7 +72,10 @@ func (h *holds) closeSandbox(place client.SandboxWriter) {
 	h.startReleasing(func(ctx context.Context) {
 		var pause backoff.Backoff
 		for {
-			err := h.host.Load().Client().CloseSandbox(ctx, place)
+			host, err := h.journalled(ctx, "")
+			if err == nil {
+				err = host.CloseSandbox(ctx, place)
+			}
 			if err == nil || errors.Is(err, api.NotFound) || errors.Is(err, api.InvalidArgument) {
 				_ = os.Remove(path) // if it stays, the next Manager closes the sandbox again, which does nothing
 				return

@@ -50,6 +50,7 @@ type Volume struct {
 	extension *chain          // as in the record; changing it takes publishing too
 	last      <-chan struct{} // closed once all checkpoints so far have ended
 	failure   error           // of the last checkpoint
+	verdict   verdict
 }
 
 func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
@@ -158,7 +159,8 @@ type Status struct {
 	// Terms are those of the volume's latest grant, or nil.
 	Terms *api.Terms
 	// Sandbox is its place as a sandbox's writer, or nil. The caller must not change it.
-	Sandbox *client.SandboxWriter
+	Sandbox  *client.SandboxWriter
+	Standing Standing // of that place
 	// Err says why the volume cannot be used, or why its last checkpoint failed.
 	Err error
 	// AtRisk says that the catalog no longer keeps all the layers that the volume reads, or may be about to give some up.
@@ -174,6 +176,7 @@ func (v *Volume) Status() Status {
 	status.Snapshot = v.record.Snapshot
 	status.Terms = v.record.Terms
 	status.Sandbox = v.record.Sandbox
+	status.Standing = v.standing()
 	base := v.base
 	omitted := v.omitted
 	v.mu.Unlock()

@@ -28,17 +28,16 @@ func Anchor(name ids.SandboxName, shards int) ids.Shard {
 	return ids.Shard(chosen)
 }
 
-// Anchors returns the number of anchors, or 0 if this shard has yet to learn it.
-func Anchors(v *schema.View) int {
-	var count schema.Pointer
-	v.Get(schema.Table(schema.TableAnchor), &count)
-	return int(count.To)
+// Anchors reads the number of anchors, which is 0 if this shard has yet to learn it.
+func Anchors(v *schema.View) (anchors schema.Anchors) {
+	v.Get(schema.Table(schema.TableAnchor), &anchors)
+	return anchors
 }
 
 // LearnAnchors records the number of anchors, unless it is known. Shard 0 chooses it, and the others copy it.
 func LearnAnchors(tx *catalog.Tx, count int) {
-	if Anchors(&tx.View) == 0 {
-		tx.PutRow(schema.Table(schema.TableAnchor), &schema.Pointer{To: uint64(count)})
+	if Anchors(&tx.View).Count == 0 {
+		tx.PutRow(schema.Table(schema.TableAnchor), &schema.Anchors{Count: uint32(count)})
 	}
 }
 
@@ -89,7 +88,7 @@ func place(tx *catalog.Tx, name ids.SandboxName, token ids.Token) error {
 		return Elsewhere{Shard: pointer.Shard, OnlyRetry: true}
 	}
 	if !found {
-		pointer.Shard = Anchor(name, max(tx.State.Shards, Anchors(&tx.View)))
+		pointer.Shard = Anchor(name, max(tx.State.Shards, int(Anchors(&tx.View).Count)))
 		if pointer.Shard == tx.Shard || !IsVacant(&tx.View, name) {
 			return nil
 		}

@@ -143,7 +143,7 @@ func Undelete(tx *catalog.Tx, req Change, generation uint64) (schema.Sandbox, er
 			depose(tx, &box)
 			box.Stage = schema.SandboxLive
 			box.TrashedSince, box.TrashedFirm, box.TrashedUntil = 0, 0, 0
-			if box.Expires <= tx.LatestTime() {
+			if hasExpired(tx, box) {
 				box.Expires = 0
 			}
 		})

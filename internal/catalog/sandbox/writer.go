@@ -13,10 +13,11 @@ import (
 // Opened is the answer to an open.
 type Opened struct {
 	schema.Opening
-	Name ids.SandboxName // zero if nothing is left of the sandbox
-	Hold schema.Hold
+	Name  ids.SandboxName // zero if nothing is left of the sandbox
+	Hold  schema.Hold
+	Stamp uint64 // the place is shipped once this is
 
-	// BaseIsElsewhere says that there is no hold yet. The caller must get it with PinBase, on the shard of Layer.
+	// BaseIsElsewhere says that Hold has only what a receipt needs. The caller must get the hold with PinBase, on the shard of Layer.
 	BaseIsElsewhere bool
 	BaseKey         string
 }
@@ -28,10 +29,13 @@ type OpenRequest struct {
 	TakeOver uint64
 	// Name, if set, is the one that the caller takes the sandbox to have.
 	Name ids.SandboxName
+	// Receipt, if set, is from an earlier answer to this request.
+	Receipt *schema.Receipt
 }
 
 // Open makes the request's holder the writer under a new generation, and pins the head.
 func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
+	restore(tx, req.Receipt)
 	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
 			return schema.TokenRecord{}, err
@@ -50,11 +54,9 @@ func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
 		if err != nil {
 			return schema.TokenRecord{}, err
 		}
-		update(tx, &box, func() {
-			box.Generation = tx.NewSerial()
-			box.Writer = req.Holder.String()
-		})
-		rec.Opening.Generation = box.Generation
+		rec.Opening.Generation = tx.NewSerial()
+		rec.Opening.Writer = req.Holder.String()
+		tx.GivePlace(box, rec.Opening)
 		return rec, nil
 	})
 	if err != nil {
@@ -63,15 +65,26 @@ func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
 	if rec.Opening.Generation == 0 {
 		return Opened{}, schema.TokenMismatch
 	}
-	box, _ := tx.Sandbox(req.Sandbox.Serial)
-	opened := Opened{Opening: rec.Opening, Name: box.Name}
+	box, found := tx.Sandbox(req.Sandbox.Serial)
+	if !found || hasExpired(tx, box) { // A deposed leader may have deleted it (S4).
+		tx.RestsOn(rec.Opening.Generation)
+	}
+	tx.RestsOn(min(box.Stamp, rec.Opening.Generation)) // Either covers the sequence that the answer shows (S3).
+	opened := Opened{Opening: rec.Opening, Name: box.Name, Stamp: tx.RestOnPlace(rec.Opening.Generation, req.Caller)}
 	if rec.Outcome == schema.OutcomeForwarded {
+		opened.Hold = schema.Hold{
+			ID: ids.Hold{Shard: tx.Shard, Holder: rec.Holder}, Token: req.Token, Fingerprint: rec.Fingerprint, Opening: rec.Opening,
+		}
 		opened.BaseIsElsewhere = true
 		opened.BaseKey = box.Base.Key
 		return opened, nil
 	}
 	opened.Hold, err = tx.OpenedHold(req.Request, rec)
 	return opened, err
+}
+
+func hasExpired(tx *catalog.Tx, box schema.Sandbox) bool {
+	return box.Expires != 0 && box.Expires <= tx.LatestTime()
 }
 
 func checkName(box schema.Sandbox, expected ids.SandboxName) error {
@@ -99,6 +112,10 @@ func holdHead(tx *catalog.Tx, req catalog.Request, box schema.Sandbox) (rec sche
 
 // PinBase grants the hold of an open that another shard has decided.
 func PinBase(tx *catalog.Tx, req catalog.Request, layer ids.Layer, wrappedKey string) (schema.Hold, error) {
+	// This may be the repeat of an open whose hold is lost, and whose grant has lapsed since. A refusal would close the sandbox.
+	if req.Denied != nil && tx.State.InDoubt() {
+		req.Denied = catalog.ErrHoldInDoubt
+	}
 	rec, err := tx.DecideOnce(req, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
 			return schema.TokenRecord{}, err
@@ -111,17 +128,6 @@ func PinBase(tx *catalog.Tx, req catalog.Request, layer ids.Layer, wrappedKey st
 	return tx.OpenedHold(req, rec)
 }
 
-func isWriter(box schema.Sandbox, holder ids.Holder, generation uint64) bool {
-	return box.Generation == generation && box.Writer == holder.String()
-}
-
-// Close frees the writer's place, if a generation still has it. It ends no hold.
-func Close(tx *catalog.Tx, id ids.Sandbox, holder ids.Holder, generation uint64) {
-	if box, found := tx.Sandbox(id.Serial); found && isWriter(box, holder, generation) {
-		update(tx, &box, func() { box.Writer = "" })
-	}
-}
-
 // A Checkpoint is the catalog.Sequencer that moves a sandbox's head.
 type Checkpoint struct {
 	Sandbox ids.Sandbox
@@ -132,10 +138,12 @@ type Checkpoint struct {
 	// OnlyIfEmpty confines that open to a sandbox that has nothing to lose.
 	OnlyIfEmpty bool
 	Name        ids.SandboxName // as in OpenRequest
+	Receipt     *schema.Receipt // as in Place
 }
 
 // Admit implements catalog.Sequencer.
 func (c Checkpoint) Admit(tx *catalog.Tx, holder ids.Holder, s *schema.Snapshot) (after int64, err error) {
+	restore(tx, c.Receipt)
 	box, err := Live(&tx.View, c.Sandbox, nil)
 	if err != nil || box.Name.Namespace != s.Namespace {
 		return 0, schema.UnknownSandbox

@@ -68,6 +68,7 @@ const (
 
 // A Receipt has all that is needed to make a lost grant again. Its holder keeps it, signed.
 type Receipt struct {
+	// Hold has no serial and no layer if the grant is an open whose hold is on another shard.
 	Hold Hold
 	// These are set if the grant added layers.
 	Added     uint8
@@ -81,6 +82,7 @@ func (r *Receipt) fields(c *codec) {
 	c.fixed(r.Hold.Fingerprint[:])
 	number(c, &r.Added)
 	c.text(&r.Namespace)
+	r.Hold.Opening.fields(c)
 	r.Hold.fields(c)
 }
 

@@ -16,6 +16,7 @@ type Hold struct {
 	// These are not stored. The rules set them in a hold that they return.
 	Stamp       uint64  // the hold is shipped once this is
 	Fingerprint [8]byte // of its request; it may be left out once the hold is shipped
+	Opening     Opening // if its request opened a sandbox of this shard; it may be left out likewise
 
 	// Home and Tag complete the holder's ID, in case shard 0 forgets it. Links' holds and those of format 8 have none.
 	Home    ids.Shard

@@ -8,7 +8,7 @@ const (
 	TableSandboxName = '1' // whether it is deleted, namespace, 0, own name, 0, serial of the sandbox; also see YieldingSandboxesKey
 	TableCheckpoint  = '2' // serial of a sandbox, sequence → serial of a snapshot that is not deleted
 	TableSandboxDue  = '3' // time at which it expires or leaves the trash, serial of the sandbox
-	TableAnchor      = '4' // → the number of anchors; name of a sandbox, 0 → Placement
+	TableAnchor      = '4' // → Anchors; name of a sandbox, 0 → Placement
 )
 
 // BySandbox is the kind of reference by which a sandbox keeps its base.
@@ -54,7 +54,8 @@ type Sandbox struct {
 	// These are as in Trashed, and are 0 in a live sandbox.
 	TrashedSince, TrashedFirm, TrashedUntil int64
 
-	// Stamp is the shard's counter at the row's last change. A read waits for it, so none shows a sequence that could be lost.
+	// Stamp is the shard's counter at the row's last change, but for opens and closes.
+	// Reads and opens wait for it, so none shows a sequence that could be lost (S3).
 	Stamp uint64
 }
 
@@ -99,6 +100,8 @@ func (s *Sandbox) fields(c *codec) {
 
 // An Opening is what an open was answered, which the record of its token keeps for retries.
 type Opening struct {
+	Sandbox              uint64 // its serial
+	Writer               string // as in Sandbox
 	Generation, Sequence uint64
 	Head                 ids.Snapshot
 	Layer                ids.Layer
@@ -107,11 +110,33 @@ type Opening struct {
 // lastFields takes no space in the record of any other call.
 func (o *Opening) lastFields(c *codec) {
 	if c.optional(o.Generation != 0) {
-		number(c, &o.Generation)
-		number(c, &o.Sequence)
-		snapshotID(&o.Head, c)
-		layerID(&o.Layer, c)
+		o.fields(c)
 	}
+}
+
+func (o *Opening) fields(c *codec) {
+	number(c, &o.Generation)
+	if o.Generation == 0 {
+		return
+	}
+	number(c, &o.Sequence)
+	snapshotID(&o.Head, c)
+	layerID(&o.Layer, c)
+	older(c, o.Generation, &o.Sandbox)
+	c.text(&o.Writer)
+}
+
+// Anchors is a shard's row of how many shards resolve the names of sandboxes.
+type Anchors struct {
+	Count uint32
+	Stamp uint64
+}
+
+func (a *Anchors) setStamp(stamp uint64) { a.Stamp = stamp }
+
+func (a *Anchors) fields(c *codec) {
+	number(c, &a.Count)
+	number(c, &a.Stamp)
 }
 
 // A Placement is an anchor's pointer to the shard that has the sandboxes of one name.

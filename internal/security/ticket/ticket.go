@@ -79,14 +79,28 @@ func (s *Signer) OpenTicket(holder uint32, ticket []byte) (enrolment ids.Token, 
 func (s *Signer) Receipt(r schema.Receipt) []byte { return s.sign(forReceipt, schema.Encode(&r)) }
 
 // OpenReceipt reads a receipt, if it is this hold's.
-func (s *Signer) OpenReceipt(hold ids.Hold, receipt []byte) (r schema.Receipt, _ error) {
-	body, genuine := s.open(forReceipt, receipt)
-	if !genuine {
-		return r, ErrInvalid
-	}
-	intact := schema.Decode(body, &r)
-	if !intact || r.Hold.ID != hold {
+func (s *Signer) OpenReceipt(hold ids.Hold, receipt []byte) (schema.Receipt, error) {
+	r, genuine := s.openReceipt(receipt)
+	if !genuine || r.Hold.ID != hold {
 		return r, ErrInvalid
 	}
 	return r, nil
+}
+
+// OpenPlaceReceipt reads a receipt, if it is from this holder's open of this sandbox.
+func (s *Signer) OpenPlaceReceipt(sandbox ids.Sandbox, holder uint32, receipt []byte) (r schema.Receipt, genuine bool) {
+	r, genuine = s.openReceipt(receipt)
+	if !genuine || r.Hold.ID.Holder != holder {
+		return r, false
+	}
+	return r, sandbox == ids.Sandbox{Shard: r.Hold.ID.Shard, Serial: r.Hold.Opening.Sandbox}
+}
+
+func (s *Signer) openReceipt(receipt []byte) (r schema.Receipt, genuine bool) {
+	body, genuine := s.open(forReceipt, receipt)
+	if !genuine {
+		return r, false
+	}
+	intact := schema.Decode(body, &r)
+	return r, intact
 }

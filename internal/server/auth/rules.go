@@ -59,6 +59,7 @@ var holderRules = map[string]rule{
 	api.RepositoryServiceListHoldersProcedure:    ruleFor((*Guard).listsOwnHolders),
 	api.RepositoryServiceSealProcedure:           ruleFor((*Guard).sealsHeldLayer),
 	api.RepositoryServiceGetLayerProcedure:       ruleFor((*Guard).getsHeldLayer),
+	api.SandboxServiceConfirmSandboxProcedure:    ruleFor((*Guard).asOwnHolder),
 	api.SandboxServiceCloseSandboxProcedure:      ruleFor((*Guard).asOwnHolder),
 }
 

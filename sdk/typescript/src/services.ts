@@ -184,6 +184,10 @@ export class SandboxService {
     return decode(schema, "ListSnapshotsResponse", await this.transport.call("/tidemark.v1.SandboxService/ListCheckpoints", request, options));
   }
 
+  async confirmSandbox(request: Init<messages.ConfirmSandboxRequest>, options?: CallOptions): Promise<messages.ConfirmSandboxResponse> {
+    return decode(schema, "ConfirmSandboxResponse", await this.transport.call("/tidemark.v1.SandboxService/ConfirmSandbox", request, options));
+  }
+
   async closeSandbox(request: Init<messages.CloseSandboxRequest>, options?: CallOptions): Promise<messages.CloseSandboxResponse> {
     return decode(schema, "CloseSandboxResponse", await this.transport.call("/tidemark.v1.SandboxService/CloseSandbox", request, options));
   }
@@ -339,8 +343,12 @@ const schema: Schema = {
     sandbox: { type: "string" },
     generation: { type: "bigint" },
     holder: { type: "string" },
+    receipt: { type: "Uint8Array" },
+    ticket: { type: "Uint8Array" },
+    durable: { type: "boolean" },
   },
   CloseSandboxResponse: {
+    settlement: { type: "Settlement", shape: "optional" },
   },
   CloseVolumeRequest: {
     name: { type: "string" },
@@ -349,6 +357,15 @@ const schema: Schema = {
   },
   CloseVolumeResponse: {
     wasOpen: { type: "boolean" },
+  },
+  ConfirmSandboxRequest: {
+    sandbox: { type: "string" },
+    generation: { type: "bigint" },
+    holder: { type: "string" },
+    receipt: { type: "Uint8Array" },
+  },
+  ConfirmSandboxResponse: {
+    provisional: { type: "boolean" },
   },
   CreateApiKeyRequest: {
     key: { type: "ApiKey", shape: "optional" },
@@ -719,6 +736,10 @@ const schema: Schema = {
     generation: { type: "bigint" },
     sequence: { type: "bigint" },
     head: { type: "string" },
+    provisional: { type: "boolean" },
+    receipt: { type: "Uint8Array" },
+    settlement: { type: "Settlement", shape: "optional" },
+    deposed: { type: "boolean" },
   },
   PackedChain: {
     repository: { type: "string" },
@@ -744,6 +765,7 @@ const schema: Schema = {
     sandbox: { type: "string", shape: "optional" },
     takeOver: { type: "bigint" },
     sandboxName: { type: "string" },
+    receipt: { type: "Uint8Array" },
     presign: { type: "boolean" },
     packUrls: { type: "boolean" },
     packed: { type: "boolean" },
@@ -940,6 +962,7 @@ const schema: Schema = {
     expectedSequence: { type: "bigint" },
     stayOpen: { type: "boolean" },
     name: { type: "string" },
+    receipt: { type: "Uint8Array" },
   },
   SandboxResponse: {
     sandbox: { type: "Sandbox", shape: "optional" },

@@ -147,6 +147,9 @@ class SandboxService:
     def list_checkpoints(self, request: messages.ListCheckpointsRequest, *, timeout: float | None = None) -> messages.ListSnapshotsResponse:
         return self._transport.call("/tidemark.v1.SandboxService/ListCheckpoints", request, messages.ListSnapshotsResponse, timeout)
 
+    def confirm_sandbox(self, request: messages.ConfirmSandboxRequest, *, timeout: float | None = None) -> messages.ConfirmSandboxResponse:
+        return self._transport.call("/tidemark.v1.SandboxService/ConfirmSandbox", request, messages.ConfirmSandboxResponse, timeout)
+
     def close_sandbox(self, request: messages.CloseSandboxRequest, *, timeout: float | None = None) -> messages.CloseSandboxResponse:
         return self._transport.call("/tidemark.v1.SandboxService/CloseSandbox", request, messages.CloseSandboxResponse, timeout)
 

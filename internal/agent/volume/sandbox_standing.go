@@ -1,0 +1,82 @@
+package volume
+
+import (
+	"errors"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/client/route"
+	"github.com/tidemark/tidemark/internal/base/backoff"
+)
+
+// A Standing says how sure a volume is of its place as a sandbox's writer (S5).
+type Standing int
+
+// A place only ever moves down this list.
+const (
+	Provisional Standing = iota // the catalog may still lose the open, and let a rival in
+	Promised                    // only a takeover, a rollback, a deletion or a fence can end it
+	Deposed                     // the catalog has said that the volume cannot save to this sandbox
+)
+
+// A verdict is what the catalog has last said about one place. It is not stored, since the next Manager can ask again.
+type verdict struct {
+	place    client.SandboxWriter
+	standing Standing
+}
+
+// standing needs the lock Volume.mu.
+func (v *Volume) standing() Standing {
+	place := v.record.Sandbox
+	switch {
+	case place == nil:
+	case v.verdict.place.Is(*place):
+		return v.verdict.standing
+	case place.Provisional:
+		return Provisional
+	}
+	return Promised
+}
+
+// noteStanding ignores a place that the volume has left.
+func (v *Volume) noteStanding(place client.SandboxWriter, standing Standing) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.record.Sandbox.Is(place) {
+		v.verdict = verdict{place, max(standing, v.standing())}
+	}
+}
+
+// confirmPlace finds out in the background what becomes of a provisional place. Asking also makes the shard ship the open at once.
+func (v *Volume) confirmPlace() {
+	v.mu.Lock()
+	place := v.record.Sandbox
+	v.mu.Unlock()
+	if place == nil || !place.Provisional {
+		return
+	}
+	v.m.tasks.start(func() {
+		ctx := route.Abandoned(v.ctx) // While the bucket is down, this call must not take the slot of a pin.
+		var pause backoff.Backoff
+		for {
+			err := v.m.holds.host.Load().ConfirmSandbox(ctx, *place)
+			if err == nil {
+				v.noteStanding(*place, Promised)
+				v.m.log.Info("the volume's place as the writer is promised", "volume", v.name, "sandbox", place.Name)
+				return
+			}
+			if isDeposed(err) || errors.Is(err, api.HolderFenced) {
+				v.noteStanding(*place, Deposed)
+				v.m.log.Warn("the volume has lost its place as the writer, and keeps its writes", "volume", v.name, "sandbox", place.Name)
+				return
+			}
+			if pause.Wait(ctx) != nil {
+				return
+			}
+		}
+	})
+}
+
+func isDeposed(err error) bool {
+	return errors.Is(err, api.SandboxTaken) || errors.Is(err, api.SandboxMoved) || api.UnknownSandbox.In(err)
+}
