@@ -36,7 +36,7 @@ func (r *Router) ListCheckpoints(ctx context.Context, req *api.ListCheckpointsRe
 }
 
 func (r *Router) ConfirmSandbox(ctx context.Context, req *api.ConfirmSandboxRequest) (*api.ConfirmSandboxResponse, error) {
-	return call(ctx, r, shardOf(req.GetSandbox()), sandbox(api.SandboxServiceClient.ConfirmSandbox), req)
+	return call(ctx, r, shardOf(req.GetSandbox()).in(storeCalls), sandbox(api.SandboxServiceClient.ConfirmSandbox), req)
 }
 
 func (r *Router) CloseSandbox(ctx context.Context, req *api.CloseSandboxRequest) (*api.CloseSandboxResponse, error) {

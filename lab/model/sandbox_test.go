@@ -63,12 +63,12 @@ func TestSandboxModels(t *testing.T) {
 		{"anchor", "ignoresOwnRecord", "executed twice", 0},
 		{"anchor", "forwardsOldToken", "executed twice", 0},
 
-		{"resume", "", "", 142146},
-		{"resumeLong", "", "", 11090},
-		{"resumeCuts", "", "", 33978},
-		{"resumeDurable", "", "", 28864},
-		{"largeResume", "", "", 1501090},
-		{"largeResumeThree", "", "", 878925},
+		{"resume", "", "", 210793},
+		{"resumeLong", "", "", 15002},
+		{"resumeCuts", "", "", 51757},
+		{"resumeDurable", "", "", 44518},
+		{"largeResume", "", "", 2279341},
+		{"largeResumeThree", "", "", 1249700},
 		{"resumeExclusive", "", stale, 0}, // No rule can prevent this once an open is early.
 		{"resume", "generationFromRows", lost, 0},
 		{"resumeLong", "learnsUnshippedSequence", lost, 0},

@@ -14,6 +14,7 @@ type sandboxChecker struct {
 	names   []ids.SandboxName
 	calls   []*tokenCall
 	boxes   []*boxHistory
+	tenures []*tenure
 	// snapshots has the checkpoints whose snapshots are known, by their IDs.
 	snapshots map[string]*boxCheckpoint
 }
@@ -40,6 +41,10 @@ type opening struct {
 	generation, sequence uint64
 	hold                 *ref
 	done, ended          moment
+
+	receipt []byte
+	// A provisional place may be lost to a rival, and in no other way (S5).
+	provisional, rivalled bool
 }
 
 type boxCheckpoint struct {
@@ -86,6 +91,9 @@ func (b *boxHistory) acknowledged(before moment) (sequence uint64) {
 
 // mustHavePlace reports whether nobody has asked for anything that would end an opening.
 func (o *opening) mustHavePlace() bool {
+	if o.provisional && o.rivalled {
+		return false
+	}
 	return o.generation != 0 && !o.box.mayEnd[o.generation] && !o.holder.fenceAsked
 }
 

@@ -50,7 +50,7 @@ func (w *world) keepTicket(h *holder) {
 		var called uint64
 		w.once(w.answerRollCall(h, answers, &called))
 		answers = 0
-		if called != 0 && w.settleAll(h) {
+		if called != 0 && w.settleAll(h) && w.settleTenures(h) {
 			answers = called
 		} else {
 			w.sleep(w.pace)

@@ -180,6 +180,9 @@ func (c *Checkpoint) Publish(ctx context.Context, o PublishOptions) (*api.Snapsh
 	defer c.v.mu.Unlock()
 	err = c.v.explainDamage(err, c.v.record.Snapshot)
 	c.v.failure = err
+	if place := c.v.record.Sandbox; place != nil && o.SaveAs == "" {
+		c.v.noteRefusal(*place, err)
+	}
 	return snapshot, err
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/client/route"
 	"github.com/tidemark/tidemark/internal/base/backoff"
 )
 
@@ -47,6 +46,13 @@ func (v *Volume) noteStanding(place client.SandboxWriter, standing Standing) {
 	}
 }
 
+// noteRefusal takes the outcome of a checkpoint to the volume's own sandbox. It needs the lock Volume.mu.
+func (v *Volume) noteRefusal(place client.SandboxWriter, err error) {
+	if isDeposed(err) {
+		v.verdict = verdict{place, Deposed}
+	}
+}
+
 // confirmPlace finds out in the background what becomes of a provisional place. Asking also makes the shard ship the open at once.
 func (v *Volume) confirmPlace() {
 	v.mu.Lock()
@@ -56,10 +62,9 @@ func (v *Volume) confirmPlace() {
 		return
 	}
 	v.m.tasks.start(func() {
-		ctx := route.Abandoned(v.ctx) // While the bucket is down, this call must not take the slot of a pin.
 		var pause backoff.Backoff
 		for {
-			err := v.m.holds.host.Load().ConfirmSandbox(ctx, *place)
+			err := v.m.holds.host.Load().ConfirmSandbox(v.ctx, *place)
 			if err == nil {
 				v.noteStanding(*place, Promised)
 				v.m.log.Info("the volume's place as the writer is promised", "volume", v.name, "sandbox", place.Name)
@@ -70,7 +75,7 @@ func (v *Volume) confirmPlace() {
 				v.m.log.Warn("the volume has lost its place as the writer, and keeps its writes", "volume", v.name, "sandbox", place.Name)
 				return
 			}
-			if pause.Wait(ctx) != nil {
+			if pause.Wait(v.ctx) != nil {
 				return
 			}
 		}
