@@ -18,6 +18,7 @@ func (w *world) lostOpens() {
 	w.early.noOperator = true
 	w.doubting = true
 	w.replicated = true
+	w.ownershipChecker = newOwnershipChecker(w)
 	w.sandboxChecker = newSandboxChecker(w)
 	m := &w.mix
 	m.favourLosses(w)
