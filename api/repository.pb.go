@@ -1680,6 +1680,7 @@ type PinRequest struct {
 	Target      isPinRequest_Target `protobuf_oneof:"target"`
 	TakeOver    uint64              `protobuf:"varint,62,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`          // the generation of the sandbox's present writer, to depose it
 	SandboxName string              `protobuf:"bytes,105,opt,name=sandbox_name,json=sandboxName,proto3" json:"sandbox_name,omitempty"` // if set, the sandbox is not found unless it has this name
+	Receipt     []byte              `protobuf:"bytes,160,opt,name=receipt,proto3" json:"receipt,omitempty"`                            // in the repeat of an open, that of its first reply; it restores the open if the shard has lost it
 	Presign     bool                `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"`                             // asks for URLs and a renewal too; a retry with the same token may change it
 	// lets the node send packed_urls in place of each layer's transfer; a retry may change it
 	PackUrls bool `protobuf:"varint,14,opt,name=pack_urls,json=packUrls,proto3" json:"pack_urls,omitempty"`
@@ -1797,6 +1798,13 @@ func (x *PinRequest) GetSandboxName() string {
 		return x.SandboxName
 	}
 	return ""
+}
+
+func (x *PinRequest) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 func (x *PinRequest) GetPresign() bool {
@@ -3379,6 +3387,7 @@ type SandboxCheckpoint struct {
 	ExpectedSequence uint64 `protobuf:"varint,3,opt,name=expected_sequence,json=expectedSequence,proto3" json:"expected_sequence,omitempty"` // that of the head which this checkpoint replaces
 	StayOpen         bool   `protobuf:"varint,4,opt,name=stay_open,json=stayOpen,proto3" json:"stay_open,omitempty"`                         // with a generation of 0, leaves the holder as the writer; the sandbox must be empty
 	Name             string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`                                                  // if set, the sandbox is not found unless it has this name
+	Receipt          []byte `protobuf:"bytes,160,opt,name=receipt,proto3" json:"receipt,omitempty"`                                          // from the writer's open, if it had one
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3448,14 +3457,27 @@ func (x *SandboxCheckpoint) GetName() string {
 	return ""
 }
 
+func (x *SandboxCheckpoint) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 // A sandbox as its writer opened it. A retry gets the same numbers, even after a takeover.
 type OpenedSandbox struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Head          string                 `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"` // as in Sandbox
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Sequence   uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Head       string                 `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"` // as in Sandbox
+	// The place is not yet promised. If the catalog now loses its disks, a rival may get it. See ConfirmSandbox.
+	Provisional bool `protobuf:"varint,160,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// Send this with each later request about the place. It gets a provisional place back, if that is lost and has had no rival.
+	Receipt       []byte      `protobuf:"bytes,161,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Settlement    *Settlement `protobuf:"bytes,162,opt,name=settlement,proto3" json:"settlement,omitempty"` // of the place; only with a ticket
+	Deposed       bool        `protobuf:"varint,163,opt,name=deposed,proto3" json:"deposed,omitempty"`      // only from an agent: it has learnt that the volume is no longer the writer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3523,6 +3545,34 @@ func (x *OpenedSandbox) GetHead() string {
 		return x.Head
 	}
 	return ""
+}
+
+func (x *OpenedSandbox) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *OpenedSandbox) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *OpenedSandbox) GetSettlement() *Settlement {
+	if x != nil {
+		return x.Settlement
+	}
+	return nil
+}
+
+func (x *OpenedSandbox) GetDeposed() bool {
+	if x != nil {
+		return x.Deposed
+	}
+	return false
 }
 
 // Idempotent, also once the snapshot is forgotten. It succeeds while the chain is held, and
@@ -4898,7 +4948,7 @@ const file_repository_proto_rawDesc = "" +
 	"\brebooted\x18\x03 \x01(\bR\brebooted\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12\"\n" +
 	"\reven_if_alive\x18? \x01(\bR\vevenIfAlive\"\x13\n" +
-	"\x11FenceHostResponse\"\x9e\x04\n" +
+	"\x11FenceHostResponse\"\xb9\x04\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
@@ -4907,7 +4957,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x05layer\x18\x04 \x01(\tH\x00R\x05layer\x12\x1a\n" +
 	"\asandbox\x18= \x01(\tH\x00R\asandbox\x12\x1b\n" +
 	"\ttake_over\x18> \x01(\x04R\btakeOver\x12!\n" +
-	"\fsandbox_name\x18i \x01(\tR\vsandboxName\x12\x18\n" +
+	"\fsandbox_name\x18i \x01(\tR\vsandboxName\x12\x19\n" +
+	"\areceipt\x18\xa0\x01 \x01(\fR\areceipt\x12\x18\n" +
 	"\apresign\x18\x05 \x01(\bR\apresign\x12\x1b\n" +
 	"\tpack_urls\x18\x0e \x01(\bR\bpackUrls\x12\x16\n" +
 	"\x06packed\x18\x0f \x01(\bR\x06packed\x12\x14\n" +
@@ -5060,7 +5111,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"x\n" +
 	"\x0fPublishResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x122\n" +
-	"\x06opened\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\x06opened\"\xab\x01\n" +
+	"\x06opened\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\x06opened\"\xc6\x01\n" +
 	"\x11SandboxCheckpoint\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +
@@ -5068,7 +5119,8 @@ const file_repository_proto_rawDesc = "" +
 	"generation\x12+\n" +
 	"\x11expected_sequence\x18\x03 \x01(\x04R\x10expectedSequence\x12\x1b\n" +
 	"\tstay_open\x18\x04 \x01(\bR\bstayOpen\x12\x12\n" +
-	"\x04name\x18\x05 \x01(\tR\x04name\"\x83\x01\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\x12\x19\n" +
+	"\areceipt\x18\xa0\x01 \x01(\fR\areceipt\"\x96\x02\n" +
 	"\rOpenedSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -5076,7 +5128,13 @@ const file_repository_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04head\x18\x05 \x01(\tR\x04head\"\xe3\x02\n" +
+	"\x04head\x18\x05 \x01(\tR\x04head\x12!\n" +
+	"\vprovisional\x18\xa0\x01 \x01(\bR\vprovisional\x12\x19\n" +
+	"\areceipt\x18\xa1\x01 \x01(\fR\areceipt\x128\n" +
+	"\n" +
+	"settlement\x18\xa2\x01 \x01(\v2\x17.tidemark.v1.SettlementR\n" +
+	"settlement\x12\x19\n" +
+	"\adeposed\x18\xa3\x01 \x01(\bR\adeposed\"\xe3\x02\n" +
 	"\x15DeleteSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
 	"\vreplaced_by\x18\x02 \x01(\tR\n" +
@@ -5351,66 +5409,67 @@ var file_repository_proto_depIdxs = []int32{
 	11, // 37: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
 	7,  // 38: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
 	40, // 39: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	11, // 40: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
-	1,  // 41: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
-	7,  // 42: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	7,  // 43: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	3,  // 44: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	63, // 45: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	7,  // 46: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	49, // 47: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	64, // 48: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	12, // 49: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	14, // 50: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	16, // 51: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	18, // 52: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	20, // 53: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	24, // 54: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	27, // 55: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	29, // 56: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	66, // 57: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
-	67, // 58: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
-	68, // 59: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
-	31, // 60: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	33, // 61: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	35, // 62: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	37, // 63: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	41, // 64: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	43, // 65: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
-	45, // 66: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	47, // 67: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	50, // 68: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	52, // 69: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	54, // 70: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	56, // 71: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	13, // 72: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	15, // 73: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	17, // 74: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	19, // 75: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	21, // 76: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	25, // 77: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	28, // 78: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	30, // 79: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	69, // 80: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
-	70, // 81: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
-	71, // 82: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
-	32, // 83: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	34, // 84: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	36, // 85: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	38, // 86: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	42, // 87: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	44, // 88: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
-	46, // 89: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	48, // 90: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	51, // 91: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	53, // 92: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	55, // 93: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	57, // 94: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	72, // [72:95] is the sub-list for method output_type
-	49, // [49:72] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	65, // 40: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
+	11, // 41: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
+	1,  // 42: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
+	7,  // 43: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	7,  // 44: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	3,  // 45: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	63, // 46: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	7,  // 47: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	49, // 48: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	64, // 49: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	12, // 50: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	14, // 51: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	16, // 52: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	18, // 53: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	20, // 54: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	24, // 55: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	27, // 56: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	29, // 57: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	66, // 58: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
+	67, // 59: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
+	68, // 60: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
+	31, // 61: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	33, // 62: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	35, // 63: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	37, // 64: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	41, // 65: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	43, // 66: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
+	45, // 67: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	47, // 68: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	50, // 69: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	52, // 70: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	54, // 71: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	56, // 72: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	13, // 73: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	15, // 74: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	17, // 75: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	19, // 76: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	21, // 77: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	25, // 78: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	28, // 79: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	30, // 80: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	69, // 81: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
+	70, // 82: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
+	71, // 83: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
+	32, // 84: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	34, // 85: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	36, // 86: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	38, // 87: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	42, // 88: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	44, // 89: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
+	46, // 90: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	48, // 91: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	51, // 92: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	53, // 93: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	55, // 94: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	57, // 95: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	73, // [73:96] is the sub-list for method output_type
+	50, // [50:73] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }

@@ -219,9 +219,17 @@ export interface CloseSandboxRequest {
   generation: bigint;
   /** the one that opened it */
   holder: string;
+  /** from the open, if it had one */
+  receipt: Uint8Array;
+  /** As in PinRequest. Without one, the place is freed at once too, but the reply waits until the bucket has that. */
+  ticket: Uint8Array;
+  /** as in PinRequest */
+  durable: boolean;
 }
 
 export interface CloseSandboxResponse {
+  /** only with a ticket; repeat the close until it is settled */
+  settlement?: Settlement;
 }
 
 /** Removes a volume, and releases its holds. It is refused with `volume_in_use` while a VM runs on the
@@ -238,6 +246,22 @@ export interface CloseVolumeRequest {
 
 export interface CloseVolumeResponse {
   wasOpen: boolean;
+}
+
+/** Waits until the bucket has an open. It is refused with `sandbox_taken` if that generation has lost its place. */
+export interface ConfirmSandboxRequest {
+  /** its ID */
+  sandbox: string;
+  generation: bigint;
+  /** the one that opened it */
+  holder: string;
+  /** from the open, if it had one */
+  receipt: Uint8Array;
+}
+
+export interface ConfirmSandboxResponse {
+  /** The shard has crashed since the open, and a later open may still be restored, so ask again. Otherwise the place is promised. */
+  provisional: boolean;
 }
 
 /** Each call makes another key. The cluster keeps no copy of the secret. */
@@ -885,6 +909,14 @@ export interface OpenedSandbox {
   sequence: bigint;
   /** as in Sandbox */
   head: string;
+  /** The place is not yet promised. If the catalog now loses its disks, a rival may get it. See ConfirmSandbox. */
+  provisional: boolean;
+  /** Send this with each later request about the place. It gets a provisional place back, if that is lost and has had no rival. */
+  receipt: Uint8Array;
+  /** of the place; only with a ticket */
+  settlement?: Settlement;
+  /** only from an agent: it has learnt that the volume is no longer the writer */
+  deposed: boolean;
 }
 
 /** A chain of sealed layers in a quarter of the bytes, root first. The Go SDK unpacks it. */
@@ -928,6 +960,8 @@ export interface PinRequest {
   takeOver: bigint;
   /** if set, the sandbox is not found unless it has this name */
   sandboxName: string;
+  /** in the repeat of an open, that of its first reply; it restores the open if the shard has lost it */
+  receipt: Uint8Array;
   /** asks for URLs and a renewal too; a retry with the same token may change it */
   presign: boolean;
   /** lets the node send packed_urls in place of each layer's transfer; a retry may change it */
@@ -1306,6 +1340,8 @@ export interface SandboxCheckpoint {
   stayOpen: boolean;
   /** if set, the sandbox is not found unless it has this name */
   name: string;
+  /** from the writer's open, if it had one */
+  receipt: Uint8Array;
 }
 
 /** The sandbox as it is now, which for a retry may be later than the request left it. */

@@ -208,11 +208,18 @@ class CloseSandboxRequest:
     generation: int = 0
     holder: str = ""
     """the one that opened it"""
+    receipt: builtins.bytes = b""
+    """from the open, if it had one"""
+    ticket: builtins.bytes = b""
+    """As in PinRequest. Without one, the place is freed at once too, but the reply waits until the bucket has that."""
+    durable: bool = False
+    """as in PinRequest"""
 
 
 @dataclass(frozen=True, kw_only=True)
 class CloseSandboxResponse:
-    pass
+    settlement: Settlement | None = None
+    """only with a ticket; repeat the close until it is settled"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -231,6 +238,24 @@ class CloseVolumeRequest:
 @dataclass(frozen=True, kw_only=True)
 class CloseVolumeResponse:
     was_open: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class ConfirmSandboxRequest:
+    """Waits until the bucket has an open. It is refused with `sandbox_taken` if that generation has lost its place."""
+    sandbox: str = ""
+    """its ID"""
+    generation: int = 0
+    holder: str = ""
+    """the one that opened it"""
+    receipt: builtins.bytes = b""
+    """from the open, if it had one"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ConfirmSandboxResponse:
+    provisional: bool = False
+    """The shard has crashed since the open, and a later open may still be restored, so ask again. Otherwise the place is promised."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -947,6 +972,14 @@ class OpenedSandbox:
     sequence: int = 0
     head: str = ""
     """as in Sandbox"""
+    provisional: bool = False
+    """The place is not yet promised. If the catalog now loses its disks, a rival may get it. See ConfirmSandbox."""
+    receipt: builtins.bytes = b""
+    """Send this with each later request about the place. It gets a provisional place back, if that is lost and has had no rival."""
+    settlement: Settlement | None = None
+    """of the place; only with a ticket"""
+    deposed: bool = False
+    """only from an agent: it has learnt that the volume is no longer the writer"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -993,6 +1026,8 @@ class PinRequest:
     """the generation of the sandbox's present writer, to depose it"""
     sandbox_name: str = ""
     """if set, the sandbox is not found unless it has this name"""
+    receipt: builtins.bytes = b""
+    """in the repeat of an open, that of its first reply; it restores the open if the shard has lost it"""
     presign: bool = False
     """asks for URLs and a renewal too; a retry with the same token may change it"""
     pack_urls: bool = False
@@ -1401,6 +1436,8 @@ class SandboxCheckpoint:
     """with a generation of 0, leaves the holder as the writer; the sandbox must be empty"""
     name: str = ""
     """if set, the sandbox is not found unless it has this name"""
+    receipt: builtins.bytes = b""
+    """from the writer's open, if it had one"""
 
 
 @dataclass(frozen=True, kw_only=True)
