@@ -237,6 +237,9 @@ func (r *ownershipChecker) hasLinkHold(c *shardHistory, from ids.Shard, parent i
 
 // ended checks that a reference has ended only because a client asked for that (I13).
 func (r *ownershipChecker) ended(name string) {
+	if r.w.sandboxChecker != nil {
+		return // That checker knows what ends with a sandbox.
+	}
 	if !r.endAsked[name] {
 		r.w.breach("reference lost: %s is dropped, and nobody asked for that", name)
 	}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -14,16 +13,12 @@ import (
 var LostOpens = Family{script: (*world).lostOpens}
 
 func (w *world) lostOpens() {
-	w.early = newEarlyChecker(w)
+	w.chooseEngine(1)
+	w.expectLosses()
 	w.early.noOperator = true
-	w.doubting = true
-	w.replicated = true
-	w.ownershipChecker = newOwnershipChecker(w)
 	w.sandboxChecker = newSandboxChecker(w)
 	m := &w.mix
-	m.favourLosses(w)
 	m.Template = false
-	m.Joins = false
 	m.Shards = oneOf(w, 1, 2)
 	m.Window = time.Hour
 	m.Actions = w.rand.IntN(3)
@@ -37,15 +32,10 @@ func (w *world) lostOpens() {
 		w.client(w.upTo(m.Span/2), w.loseOpens)
 		w.work()
 	}
-	w.endFaults()
-	w.eventually(w.stillRecovering)
+	w.keepOneCluster()
 	w.endTenures()
 	w.removeSandboxes()
-	var fences []clientCall // The late copy of a lost AddLayers may have made a hold.
-	for _, h := range w.oracle.holders {
-		fences = append(fences, w.fence(h))
-	}
-	w.retryUntilAnswered(fences...)
+	w.fenceUnknownHolds()
 	w.resolveOpenCalls()
 	w.empty()
 }
@@ -76,7 +66,7 @@ func (w *world) loseOpens() {
 			w.forkLog()
 			continue
 		}
-		losers := oneOf(w, slices.Clone(w.shards), []*shardHistory{w.anyShard()})
+		losers := w.oneShardOrAll()
 		w.sleep(w.upTo(maxSlow / 2))
 		for _, c := range losers {
 			w.stopShipping(c)

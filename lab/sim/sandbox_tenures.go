@@ -63,7 +63,7 @@ func (t *tenure) open() clientCall {
 		contest()
 		reply, err := n.Pin(context.Background(), req)
 		contest()
-		if n.shardHistory.off { // B10
+		if t.w.deposedSource() != 0 { // B10
 			return errNoReply
 		}
 		if err == nil && t.opened == nil {
@@ -107,7 +107,7 @@ func (t *tenure) confirm() clientCall {
 		t.provisional = t.provisional && reply.Provisional
 		next := t.box.checkpoints[t.sequence+1]
 		overtaken := next != nil && next.generation != t.generation && next.done.before(asked)
-		if overtaken && !n.shardHistory.off {
+		if overtaken && t.w.deposedSource() == 0 {
 			t.w.failf("stale writer accepted: generation %d has its place after a checkpoint of %d", t.generation, next.generation)
 		}
 		return nil

@@ -106,7 +106,7 @@ func holdHead(tx *catalog.Tx, req catalog.Request, box schema.Sandbox) (rec sche
 	default:
 		rec, err = tx.HoldForOpen(req, head.Layer, box.Head.Serial, head.Key)
 	}
-	rec.Opening = schema.Opening{Sequence: box.Sequence, Head: box.Head, Layer: head.Layer}
+	rec.Opening = schema.Opening{Sandbox: box.ID.Serial, Sequence: box.Sequence, Head: box.Head, Layer: head.Layer}
 	return rec, err
 }
 
