@@ -38,6 +38,7 @@ type Sandbox struct {
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // its namespace, a slash, and a name of its own, as in "acme/box"
 	Namespace string                 `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// It rises with every open, push, rollback and deletion, by any amount. It never repeats.
+	// Like `writer`, it may be that of a provisional open.
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Sequence   uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"` // the number of its last checkpoint, or 0 if it has had none
 	// The snapshot that an open starts from. Until the first checkpoint, it is the one from which the sandbox
@@ -50,6 +51,7 @@ type Sandbox struct {
 	ExpiryVersion      int64  `protobuf:"varint,13,opt,name=expiry_version,json=expiryVersion,proto3" json:"expiry_version,omitempty"`   // how often the expiry has been set since the creation
 	Deleted            bool   `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	TrashedUntilUnixMs int64  `protobuf:"varint,12,opt,name=trashed_until_unix_ms,json=trashedUntilUnixMs,proto3" json:"trashed_until_unix_ms,omitempty"` // if it is in the trash: the time until which its deletion can be undone
+	DeletedUnixMs      int64  `protobuf:"varint,160,opt,name=deleted_unix_ms,json=deletedUnixMs,proto3" json:"deleted_unix_ms,omitempty"`                 // if it is in the trash: when it was deleted
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -171,6 +173,13 @@ func (x *Sandbox) GetDeleted() bool {
 func (x *Sandbox) GetTrashedUntilUnixMs() int64 {
 	if x != nil {
 		return x.TrashedUntilUnixMs
+	}
+	return 0
+}
+
+func (x *Sandbox) GetDeletedUnixMs() int64 {
+	if x != nil {
+		return x.DeletedUnixMs
 	}
 	return 0
 }
@@ -1112,7 +1121,7 @@ var File_sandbox_proto protoreflect.FileDescriptor
 
 const file_sandbox_proto_rawDesc = "" +
 	"\n" +
-	"\rsandbox.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\fticket.proto\"\x98\x03\n" +
+	"\rsandbox.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\fticket.proto\"\xc1\x03\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1130,7 +1139,8 @@ const file_sandbox_proto_rawDesc = "" +
 	" \x01(\x03R\rexpiresUnixMs\x12%\n" +
 	"\x0eexpiry_version\x18\r \x01(\x03R\rexpiryVersion\x12\x18\n" +
 	"\adeleted\x18\v \x01(\bR\adeleted\x121\n" +
-	"\x15trashed_until_unix_ms\x18\f \x01(\x03R\x12trashedUntilUnixMs\"A\n" +
+	"\x15trashed_until_unix_ms\x18\f \x01(\x03R\x12trashedUntilUnixMs\x12'\n" +
+	"\x0fdeleted_unix_ms\x18\xa0\x01 \x01(\x03R\rdeletedUnixMs\"A\n" +
 	"\x0fSandboxResponse\x12.\n" +
 	"\asandbox\x18\x01 \x01(\v2\x14.tidemark.v1.SandboxR\asandbox\"\x9c\x01\n" +
 	"\x14CreateSandboxRequest\x12\x14\n" +

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
 )
 
 // filledSandbox creates a tenant's sandbox, and gives it one checkpoint.
@@ -27,7 +28,7 @@ func (w *world) grantSandbox(t *tenant, m machine, box *api.Sandbox, takeOver ui
 
 func TestSandboxesOfTenants(t *testing.T) {
 	t.Parallel()
-	cluster := startClusterWithSandboxes(t, true)
+	cluster := startClusterWithSandboxes(t, config.EngineRaft, true)
 	for name, run := range map[string]func(*world, *tenant, *api.Sandbox){"other users": otherUsersOfSandbox, "hosts": hostsOfSandbox} {
 		t.Run(name, func(t *testing.T) {
 			w := enter(t, cluster)

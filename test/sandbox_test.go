@@ -21,8 +21,8 @@ import (
 
 const sandboxShards = 2
 
-func startClusterWithSandboxes(t *testing.T, secure bool) *local.Cluster {
-	return localtest.Start(t, local.Options{Nodes: 3, Shards: sandboxShards, Secure: secure, Configure: func(_ int, c *config.Node) {
+func startClusterWithSandboxes(t *testing.T, engine string, secure bool) *local.Cluster {
+	return localtest.Start(t, local.Options{Engine: engine, Nodes: 3, Shards: sandboxShards, Secure: secure, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Collector.RetentionRest = 200 * time.Millisecond
 	}})
@@ -129,7 +129,15 @@ func (b *boxWriter) close() { b.w.check(b.host.CloseSandbox(b.w.ctx, b.SandboxWr
 
 func TestSandboxes(t *testing.T) {
 	t.Parallel()
-	cluster := startClusterWithSandboxes(t, false)
+	for _, engine := range []string{config.EngineRaft, config.EnginePostgres} {
+		t.Run(engine, func(t *testing.T) {
+			t.Parallel()
+			trySandboxes(t, startClusterWithSandboxes(t, engine, false))
+		})
+	}
+}
+
+func trySandboxes(t *testing.T, cluster *local.Cluster) {
 	cases := map[string]func(w *world, template saved, box *api.Sandbox){
 		"one writer": oneWriter, "a fence frees the place": fenceFreesThePlace, "rollback": rollBack, "fork": forkSandbox,
 		"an undeleted checkpoint": undeleteCheckpoint,

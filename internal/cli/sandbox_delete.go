@@ -41,18 +41,27 @@ It succeeds if there is no such sandbox. To delete one from the trash, give its 
 		if *now {
 			how = client.SandboxDeletion{Mode: api.TrashMode_TRASH_MODE_PURGE}
 		}
-		deleted, err := r.DeleteSandbox(ctx, box, how)
-		if err != nil {
-			return err
-		}
-		if deleted.TrashedUntilUnixMs == 0 {
-			r.row("deleted " + box.Name)
-		} else {
-			r.row(fmt.Sprintf("deleted %s, which is %s in the trash until %s", box.Name, box.Id, timeOf(deleted.TrashedUntilUnixMs)))
-		}
-		return r.object(deleted, nil)
+		return r.deleteSandbox(ctx, box, how)
 	})
 	return cmd
+}
+
+// deleteSandbox deletes a sandbox if it is still as it was read, and prints the outcome.
+func (r *remote) deleteSandbox(ctx context.Context, box *api.Sandbox, how client.SandboxDeletion) error {
+	if isGone := box.Name == ""; isGone {
+		r.row("deleted " + box.Id)
+		return r.object(box, nil)
+	}
+	deleted, err := r.DeleteSandbox(ctx, box, how)
+	if err != nil {
+		return err
+	}
+	if deleted.TrashedUntilUnixMs == 0 {
+		r.row("deleted " + box.Name)
+	} else {
+		r.row(fmt.Sprintf("deleted %s, which is %s in the trash until %s", box.Name, box.Id, timeOf(deleted.TrashedUntilUnixMs)))
+	}
+	return r.object(deleted, nil)
 }
 
 func sandboxUndelete() *cobra.Command {

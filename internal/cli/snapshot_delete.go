@@ -34,7 +34,8 @@ require a longer stay, even with --now; see "tidemark namespace set".
 Given a name, it removes that name and its snapshot. A snapshot with any other name is
 refused, unless --named.
 
-"tidemark rm" and "tidemark snapshot delete" are the same.`,
+"tidemark rm" also takes a sandbox, such as acme/box, unless it has a writer.
+"tidemark snapshot delete" takes only snapshots.`,
 		Example: `  tidemark rm $SNAPSHOT python:3.11
   tidemark ls --namespace ci --json | jq -r .id | xargs tidemark rm --yes`,
 		Args: cobra.MinimumNArgs(1),
@@ -50,7 +51,11 @@ refused, unless --named.
 		}
 		var doomed []deletion
 		for _, arg := range args {
-			d, line, err := planDeletion(ctx, r, arg)
+			planOne := planDeletion
+			if takesSandboxes(cmd) && isSandbox(arg) {
+				planOne = planSandboxDeletion
+			}
+			d, line, err := planOne(ctx, r, arg)
 			if err != nil {
 				return err
 			}
@@ -85,11 +90,16 @@ type deletion struct {
 	names []string
 	// undeletions is the snapshot's count when the user was asked.
 	undeletions uint64
+	// sandbox is set if the ID is a sandbox's, and is as the user was shown it.
+	sandbox *api.Sandbox
 }
 
 // remove fails if the snapshot has gained a name since the plan was made. It also fails if a name has
 // moved or the snapshot has been squashed, because the data then may live on under another ID.
 func (d deletion) remove(ctx context.Context, r *remote, how client.Deletion) error {
+	if d.sandbox != nil {
+		return r.deleteSandbox(ctx, d.sandbox, client.SandboxDeletion{TrashFor: how.TrashFor, Mode: how.Mode})
+	}
 	how.Names = d.names
 	how.Undeletions = &d.undeletions
 	until, err := r.Delete(ctx, d.id, how)

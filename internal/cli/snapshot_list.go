@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
@@ -24,7 +26,8 @@ func listCommand(name string) *cobra.Command {
 that several snapshots share counts in each. Without --namespace, a user sees all of
 their namespaces, and anybody else sees "default".
 
-"tidemark ls" and "tidemark snapshot list" are the same.`,
+"tidemark ls" and "tidemark snapshot list" are the same, but "ls --deleted" shows
+deleted sandboxes too.`,
 		Example: `  tidemark ls
   tidemark ls --namespace ci --label image=python --json`,
 		Args: cobra.NoArgs,
@@ -44,7 +47,7 @@ their namespaces, and anybody else sees "default".
 			}
 		}
 		if query.Trashed {
-			r.heading("SNAPSHOT", "NAMESPACE", "CREATED", "DELETED", "KEPT UNTIL", "SIZE", "FORMER NAMES", "LABELS")
+			r.heading("ID", "NAMESPACE", "CREATED", "DELETED", "KEPT UNTIL", "SIZE", "FORMER NAMES", "LABELS")
 		} else {
 			r.heading("SNAPSHOT", "NAMESPACE", "HEAD", "CREATED", "LAYERS", "SIZE", "NAMES", "LABELS")
 		}
@@ -52,6 +55,11 @@ their namespaces, and anybody else sees "default".
 			query.Namespace = namespace
 			if err := r.listSnapshots(ctx, *query, names); err != nil {
 				return err
+			}
+			if query.Trashed && takesSandboxes(cmd) {
+				if err := r.listDeletedSandboxes(ctx, *query); err != nil {
+					return err
+				}
 			}
 		}
 		return nil
@@ -61,10 +69,6 @@ their namespaces, and anybody else sees "default".
 
 // ownNamespaces returns those that a user may write, or else those that they may read.
 func (r *remote) ownNamespaces(ctx context.Context, trashed bool) ([]string, error) {
-	matching := r.NamespacesWithSnapshots
-	if trashed {
-		matching = r.NamespacesWithTrash
-	}
 	scope := r.who.Namespaces
 	if len(scope) == 0 {
 		scope = r.who.ReadOnly
@@ -76,11 +80,17 @@ func (r *remote) ownNamespaces(ctx context.Context, trashed bool) ([]string, err
 			namespaces = append(namespaces, entry)
 			continue
 		}
-		for namespace, err := range matching(ctx, prefix) {
-			if err != nil {
-				return nil, err
+		listings := []iter.Seq2[*api.Namespace, error]{r.NamespacesWithSnapshots(ctx, prefix)} // A deleted sandbox counts as a snapshot.
+		if trashed {
+			listings = append(listings, r.NamespacesWithTrash(ctx, prefix))
+		}
+		for _, listing := range listings {
+			for namespace, err := range listing {
+				if err != nil {
+					return nil, err
+				}
+				namespaces = append(namespaces, namespace.Name)
 			}
-			namespaces = append(namespaces, namespace.Name)
 		}
 	}
 	slices.Sort(namespaces)

@@ -26,7 +26,9 @@ with it, unless another snapshot has them now. Given such a name, it takes the
 snapshot that lost it last. "tidemark ls --deleted" lists the trash.
 
 An expiry that has passed is removed. A retention rule spares the snapshot for an
-hour, so change the rule, or give the snapshot a name.`,
+hour, so change the rule, or give the snapshot a name.
+
+"tidemark undelete" also takes a sandbox, such as acme/box.`,
 		Example: `  tidemark undelete $SNAPSHOT python:3.11
   tidemark ls --deleted --namespace ci --json | jq -r .id | xargs tidemark undelete`,
 		Args: cobra.MinimumNArgs(1),
@@ -36,7 +38,13 @@ hour, so change the rule, or give the snapshot a name.`,
 		// The trash does not wait, so one snapshot that is gone must not keep the others there.
 		var failures []error
 		for _, arg := range args {
-			if err := r.undelete(ctx, arg, *namespace); err != nil {
+			var err error
+			if takesSandboxes(cmd) && isSandbox(arg) {
+				err = r.undeleteSandbox(ctx, arg)
+			} else {
+				err = r.undelete(ctx, arg, *namespace)
+			}
+			if err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", arg, err))
 			}
 			if ctx.Err() != nil {

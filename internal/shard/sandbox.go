@@ -211,7 +211,7 @@ func sandboxReply(v *schema.View, box schema.Sandbox) *api.Sandbox {
 		Id: box.ID.String(), Name: box.Name.String(), Namespace: box.Name.Namespace,
 		Generation: box.Generation, Sequence: box.Sequence,
 		CreatedUnixMs: box.Created, ExpiresUnixMs: box.Expires, ExpiryVersion: box.ExpiryVersion,
-		Deleted: box.Stage != schema.SandboxLive, TrashedUntilUnixMs: box.TrashedUntil,
+		Deleted: box.Stage != schema.SandboxLive, TrashedUntilUnixMs: box.TrashedUntil, DeletedUnixMs: box.TrashedSince,
 	}
 	if box.Head.Serial != 0 {
 		reply.Head = box.Head.String()

@@ -1308,7 +1308,8 @@ export interface Sandbox {
   /** its namespace, a slash, and a name of its own, as in "acme/box" */
   name: string;
   namespace: string;
-  /** It rises with every open, push, rollback and deletion, by any amount. It never repeats. */
+  /** It rises with every open, push, rollback and deletion, by any amount. It never repeats.
+   * Like `writer`, it may be that of a provisional open. */
   generation: bigint;
   /** the number of its last checkpoint, or 0 if it has had none */
   sequence: bigint;
@@ -1326,6 +1327,8 @@ export interface Sandbox {
   deleted: boolean;
   /** if it is in the trash: the time until which its deletion can be undone */
   trashedUntilUnixMs: number;
+  /** if it is in the trash: when it was deleted */
+  deletedUnixMs: number;
 }
 
 /** The condition on which a publish moves a sandbox's head. */

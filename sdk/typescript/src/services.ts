@@ -955,6 +955,7 @@ const schema: Schema = {
     expiryVersion: { type: "number" },
     deleted: { type: "boolean" },
     trashedUntilUnixMs: { type: "number" },
+    deletedUnixMs: { type: "number" },
   },
   SandboxCheckpoint: {
     sandbox: { type: "string" },

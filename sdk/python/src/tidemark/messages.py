@@ -1404,7 +1404,8 @@ class Sandbox:
     """its namespace, a slash, and a name of its own, as in "acme/box" """
     namespace: str = ""
     generation: int = 0
-    """It rises with every open, push, rollback and deletion, by any amount. It never repeats."""
+    """It rises with every open, push, rollback and deletion, by any amount. It never repeats.
+    Like `writer`, it may be that of a provisional open."""
     sequence: int = 0
     """the number of its last checkpoint, or 0 if it has had none"""
     head: str = ""
@@ -1421,6 +1422,8 @@ class Sandbox:
     deleted: bool = False
     trashed_until_unix_ms: int = 0
     """if it is in the trash: the time until which its deletion can be undone"""
+    deleted_unix_ms: int = 0
+    """if it is in the trash: when it was deleted"""
 
 
 @dataclass(frozen=True, kw_only=True)
