@@ -193,8 +193,11 @@ type OpenVolumeRequest struct {
 	StartedUnixMs int64 `protobuf:"varint,24,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
 	// A sandbox's name or ID, in place of a snapshot. The volume starts from its head and becomes its writer; see sandbox.proto.
 	// The request needs a token. This field and the next may be left out if the grant has them.
-	Sandbox       string `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
-	TakeOver      uint64 `protobuf:"varint,62,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"` // the generation of the sandbox's present writer, to depose it
+	Sandbox  string `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	TakeOver uint64 `protobuf:"varint,62,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"` // the generation of the sandbox's present writer, to depose it
+	// Answers only once the place is promised. After `unavailable`, the volume may be open, so repeat the call or close it.
+	// For why it is off, see --durable in internal/cli/volume_open.go.
+	Durable       bool `protobuf:"varint,160,opt,name=durable,proto3" json:"durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +314,13 @@ func (x *OpenVolumeRequest) GetTakeOver() uint64 {
 		return x.TakeOver
 	}
 	return 0
+}
+
+func (x *OpenVolumeRequest) GetDurable() bool {
+	if x != nil {
+		return x.Durable
+	}
+	return false
 }
 
 type OpenVolumeResponse struct {
@@ -1499,7 +1509,7 @@ const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd5\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf0\x02\n" +
 	"\x11OpenVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1b\n" +
@@ -1513,7 +1523,8 @@ const file_agent_proto_rawDesc = "" +
 	"\x05token\x18\x17 \x01(\tR\x05token\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x18 \x01(\x03R\rstartedUnixMs\x12\x18\n" +
 	"\asandbox\x18= \x01(\tR\asandbox\x12\x1b\n" +
-	"\ttake_over\x18> \x01(\x04R\btakeOverB\t\n" +
+	"\ttake_over\x18> \x01(\x04R\btakeOver\x12\x19\n" +
+	"\adurable\x18\xa0\x01 \x01(\bR\adurableB\t\n" +
 	"\a_memory\"A\n" +
 	"\x12OpenVolumeResponse\x12+\n" +
 	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"\xa2\x02\n" +

@@ -20,9 +20,9 @@ var scenes = []struct {
 }{
 	{"A host publishes a template: a disk layer and a memory layer.", (*demo).publishTemplate},
 	{"Three sandboxes are forked from it, and checkpointed. They share its layers.", (*demo).fork},
-	{"Another host restores sandbox 1. The user deletes all three snapshots.", (*demo).deleteWhileHeld},
+	{"Another host resumes sandbox 1 by its name. The user deletes the other two.", (*demo).resume},
 	{"A node is killed. The job goes on.", (*demo).killNode},
-	{"Its last snapshot is deleted, sandbox 1 stops, and its host releases the hold.", (*demo).release},
+	{"The user deletes sandbox 1 while it runs. Then it stops, and its host releases the hold.", (*demo).release},
 	{"A host crashes with a hold on the template, which the user then deletes.", (*demo).crashHost},
 }
 
@@ -33,23 +33,31 @@ type demo struct {
 
 	builder, runner *client.Host
 	template        string
-	forks           []string
 	running         *client.Hold
 	groups          []group
 }
 
 func (d *demo) say(format string, args ...any) { fmt.Fprintf(d.out, "   "+format+"\n", args...) }
 
-// checkpoint publishes two new layers on top of a parent layer.
-func (d *demo) checkpoint(ctx context.Context, name, parent string, size int) (id string, err error) {
+func sandbox(number int) string { return fmt.Sprint("demo/sandbox-", number) }
+
+// checkpoint publishes two new layers. Given the hold of an open, they are its sandbox's next checkpoint.
+func (d *demo) checkpoint(ctx context.Context, host *client.Host, name string, opened *client.Hold, size int) (id string, err error) {
+	options := client.PublishOptions{Namespace: "demo"}
+	var parent string
+	if opened != nil {
+		parent = opened.Head()
+		host = host.Beside(opened.Writer().ID)
+		options.Checkpoint = opened.Writer().NextCheckpoint()
+	}
 	data := make([]byte, 2*size)
 	rand.Read(data)
-	draft, err := d.builder.AddLayers(ctx, parent, client.Bytes("disk", data[:size]), client.Bytes("memory", data[size:]))
+	draft, err := host.AddLayers(ctx, parent, client.Bytes("disk", data[:size]), client.Bytes("memory", data[size:]))
 	if err != nil {
 		return "", err
 	}
 	defer func() { err = errors.Join(err, draft.Release(ctx)) }()
-	snapshot, err := draft.Publish(ctx, "demo", map[string]string{"name": name})
+	snapshot, err := draft.PublishWith(ctx, options)
 	if err != nil {
 		return "", err
 	}
@@ -63,7 +71,7 @@ func (d *demo) publishTemplate(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	d.template, err = d.checkpoint(ctx, "template", "", 8<<20)
+	d.template, err = d.checkpoint(ctx, d.builder, "template", nil, 8<<20)
 	if err != nil {
 		return err
 	}
@@ -71,43 +79,46 @@ func (d *demo) publishTemplate(ctx context.Context) (err error) {
 }
 
 func (d *demo) fork(ctx context.Context) error {
-	for i := range 3 {
-		hold, err := d.builder.Pin(ctx, d.template)
+	for number := 1; number <= 3; number++ {
+		if _, err := d.sdk.CreateSandbox(ctx, sandbox(number), client.SandboxOptions{Source: d.template}); err != nil {
+			return err
+		}
+		hold, err := d.builder.OpenSandbox(ctx, sandbox(number), 0)
 		if err != nil {
 			return err
 		}
-		id, err := d.checkpoint(ctx, fmt.Sprint("sandbox ", i+1), hold.Head(), 1<<20)
-		if err := errors.Join(err, hold.Release(ctx)); err != nil {
+		_, err = d.checkpoint(ctx, d.builder, fmt.Sprint("sandbox ", number), hold, 1<<20)
+		if err := errors.Join(err, d.builder.CloseSandbox(ctx, *hold.Writer()), hold.Release(ctx)); err != nil {
 			return err
 		}
-		d.forks = append(d.forks, id)
 	}
 	return d.watch(ctx, "template", "sandbox 1", "sandbox 2", "sandbox 3")
 }
 
-func (d *demo) deleteWhileHeld(ctx context.Context) (err error) {
+func (d *demo) resume(ctx context.Context) (err error) {
 	d.runner, err = d.sdk.Register(ctx, "runner", "boot-1")
 	if err != nil {
 		return err
 	}
-	d.running, err = d.runner.Pin(ctx, d.forks[0])
+	d.running, err = d.runner.OpenSandbox(ctx, sandbox(1), 0)
 	if err != nil {
 		return err
 	}
-	for _, id := range d.forks {
-		if err := d.sdk.DeleteSnapshot(ctx, id); err != nil {
-			return err
-		}
+	d.say("opened %s at its last checkpoint, %s", sandbox(1), d.running.Snapshot())
+	_, err = d.builder.OpenSandbox(ctx, sandbox(1), 0)
+	if !errors.Is(err, api.SandboxTaken) {
+		return fmt.Errorf("a second writer got %v", err)
 	}
-	if err := d.watch(ctx, "template", "sandbox 1"); err != nil {
-		return err
+	d.say("a second writer is refused (%s)", api.ReasonOf(err))
+	return errors.Join(d.delete(ctx, sandbox(2)), d.delete(ctx, sandbox(3)), d.watch(ctx, "template", "sandbox 1"))
+}
+
+func (d *demo) delete(ctx context.Context, name string) error {
+	box, err := d.sdk.Sandbox(ctx, name)
+	if err == nil {
+		_, err = d.sdk.DeleteSandbox(ctx, box, client.SandboxDeletion{})
 	}
-	_, err = d.runner.Pin(ctx, d.forks[0])
-	if !errors.Is(err, api.SnapshotDeleted) {
-		return fmt.Errorf("a pin of a deleted snapshot got %v", err)
-	}
-	d.say("a new pin of sandbox 1 is refused (%s), but the hold stands", api.ReasonOf(err))
-	return d.verify(ctx, d.running)
+	return err
 }
 
 func (d *demo) verify(ctx context.Context, hold *client.Hold) error {
@@ -130,7 +141,7 @@ func (d *demo) killNode(ctx context.Context) error {
 	victim := nodes[max(0, slices.IndexFunc(nodes, func(p *local.Process) bool { return p.URL == topology.Leaders[shard] }))]
 	victim.Kill()
 	d.say("kill -9 %d (%s, which leads the shard of sandbox 1)", victim.PID(), victim.Name)
-	id, err := d.checkpoint(ctx, "sandbox 1 later", d.running.Head(), 1<<20)
+	id, err := d.checkpoint(ctx, d.runner, "sandbox 1 later", d.running, 1<<20)
 	if err != nil {
 		return err
 	}
@@ -138,10 +149,21 @@ func (d *demo) killNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.verify(ctx, hold), hold.Release(ctx), d.watch(ctx, "template", "sandbox 1", "sandbox 1 later"), d.sdk.DeleteSnapshot(ctx, id))
+	return errors.Join(d.verify(ctx, hold), hold.Release(ctx), d.watch(ctx, "template", "sandbox 1", "sandbox 1 later"))
 }
 
 func (d *demo) release(ctx context.Context) error {
+	if err := errors.Join(d.delete(ctx, sandbox(1)), d.watch(ctx, "template", "sandbox 1")); err != nil {
+		return err
+	}
+	_, err := d.runner.Pin(ctx, d.running.Snapshot())
+	if !errors.Is(err, api.SnapshotDeleted) {
+		return fmt.Errorf("a pin of a deleted checkpoint got %v", err)
+	}
+	d.say("a new pin of its checkpoint is refused (%s), but the hold stands", api.ReasonOf(err))
+	if err := d.verify(ctx, d.running); err != nil {
+		return err
+	}
 	if err := d.running.Release(ctx); err != nil {
 		return err
 	}

@@ -1,5 +1,5 @@
-// This program is a first use of the Go SDK. It saves a file as a snapshot, takes a hold on it,
-// deletes the snapshot, and shows that the hold still keeps the bytes. docs/how-to/sdks.md says how
+// This program is a first use of the Go SDK. It saves a file in a sandbox, opens that by its name,
+// deletes the sandbox, and shows that the hold still keeps the bytes. docs/how-to/sdks.md says how
 // to start a cluster for it.
 package main
 
@@ -60,20 +60,27 @@ func run() error {
 	if err := os.WriteFile(disk, []byte("hello"), 0o600); err != nil {
 		return err
 	}
-	snapshot, err := files.Push(ctx, host, files.PushOptions{
-		Namespace: "acme",
-		Files:     []files.File{{Name: "disk", Path: disk}},
-	})
+	const name = "acme/go-example"
+	box, err := sdk.CreateSandbox(ctx, name, client.SandboxOptions{})
+	if err != nil {
+		return err
+	}
+	_, err = files.PushToSandbox(ctx, host, name, box.Sequence, files.PushOptions{Files: []files.File{{Name: "disk", Path: disk}}})
 	if err != nil {
 		return err
 	}
 
-	hold, err := host.Pin(ctx, snapshot.Id)
+	// This host is now the sandbox's one writer, until CloseSandbox, a takeover or a deletion.
+	hold, err := host.OpenSandbox(ctx, name, 0)
 	if err != nil {
 		return err
 	}
 	defer hold.Release(ctx) // The layer is deleted after this, and not before.
-	if err := sdk.DeleteSnapshot(ctx, snapshot.Id); err != nil {
+	box, err = sdk.Sandbox(ctx, name)
+	if err != nil {
+		return err
+	}
+	if _, err := sdk.DeleteSandbox(ctx, box, client.SandboxDeletion{}); err != nil {
 		return err
 	}
 
@@ -85,6 +92,6 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("The snapshot is deleted, and its disk still says %q.\n", text)
+	fmt.Printf("The sandbox is deleted, and its disk still says %q.\n", text)
 	return nil
 }

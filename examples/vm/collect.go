@@ -16,12 +16,16 @@ import (
 )
 
 func (d *demo) deleteAndKillNode(ctx context.Context) error {
-	args := []string{"snapshot", "delete", "--now", "--yes"}
-	for _, s := range d.snapshots {
-		args = append(args, s.id)
+	running, err := d.sdk.Sandbox(ctx, box)
+	if err != nil {
+		return err
 	}
-	say("$ tidemark %s", strings.Join(args, " "))
-	_, err := d.Tidemark(ctx, args...)
+	err = d.show(ctx, "sandbox", "delete", box, "--now", "--take-over", fmt.Sprint(running.Generation))
+	if err != nil {
+		return err
+	}
+	image := d.snapshots[0].id
+	err = d.show(ctx, append([]string{"rm", "--now", "--yes", image}, forks...)...)
 	if err != nil {
 		return err
 	}
@@ -46,7 +50,7 @@ func (d *demo) deleteAndKillNode(ctx context.Context) error {
 		return !slices.Contains(keys, last.chain[len(last.chain)-1].Key)
 	})
 	if err == nil {
-		say("The last checkpoint is collected, and every layer that a VM needs is still in the bucket.")
+		say("The fork's checkpoint is collected, and every layer that a VM needs is still in the bucket.")
 	}
 	return err
 }
@@ -57,7 +61,7 @@ func (d *demo) verifyAndStop(ctx context.Context) error {
 		return err
 	}
 	say("The VM on the volume finds nothing wrong: %s.", digest)
-	say("$ tidemark volume close sandbox --discard")
+	say("$ tidemark volume close vm --discard")
 	err = d.host.CloseVolumes(ctx)
 	if err != nil {
 		return err

@@ -26,7 +26,7 @@ var scenes = []struct {
 	{"It is forked twice while it runs on. Then the agent is killed under all three VMs.", (*demo).fork},
 	{"Host 3 has none of its bytes, and resumes it. The store is 20 ms away, with 100 MB/s a stream.", (*demo).resumeCold},
 	{"A host without FUSE restores the memory of the first checkpoint, and attaches its disk.", (*demo).attachDisk},
-	{"While those two VMs run, the user deletes every snapshot, and a catalog node is killed.", (*demo).deleteAndKillNode},
+	{"While those two VMs run, the user deletes every sandbox, and a catalog node is killed.", (*demo).deleteAndKillNode},
 	{"Each VM verifies all its memory and files, and stops.", (*demo).verifyAndStop},
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"strings"
 	"syscall"
 	"time"
@@ -16,9 +17,13 @@ import (
 )
 
 const (
+	box              = "demo/box"
 	heapMiB, dataMiB = 48, 32
 	command          = `git log --oneline | wc -l && python3 -c 'import json; print(json.dumps(6 * 7))'`
 )
+
+// The volume of each fork is called like the sandbox, without its namespace.
+var forks = []string{"demo/fork-a", "demo/fork-b"}
 
 type snapshot struct {
 	id    string
@@ -51,10 +56,17 @@ func (d *demo) nextHost(ctx context.Context) error {
 	return err
 }
 
-// start opens a snapshot and runs QEMU on it, as a user would.
-func (d *demo) start(ctx context.Context, volume, snapshot string) (*guest.VM, error) {
-	say("$ tidemark volume open %s %s", volume, snapshot)
-	_, err := d.host.Tidemark(ctx, "volume", "open", volume, snapshot)
+// show prints a command, and runs it.
+func (d *demo) show(ctx context.Context, args ...string) error {
+	say("$ tidemark %s", strings.Join(args, " "))
+	_, err := d.Tidemark(ctx, args...)
+	return err
+}
+
+// start opens a sandbox and runs QEMU on it, as a user would.
+func (d *demo) start(ctx context.Context, volume, sandbox string) (*guest.VM, error) {
+	say("$ tidemark volume open %s --sandbox %s", volume, sandbox)
+	_, err := d.host.Tidemark(ctx, "volume", "open", volume, "--sandbox", sandbox)
 	if err != nil {
 		return nil, err
 	}
@@ -62,15 +74,15 @@ func (d *demo) start(ctx context.Context, volume, snapshot string) (*guest.VM, e
 	return d.host.StartVM(ctx, volume)
 }
 
-// checkpoint checkpoints the sandbox, which goes on running.
-func (d *demo) checkpoint(ctx context.Context) (snapshot, error) {
-	identity, err := d.vm.Ask("ping")
+// checkpoint saves a VM, which goes on running.
+func (d *demo) checkpoint(ctx context.Context, volume string, vm *guest.VM) (snapshot, error) {
+	identity, err := vm.Ask("ping")
 	if err != nil {
 		return snapshot{}, err
 	}
-	say("$ tidemark volume checkpoint sandbox")
+	say("$ tidemark volume checkpoint %s", volume)
 	start := time.Now()
-	text, err := d.host.Tidemark(ctx, "volume", "checkpoint", "sandbox", "--json")
+	text, err := d.host.Tidemark(ctx, "volume", "checkpoint", volume, "--json")
 	if err != nil {
 		return snapshot{}, err
 	}
@@ -112,7 +124,11 @@ func (d *demo) boot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.vm, err = d.start(ctx, "sandbox", image)
+	err = d.show(ctx, "sandbox", "create", box, image)
+	if err != nil {
+		return err
+	}
+	d.vm, err = d.start(ctx, "vm", box)
 	if err != nil {
 		return err
 	}
@@ -124,7 +140,7 @@ func (d *demo) boot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = d.checkpoint(ctx)
+	_, err = d.checkpoint(ctx, "vm", d.vm)
 	return err
 }
 
@@ -134,7 +150,7 @@ func (d *demo) move(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.vm, err = d.start(ctx, "sandbox", first.id)
+	d.vm, err = d.start(ctx, "vm", box)
 	if err != nil {
 		return err
 	}
@@ -151,7 +167,7 @@ func (d *demo) move(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		s, err := d.checkpoint(ctx)
+		s, err := d.checkpoint(ctx, "vm", d.vm)
 		if err != nil {
 			return err
 		}
@@ -164,8 +180,12 @@ func (d *demo) move(ctx context.Context) error {
 
 func (d *demo) fork(ctx context.Context) error {
 	vms := []*guest.VM{d.vm}
-	for _, name := range []string{"fork-a", "fork-b"} {
-		vm, err := d.start(ctx, name, d.latest().id)
+	for _, name := range forks {
+		err := d.show(ctx, "sandbox", "fork", box, name)
+		if err != nil {
+			return err
+		}
+		vm, err := d.start(ctx, path.Base(name), name)
 		if err != nil {
 			return err
 		}
@@ -200,9 +220,9 @@ func (d *demo) fork(ctx context.Context) error {
 	}
 	say("Meanwhile each VM did other work, and verified all its memory and files: %v.", digests)
 
-	// Host 3 resumes the checkpoint before this one, so that the collector has work while VMs run.
+	// No VM will need this checkpoint of a fork, so the collector has work while the others run.
 	d.resumed = d.latest()
-	_, err = d.checkpoint(ctx)
+	_, err = d.checkpoint(ctx, path.Base(forks[0]), vms[1])
 	return err
 }
 
@@ -275,7 +295,7 @@ func (d *demo) resumeCold(ctx context.Context) error {
 	}
 	vm.Kill()
 	var lazy timing
-	d.vm, lazy, err = d.timeResume("a volume", func() (*guest.VM, error) { return d.start(ctx, "sandbox", d.resumed.id) })
+	d.vm, lazy, err = d.timeResume("a volume", func() (*guest.VM, error) { return d.start(ctx, "vm", box) })
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,8 @@ func checkSandboxFields(req *api.OpenVolumeRequest) error {
 	switch {
 	case !opensSandbox(req) && req.TakeOver != 0:
 		return api.Errorf(api.InvalidArgument, "give the sandbox to take over")
+	case !opensSandbox(req) && req.Durable:
+		return api.Errorf(api.InvalidArgument, "durable: it is only for a sandbox; the agent gets a lost hold back by itself")
 	case !opensSandbox(req):
 		return nil
 	case req.Snapshot != "" || req.ForkOf != "":

@@ -53,13 +53,18 @@ func loseEarlyOpens(w *world, serverDies bool) {
 	other := w.startEnrolledHost("web-2")
 	h.openSandbox("closed")
 	other.openSandbox("moved")
-	other.openSandbox("taken")
-	other.awaitPromise("taken")
+	other.openSandbox("taken", "--durable")
+	if other.place("taken").Provisional {
+		w.Error("a durable open is provisional")
+	}
 
 	server := h.Status().ServerPid
 	kept := []string{"alone", "moved", "taken", "expiring"}
 	w.loseDisks(true, func() {
 		h.close("closed")
+		other.close("moved")
+		w.wantRefusal(api.Unavailable, other.command("open", "moved", "--sandbox", "ml/moved", "--durable", "--timeout", "2s")...)
+		w.eventually("that volume is open", func() bool { return other.place("moved") != nil })
 		other.close("moved")
 		for _, name := range []string{"alone", "rivalled", "moved", "expiring"} {
 			h.openSandbox(name)

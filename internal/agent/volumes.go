@@ -55,6 +55,11 @@ func (a *agent) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
+	if req.Durable {
+		if err := v.AwaitPromise(ctx); err != nil {
+			return nil, err
+		}
+	}
 	described, err := a.handOver(ctx, v, req)
 	if err != nil {
 		return nil, err

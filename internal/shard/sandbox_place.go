@@ -60,7 +60,11 @@ func (s *Shard) openedReply(req *api.PinRequest, opened sandbox.Opened) (*api.Op
 	if len(req.Ticket) > 0 {
 		reply.Settlement = settlement
 	}
-	reply.Provisional = settlement.Progress[0].Awaits != 0 || opened.Generation < s.Owner.Group()
+	unshipped := settlement.Progress[0].Awaits != 0
+	if unshipped {
+		s.Owner.Ask() // P2
+	}
+	reply.Provisional = unshipped || opened.Generation < s.Owner.Group()
 	if !reply.Provisional || opened.Hold.Released {
 		return reply, nil
 	}

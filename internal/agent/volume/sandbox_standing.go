@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"errors"
 
 	"github.com/tidemark/tidemark/api"
@@ -53,26 +54,40 @@ func (v *Volume) noteRefusal(place client.SandboxWriter, err error) {
 	}
 }
 
-// confirmPlace finds out in the background what becomes of a provisional place. Asking also makes the shard ship the open at once.
-func (v *Volume) confirmPlace() {
+// AwaitPromise returns nil once the volume's place is promised, or if it has none.
+func (v *Volume) AwaitPromise(ctx context.Context) error {
 	v.mu.Lock()
 	place := v.record.Sandbox
+	standing := v.standing()
 	v.mu.Unlock()
-	if place == nil || !place.Provisional {
+	if standing == Promised {
+		return nil
+	}
+	err := v.m.holds.host.Load().ConfirmSandbox(ctx, *place)
+	if err == nil {
+		v.noteStanding(*place, Promised)
+	} else if endsPlace(err) {
+		v.noteStanding(*place, Deposed)
+	}
+	return adviseDeposed(err)
+}
+
+// confirmPlace finds out in the background what becomes of a provisional place.
+func (v *Volume) confirmPlace() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.standing() != Provisional {
 		return
 	}
 	v.m.tasks.start(func() {
 		var pause backoff.Backoff
 		for {
-			err := v.m.holds.host.Load().ConfirmSandbox(v.ctx, *place)
-			if err == nil {
-				v.noteStanding(*place, Promised)
-				v.m.log.Info("the volume's place as the writer is promised", "volume", v.name, "sandbox", place.Name)
+			switch err := v.AwaitPromise(v.ctx); {
+			case err == nil:
+				v.m.log.Info("a volume's place as its sandbox's writer is promised", "volume", v.name)
 				return
-			}
-			if isDeposed(err) || errors.Is(err, api.HolderFenced) {
-				v.noteStanding(*place, Deposed)
-				v.m.log.Warn("the volume has lost its place as the writer, and keeps its writes", "volume", v.name, "sandbox", place.Name)
+			case endsPlace(err):
+				v.m.log.Warn("a volume has lost its place as its sandbox's writer, and keeps its writes", "volume", v.name)
 				return
 			}
 			if pause.Wait(v.ctx) != nil {
@@ -81,6 +96,8 @@ func (v *Volume) confirmPlace() {
 		}
 	})
 }
+
+func endsPlace(err error) bool { return isDeposed(err) || errors.Is(err, api.HolderFenced) }
 
 func isDeposed(err error) bool {
 	return errors.Is(err, api.SandboxTaken) || errors.Is(err, api.SandboxMoved) || api.UnknownSandbox.In(err)

@@ -895,6 +895,9 @@ export interface OpenVolumeRequest {
   sandbox: string;
   /** the generation of the sandbox's present writer, to depose it */
   takeOver: bigint;
+  /** Answers only once the place is promised. After `unavailable`, the volume may be open, so repeat the call or close it.
+   * For why it is off, see --durable in internal/cli/volume_open.go. */
+  durable: boolean;
 }
 
 export interface OpenVolumeResponse {

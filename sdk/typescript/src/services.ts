@@ -726,6 +726,7 @@ const schema: Schema = {
     startedUnixMs: { type: "number" },
     sandbox: { type: "string" },
     takeOver: { type: "bigint" },
+    durable: { type: "boolean" },
   },
   OpenVolumeResponse: {
     volume: { type: "Volume", shape: "optional" },

@@ -73,14 +73,16 @@ class Agent:
         grant: str = "",
         memory: str | None = None,
         vmm: str = "",
-        # internal/cli/volume_open.go says what `force` gains, why it is off and when to set it.
+        # internal/cli/volume_open.go says what these two gain, why they are off and when to set them.
         force: bool = False,
+        durable: bool = False,
         token: str | None = None,
     ) -> Volume:
         """Makes the files of a snapshot appear. With a grant, which names it, `snapshot` may be left out.
 
         With `sandbox` in place of a snapshot, the volume starts from that sandbox's head and becomes its one writer.
         `take_over` is the generation of the writer to depose. A grant has both, so they may then be left out too.
+        With `durable`, it returns only once that place is promised, and no longer `provisional`.
 
         A VM that does not fit this CPU, or a `vmm` such as "firecracker/1.15.0", is refused unless `force` is set.
         A name that is already open is refused, unless this call repeats the one that opened it, with its `token`.
@@ -94,6 +96,7 @@ class Agent:
             memory=memory,
             vmm=vmm,
             force=force,
+            durable=durable,
             token=token or new_token(),
             started_unix_ms=_now_ms(),
         )

@@ -956,6 +956,9 @@ class OpenVolumeRequest:
     The request needs a token. This field and the next may be left out if the grant has them."""
     take_over: int = 0
     """the generation of the sandbox's present writer, to depose it"""
+    durable: bool = False
+    """Answers only once the place is promised. After `unavailable`, the volume may be open, so repeat the call or close it.
+    For why it is off, see --durable in internal/cli/volume_open.go."""
 
 
 @dataclass(frozen=True, kw_only=True)
