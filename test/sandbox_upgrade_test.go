@@ -35,8 +35,11 @@ func (u *upgrade) useSandboxesBesideAnOlderNode() {
 	template := u.publish("", 1)
 	nodes := u.cluster.Nodes()
 	older := nodes[0]
+	for _, node := range nodes[1:] {
+		u.switchTo(localtest.Binary(u), node)
+		u.check(node.Ready(u.within(timeout)))
+	}
 	older.Stop() // so that the upgraded nodes lead
-	u.switchTo(localtest.Binary(u), nodes[1:]...)
 	fresh := u.newSandbox(template, 0)
 	used := u.newSandbox(template, 1)
 	u.delete(template)
