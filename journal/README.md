@@ -127,7 +127,6 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [Warnings that stood in for safe defaults](safe-defaults.md)
 - [The trash](trash.md)
 - [Retention inside the cluster](retention.md)
-- [Sandboxes](sandboxes.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [Push and attach do not guess](push-does-not-guess.md)
 - [Letting tenants into the console](console-for-tenants.md)

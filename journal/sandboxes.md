@@ -80,11 +80,37 @@ grant used up, or the place still taken by its own first try. A close is recorde
 
 None of these sent a `Pin` in JSON at first, and the short cut that encodes that reply left out the generation. The test that counts that message's fields showed it.
 
-## Why it is switched off
+## Early opens
 
-A restore or a forced start can take a sequence back. A running VM would then get `sandbox_moved`, and a resume would go back in time.
-`testing.sandboxes` goes once the bucket has the catalog's log. To switch sandboxes on, delete that setting and the two files
-`sandbox_switch.go`, in `internal/server` and `internal/cli`. The compiler then names each line to delete, except the one in `lab/promises/world.py`.
+Sandboxes were off at first, because a restore or a forced start could take a sequence back. They were switched on once the bucket had the log.
+Opens and closes then waited for a write of the head, so a resume by name was slower than a pin, and failed in an outage.
+[The log's page](../docs/internals/log.md#sandboxes) has the rules that replaced that wait. These choices were reasoned, and none was timed.
 
-Opens and closes wait for the bucket. The model `resume` shows that they can be answered early, but only if a lost open can be restored from
-its receipt, and a host repeats its close until that is shipped. Neither is built. A read waits only for the sandbox's own last change.
+| Question | Option | What became of it |
+|---|---|---|
+| What restores a lost place? | The receipt of the open's hold | That hold may be on another shard, and a merge releases it while the volume still writes. |
+| | A receipt and an entry in the ledger of its own | **Chosen.** It is the same type of receipt, so one rule restores the place, the token's record and the hold. |
+| Who presents it? | Only the roll call | A checkpoint that came first would be refused for good, and the repeat of an open would depose its own writer. |
+| | Every request about the place | **Chosen** (`checkpointIgnoresReceipt`, `repeatIgnoresReceipt`) |
+| What does the close of a lost open do? | It records any higher generation, as in the first model | It deposes a rival that has already saved, so both lose. Any host could also close any sandbox by naming a large number. |
+| | It restores the open by its receipt, and then closes | **Chosen.** The model `resume` passes with it, in 2.3 million states. |
+| What if a late copy of a lost open has taken the place? | Give the first generation back | Generations would fall, and the receipt of a closed successor could take the place again. |
+| | Count the copy as a rival, and free its place | **Chosen.** The writer keeps its overlay. Only a copy that outlives the crash can do this. |
+| Is a close with no ticket early? | Yes, like a release | Nobody would repeat it, and the sandbox would need a takeover. |
+| | No, but it takes effect even in an outage | **Chosen** |
+| How long can a place be restored? | For ever | No place could ever be promised. |
+| | During the doubt | **Chosen** (`reinstatesAfterTheDoubt`) |
+
+Three reads waited for the bucket without need, and would have stopped a resume by name in an outage: the number of anchors on shard 0,
+an anchor's pointer, and a sandbox whose writer was fenced. The first receipts did not name their sandbox, and restored nothing. The simulation showed that in its eleventh schedule.
+
+## Beside the last release
+
+An older node refuses the rows of a shard that has sandboxes, so it never leads one. But it ignores `beside` and `checkpoint` in binary requests. It could have added a
+checkpoint's layers on a shard of its own, and acknowledged them as a plain snapshot. So those two calls first ask the node for its protocol, as a deletion into the trash does.
+An open asks only after a refusal, so it stays one round trip.
+
+## `rm acme/box`
+
+A snapshot's name has a tag after a colon, and a sandbox's cannot, so no argument means both. But a user may leave out `:latest`.
+So `rm` and `undelete` refuse a sandbox's name while a snapshot has, or had, that name with a tag. They ask for the ID.

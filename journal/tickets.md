@@ -37,7 +37,6 @@ None of the losing ones was built, and nothing here is benchmarked. The choices 
 
 ## What is left
 
-- Opens and closes of sandboxes must go through the ledger once they are early (S1, S2). An open is a pin, so its hold would be covered. Its place and `CloseSandbox` are not.
 - A grant's extension is a Draft. If that is lost and the agent's server also restarts, the successor is released as useless, and the volume needs a new grant. It keeps its data.
 - An `attach` that is killed leaves its ticket with its hold. Roll calls wait for its next run or a fence, even after a reboot or `tidemark release`.
 - A holder with an unsettled answer on a shard that is down answers no roll call until that shard is back.
