@@ -104,6 +104,9 @@ Opens and closes then waited for a write of the head, so a resume by name was sl
 Three reads waited for the bucket without need, and would have stopped a resume by name in an outage: the number of anchors on shard 0,
 an anchor's pointer, and a sandbox whose writer was fenced. The first receipts did not name their sandbox, and restored nothing. The simulation showed that in its eleventh schedule.
 
+The simulation's seed 70 showed a leak that stays. An open pins a base on another shard, its reply is lost, and so is its record. If the retry is then refused, or finds a checkpoint,
+nobody knows of that hold, which keeps the base until its host is fenced or reboots. Any lost forward can do that. The cure would be for such opens to wait for the bucket, and they are the first resume of most forks.
+
 ## Beside the last release
 
 An older node refuses the rows of a shard that has sandboxes, so it never leads one. But it ignores `beside` and `checkpoint` in binary requests. It could have added a

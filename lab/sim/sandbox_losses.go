@@ -35,6 +35,11 @@ func (w *world) lostOpens() {
 	w.keepOneCluster()
 	w.endTenures()
 	w.removeSandboxes()
+	for _, t := range w.sandboxChecker.tenures {
+		if t.mayHaveStrayHold() {
+			w.retryUntilAnswered(w.fence(t.holder))
+		}
+	}
 	w.fenceUnknownHolds()
 	w.resolveOpenCalls()
 	w.empty()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -15,6 +16,8 @@ type tenure struct {
 	token  string
 	opened *api.OpenedSandbox // the first answer, or nil
 	held   *api.Hold
+	// deciders are the histories that a copy of the open has reached.
+	deciders []*shardHistory
 
 	closing bool
 	// These are about the close and the release, once those have been asked for.
@@ -60,6 +63,7 @@ func (t *tenure) open() clientCall {
 			isLateCopy := t.opened != nil && req.Receipt == nil
 			t.rivalled = t.rivalled || isLateCopy
 		}
+		t.deciders = append(t.deciders, n.shardHistory)
 		contest()
 		reply, err := n.Pin(context.Background(), req)
 		contest()
@@ -71,6 +75,18 @@ func (t *tenure) open() clientCall {
 		}
 		return err
 	}}
+}
+
+// mayHaveStrayHold reports whether a lost copy of the open may have pinned a base on another shard, of which its
+// holder has never heard. As after any lost forward, only a fence ends that hold.
+func (t *tenure) mayHaveStrayHold() bool {
+	own := shardOf(t.box.id)
+	baseIsElsewhere := t.box.base != nil && t.box.base.layer.id.Shard != own
+	knowsThatHold := t.held != nil && shardOf(t.held.Id) != own
+	if !baseIsElsewhere || knowsThatHold {
+		return false
+	}
+	return slices.ContainsFunc(t.deciders, func(c *shardHistory) bool { return c.deposed != 0 })
 }
 
 func (t *tenure) begin(reply *api.PinResponse, asked moment) {
