@@ -343,6 +343,8 @@ func repeatSandboxCalls(w *world, template saved, box *api.Sandbox) {
 	writer.save("")
 	retried, err := raw.Pin(w.ctx, open)
 	w.check(err)
+	first.Opened.Provisional = false // The checkpoint has shipped the open too.
+	first.Opened.Receipt = nil
 	if retried.Opened.String() != first.Opened.String() || retried.Hold.Id != first.Hold.Id || retried.Hold.Layer != template.Head {
 		w.Errorf("an open gave %v, and its retry %v", first, retried)
 	}
@@ -440,19 +442,4 @@ func checkpointWithoutOpen(w *world, _ saved, box *api.Sandbox) {
 	push.namespace = "another"
 	push.wantRefusal(api.NotFound)
 	w.openSandbox(w.host, box.Name, 0).wantOpened(saved.Head)
-}
-
-func TestSandboxesAreSwitchedOff(t *testing.T) {
-	t.Parallel()
-	w := enter(t, startCluster(t, 1, 1, time.Hour))
-	id := ids.Sandbox{Serial: 1}.String()
-	_, created := w.sdk.CreateSandbox(w.ctx, "acme/box", client.SandboxOptions{})
-	_, found := w.sdk.Sandbox(w.ctx, "acme/box")
-	_, opened := w.host.OpenSandbox(w.ctx, id, 0)
-	_, added := w.host.Beside(id).AddLayers(w.ctx, "", randomLayers(1)...)
-	_, deleted := w.sdk.DeleteSandbox(w.ctx, &api.Sandbox{Id: id}, client.SandboxDeletion{})
-	_, listing := w.sdk.Raw().ListSandboxes(w.ctx, &api.ListSandboxesRequest{})
-	for _, err := range []error{created, found, opened, added, deleted, listing} {
-		w.wantError(err, api.InvalidArgument)
-	}
 }

@@ -50,9 +50,11 @@ func (u *upgrade) useSandboxesBesideAnOlderNode() {
 	saved := writer.save(template.Head)
 	direct := mux.NewClient(older.URL, &http.Client{})
 	open := &api.PinRequest{Token: token(), Holder: u.host.ID(), Target: &api.PinRequest_Sandbox{Sandbox: fresh.Id}}
-	u.wantError(failure(direct.Pin(u.ctx, open)), api.Unavailable)
 	add := &api.AddLayersRequest{Token: token(), Holder: u.host.ID(), Beside: used.Id, Layers: []*api.LayerSpec{randomLayers(1)[0].Spec}}
-	u.wantError(failure(direct.AddLayers(u.ctx, add)), api.Unavailable)
+	for _, err := range []error{failure(direct.Pin(u.ctx, open)), failure(direct.AddLayers(u.ctx, add))} {
+		u.expect(api.ReasonOf(err) == api.Unavailable, err)
+		u.wantText(err.Error(), "no sandboxes")
+	}
 
 	// This client is told only of the older node, and must find the others.
 	sdk, err := client.New(client.Config{Nodes: []string{older.URL}})
