@@ -5,11 +5,13 @@ package test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/tidemark/tidemark/internal/config"
 )
 
 func TestConsoleShowsSandboxes(t *testing.T) {
 	t.Parallel()
-	w := enter(t, startClusterWithSandboxes(t, false))
+	w := enter(t, startClusterWithSandboxes(t, config.EngineRaft, false))
 	box := w.newSandbox(w.publish("", 1), 1)
 	writer := w.openSandbox(w.register("vm-17", "1"), box.Name, 0)
 	writer.save("")
