@@ -36,6 +36,9 @@ So the node also says how long ago the undeletion was at least, by its horizon, 
 A program that states no count must still be able to delete. It is refused for an hour after an undeletion, or the token window if that is longer. Retention spares the snapshot for the same time,
 or a rule would delete it again within a minute. A request with no count that is delayed for longer than that does undo the undeletion.
 
+That was a loss, and no longer time would have closed it: a late request and a new one have the same bytes. So a request with no count now expects 0, for ever, and `prune` states the count that it has listed.
+The price is that a program of the last release cannot delete a snapshot that somebody has undeleted. It is told why, and `tidemark rm` can. Only rules and `prune` keep the hour.
+
 The model `trash` has 912 states. Each of its eight broken variants fails.
 
 ## Making room

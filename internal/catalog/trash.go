@@ -26,7 +26,7 @@ type Stay struct {
 // DefaultStay is for the deletions that a person has just asked for.
 var DefaultStay = Stay{For: api.DefaultTrash.Milliseconds(), Yields: true}
 
-// undeletionGrace is for how long an undeleted snapshot is spared by the deletions that state no count.
+// undeletionGrace is for how long an undeleted snapshot is spared by rules and by prune.
 const undeletionGrace = time.Hour
 
 // latestNow returns a time that is not before the present, unless both this node's clock and the store's are slow.
@@ -143,16 +143,16 @@ func (tx *Tx) JustUndeleted(s schema.Snapshot) bool {
 }
 
 // CheckUndeletions refuses a request to delete or purge a snapshot that may be from before its last undeletion.
-// The count is nil if the request states none.
-func (tx *Tx) CheckUndeletions(id ids.Snapshot, count *uint64) error {
+// A request that states no count expects 0, because it may have been on its way for any time.
+func (tx *Tx) CheckUndeletions(id ids.Snapshot, count uint64, pruning bool) error {
 	s, gone := tx.Snapshot(id)
 	if gone != nil && !tx.Has(schema.TrashKey(id.Serial)) {
 		return nil
 	}
-	if count == nil && tx.JustUndeleted(s) {
+	if pruning && tx.JustUndeleted(s) {
 		return schema.ErrUndeleted
 	}
-	if count != nil && *count != s.Undeletions {
+	if count != s.Undeletions {
 		return schema.ErrUndeleted
 	}
 	return nil

@@ -218,7 +218,7 @@ func (p *pruning) deleteIfNamed(ctx context.Context, r *remote, pruned *api.Prun
 		return pruned.Outcome, nil
 	}
 	id := pruned.Snapshot.Id
-	req := &api.DeleteSnapshotRequest{Snapshot: id, Names: p.names[id], InFavourOf: pruned.InFavourOf}
+	req := &api.DeleteSnapshotRequest{Snapshot: id, Names: p.names[id], InFavourOf: pruned.InFavourOf, Undeletions: &pruned.Snapshot.Undeletions}
 	return retention.DeletePruned(ctx, r.Raw().DeleteSnapshot, req, p.skipTrash)
 }
 

@@ -150,7 +150,7 @@ func (s *Shard) deleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 			if err := sandbox.MayDelete(&tx.View, id, req.ReplacedBy != ""); err != nil {
 				return 0, err
 			}
-			if err := tx.CheckUndeletions(id, req.Undeletions); err != nil {
+			if err := tx.CheckUndeletions(id, req.GetUndeletions(), d.pruning); err != nil {
 				return 0, err
 			}
 			if err := checkSuccessors(tx); err != nil {

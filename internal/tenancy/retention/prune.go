@@ -206,7 +206,7 @@ func (p *pruning) dealWith(ctx context.Context, batch []selected) ([]*api.Pruned
 			group.Go(func() (err error) {
 				ctx, cancel := context.WithTimeout(ctx, callTimeout)
 				defer cancel()
-				req := &api.DeleteSnapshotRequest{Snapshot: c.Id, InFavourOf: successors, Caller: p.req.Caller}
+				req := &api.DeleteSnapshotRequest{Snapshot: c.Id, InFavourOf: successors, Undeletions: new(c.Undeletions), Caller: p.req.Caller}
 				pruned.Outcome, err = DeletePruned(ctx, p.repository.DeleteSnapshot, req, p.req.SkipTrash)
 				return err
 			})

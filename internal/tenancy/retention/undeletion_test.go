@@ -57,3 +57,25 @@ func TestAnInterruptedUndeletionGetsItsNamesBack(t *testing.T) {
 		t.Fatal("the rule still spares the snapshot, although its name has been removed")
 	}
 }
+
+// The request that was undone comes again, long after retention has stopped sparing the snapshot.
+func TestADeletionWithNoCountNeverUndoesAnUndeletion(t *testing.T) {
+	c := newTestCluster(t, 1)
+	ctx := t.Context()
+	n := c.nodes[0]
+	s := must(c.publish(n, "", 0, &api.PublishRequest{}))
+	bare := &api.DeleteSnapshotRequest{Snapshot: s.Id, TrashForMs: time.Hour.Milliseconds()}
+	must(n.DeleteSnapshot(ctx, bare))
+	must(n.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: s.Id}))
+	wantRefusal := func(req *api.DeleteSnapshotRequest) {
+		t.Helper()
+		if _, err := n.DeleteSnapshot(ctx, req); api.ReasonOf(err) != api.SnapshotUndeleted {
+			t.Fatalf("{%v} gave %v", req, err)
+		}
+	}
+	pruning := &api.DeleteSnapshotRequest{Snapshot: s.Id, Pruning: true, Undeletions: new(uint64(1))}
+	wantRefusal(pruning)
+	c.pass(48 * time.Hour)
+	wantRefusal(bare)
+	must(n.DeleteSnapshot(ctx, pruning))
+}
