@@ -151,7 +151,7 @@ func (j *job) buildOn(ctx context.Context, hold *client.Hold, o PushOptions, inp
 	if err != nil {
 		return 0, nil, err
 	}
-	if err := o.placeOn(chain, inputs); err != nil {
+	if err := o.placeOn(ctx, chain, inputs); err != nil {
 		return 0, nil, err
 	}
 	top, err := j.build(ctx, chain, inputs)
@@ -180,7 +180,7 @@ func (j *job) buildOn(ctx context.Context, hold *client.Hold, o PushOptions, inp
 }
 
 // placeOn gives the inputs their bases in the parent, and checks that they fit it.
-func (o PushOptions) placeOn(parent *layer.Chain, inputs []layer.Input) error {
+func (o PushOptions) placeOn(ctx context.Context, parent *layer.Chain, inputs []layer.Input) error {
 	for i, f := range o.Files {
 		base := parent.Image(f.Name)
 		if f.Diff && base == nil {
@@ -201,7 +201,7 @@ func (o PushOptions) placeOn(parent *layer.Chain, inputs []layer.Input) error {
 	if o.AsIs {
 		return nil
 	}
-	return checkVMStillFits(parent, o.Files)
+	return checkVMStillFits(ctx, parent, o.Files)
 }
 
 func (j *job) openChain(ctx context.Context, hold *client.Hold, o layer.OpenOptions) (*layer.Chain, error) {

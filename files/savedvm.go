@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/vmstate"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -34,7 +35,7 @@ var savedVMs = []savedVM{{stateFile, memoryFile}, {"state.json", "memory-ranges"
 
 // checkVMStillFits refuses a push that would change a file under a saved VM. The guest has its
 // disks cached in its memory, so it would corrupt a disk that was replaced while it slept.
-func checkVMStillFits(parent *layer.Chain, files []File) error {
+func checkVMStillFits(ctx context.Context, parent *layer.Chain, files []File) error {
 	inParent := func(name string) bool { return parent.Image(name) != nil }
 	carriesOver := func(name string) bool {
 		return inParent(name) && !slices.ContainsFunc(files, func(f File) bool { return f.Name == name })
@@ -45,16 +46,63 @@ func checkVMStillFits(parent *layer.Chain, files []File) error {
 		keepsOldVM = carriesOver(stateFile) || carriesOver(memoryFile)
 	}
 	replaced := slices.IndexFunc(files, func(f File) bool { return inParent(f.Name) })
-	if !keepsOldVM || replaced < 0 {
+	if replaced < 0 {
 		return nil
+	}
+	if !keepsOldVM {
+		state, err := findState(ctx, parent, func(name string) bool {
+			isUsual := slices.ContainsFunc(savedVMs, func(vm savedVM) bool { return vm.state == name && inParent(vm.memory) })
+			return carriesOver(name) && !isUsual
+		})
+		if state == "" {
+			return err
+		}
 	}
 	return fmt.Errorf("%w: the parent has a saved VM, which would be resumed with another %s; "+
 		"push its memory and state too, or leave out the parent, or give --as-is if the VM still fits",
 		api.DoesNotFit, files[replaced].Name)
 }
 
+// findState is vmstate.Find for a chain. It looks only into the files that are wanted.
+func findState(ctx context.Context, chain *layer.Chain, wanted func(name string) bool) (string, error) {
+	var files []vmstate.File
+	for _, image := range slices.DeleteFunc(chain.Images(), (*layer.Image).Hidden) {
+		file := vmstate.File{Name: image.Name, Size: image.Size}
+		if wanted(image.Name) {
+			file.ReadStart = func(p []byte) error { return readStart(ctx, chain, image, p) }
+		}
+		files = append(files, file)
+	}
+	return vmstate.Find(files)
+}
+
+// readStart fills p, which is all zeros, from the start of a file.
+func readStart(ctx context.Context, chain *layer.Chain, image *layer.Image, p []byte) error {
+	for piece := range image.Pieces(0, int64(len(p))) {
+		if piece.Chunk == nil {
+			continue
+		}
+		err := chain.Read(ctx, []*layer.Chunk{piece.Chunk}, func(_ *layer.Chunk, data []byte) error {
+			copy(p[piece.Offset:], data[piece.Skip:][:piece.Length])
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkNoOtherVM refuses a directory with a saved VM that a restore would leave there. It could be resumed on disks that it does not fit.
 func checkNoOtherVM(chain *layer.Chain, dir string) error {
+	if state := stateLeftIn(dir, chain); state != "" {
+		return fmt.Errorf("%s has a saved VM, which would not fit this snapshot's files; remove its file %q, or use another directory", dir, state)
+	}
+	return nil
+}
+
+// stateLeftIn returns the name of such a VM's state, or "". What the caller cannot read, it cannot resume either.
+func stateLeftIn(dir string, chain *layer.Chain) string {
 	isThere := func(name string) bool {
 		_, err := os.Lstat(filepath.Join(dir, name))
 		return err == nil
@@ -62,10 +110,37 @@ func checkNoOtherVM(chain *layer.Chain, dir string) error {
 	for _, vm := range savedVMs {
 		hasMemory := isThere(vm.memory) || chain.Image(vm.memory) != nil
 		if chain.Image(vm.state) == nil && isThere(vm.state) && hasMemory {
-			return fmt.Errorf("%s has a saved VM, which would not fit this snapshot's files; remove its file %q, or use another directory", dir, vm.state)
+			return vm.state
 		}
 	}
-	return nil
+	replacesAFile := slices.ContainsFunc(chain.Images(), func(image *layer.Image) bool { return isThere(image.Name) })
+	if !replacesAFile {
+		return ""
+	}
+	var files []vmstate.File
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		info, err := os.Stat(path)
+		if err != nil || !info.Mode().IsRegular() {
+			continue
+		}
+		file := vmstate.File{Name: entry.Name(), Size: info.Size()}
+		if chain.Image(file.Name) == nil {
+			file.ReadStart = func(p []byte) error { peek(path, p); return nil }
+		}
+		files = append(files, file)
+	}
+	state, _ := vmstate.Find(files) // no read fails
+	return state
+}
+
+// peek fills as much of p as it can from the start of a file.
+func peek(path string, p []byte) {
+	if file, err := os.Open(path); err == nil {
+		defer file.Close()
+		_, _ = file.ReadAt(p, 0)
+	}
 }
 
 // A restored state file keeps the snapshot's vmmFile in an extended attribute, from which a push
@@ -88,16 +163,8 @@ func attachVMM(ctx context.Context, chain *layer.Chain, state *os.File, size int
 		return err
 	}
 	record := make([]byte, image.Size)
-	for chunks, pieces := range reads(image) {
-		err := chain.Read(ctx, chunks, func(c *layer.Chunk, data []byte) error {
-			for _, p := range pieces[c] {
-				copy(record[p.Offset:], data[p.Skip:][:p.Length])
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+	if err := readStart(ctx, chain, image, record); err != nil {
+		return err
 	}
 	if err := unix.Fsetxattr(int(state.Fd()), vmmAttribute, append(sum, record...), 0); err != nil {
 		slog.Warn("the state file cannot keep the record of its VMM, so a push of it is not checked before a resume", "error", err)

@@ -20,6 +20,7 @@ func TestPushRefusesWhatItWouldHaveToGuess(t *testing.T) {
 		{"ADiskUnderAPushedVM", pushUnderAPushedVM},
 		{"ADiskUnderAnAgentsVM", pushUnderAnAgentsVM},
 		{"ADiskUnderCloudHypervisorsVM", changeDiskUnderCloudHypervisorsVM},
+		{"ChangeDiskUnderAVMOfOtherNames", changeDiskUnderAVMOfOtherNames},
 		{"TheRecordOfTheVMM", pushKeepsTheRecordOfTheVMM},
 		{"OddFiles", pushOddFiles},
 	} {
@@ -63,6 +64,21 @@ func changeDiskUnderCloudHypervisorsVM(w *world) {
 	dir := w.TempDir()
 	w.cli(0, "restore", base, dir)
 	w.wantText(w.cli(1, "restore", w.cli(0, "push", disk), dir), "saved VM", "state.json")
+	w.cli(0, "restore", later, dir)
+}
+
+func changeDiskUnderAVMOfOtherNames(w *world) {
+	old, saved := w.file([]byte("old")), "devices="+w.file([]byte("QEVM\x00\x00\x00\x03 and the devices"))
+	base := w.cli(0, "push", "disk="+old, "ram="+old, saved)
+	disk := "disk=" + w.file([]byte("new"))
+	w.wantText(w.cli(4, "push", "--parent", base, disk), "saved VM")
+	w.cli(0, "push", "--parent", base, "notes="+old)
+	later := w.cli(0, "push", "--parent", base, disk, "ram="+old, saved)
+
+	dir := w.TempDir()
+	w.cli(0, "restore", base, dir)
+	w.wantText(w.cli(1, "restore", w.cli(0, "push", disk), dir), "saved VM", "devices")
+	w.cli(0, "restore", w.cli(0, "push", "notes="+old), dir)
 	w.cli(0, "restore", later, dir)
 }
 

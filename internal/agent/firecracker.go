@@ -17,6 +17,9 @@ func (a *agent) firecrackers() firecracker.Capturer {
 }
 
 func (a *agent) captureFirecracker(ctx context.Context, v *volume.Volume, where *api.Firecracker, last bool) (captured, error) {
+	if err := refuseOtherState(ctx, v); err != nil {
+		return captured{}, err
+	}
 	if !filepath.IsAbs(where.GetSocket()) {
 		return captured{}, api.Errorf(api.InvalidArgument, "give the absolute path of Firecracker's socket")
 	}

@@ -155,6 +155,9 @@ func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, req *api.C
 }
 
 func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string, last bool) (captured, error) {
+	if err := refuseOtherState(ctx, v); err != nil {
+		return captured{}, err
+	}
 	if v.Mapped() == nil || !filepath.IsAbs(socket) {
 		return captured{}, api.Errorf(api.InvalidArgument, "capturing QEMU takes a volume with a memory file, and the absolute path of a socket")
 	}

@@ -1,11 +1,8 @@
 package agent
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 
@@ -13,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
+	"github.com/tidemark/tidemark/internal/base/vmstate"
 )
 
 // mayHaveSavedVM reports whether a volume may have the memory of a VM that somebody could resume. A
@@ -49,50 +47,38 @@ const (
 	// Cloud Hypervisor gives its files these names, and lets nobody choose others.
 	cloudHypervisorMemory = "memory-ranges"
 	cloudHypervisorState  = "state.json"
-
-	// memoryUnit divides the size of every VM's memory.
-	memoryUnit = 1 << 20
-	// maxStateCandidates bounds the files that one checkpoint looks into.
-	maxStateCandidates = 64
-	// magicWithin is how near to the start of a state its magic number is.
-	magicWithin = 32
 )
 
-// stateMagics mark the states of Firecracker on x86 and on Arm, and the stream of QEMU.
-var stateMagics = []string{"\x00\x00\x64\x86\x84\x19\x10\x07", "\x00\x00\xaa\xaa\x84\x19\x10\x07", "QEVM\x00\x00\x00\x03"}
-
-// findState returns the name of a file that a known VMM has written as a VM's state, if another file
-// could be that VM's memory. It needs neither to have the usual name, and leaves out vmm.StateFile
-// unless withUsual is set. It returns "" if there is none.
+// findState is vmstate.Find for a volume. It leaves out vmm.StateFile unless withUsual is set.
 func findState(ctx context.Context, v *volume.Volume, withUsual bool) (string, error) {
 	if v.File(cloudHypervisorMemory) != nil && v.File(cloudHypervisorState) != nil {
 		return cloudHypervisorState, nil
 	}
-	var candidates []*volume.File
-	hasMemory := false
+	var files []vmstate.File
 	for _, file := range shownFiles(v) {
-		switch size := file.Size(); {
-		case size == 0, file.Name() == vmm.StateFile && !withUsual:
-		case size%memoryUnit == 0:
-			hasMemory = true
-		case size <= maxStateBytes:
-			candidates = append(candidates, file)
+		f := vmstate.File{Name: file.Name(), Size: file.Size()}
+		if withUsual || f.Name != vmm.StateFile {
+			f.ReadStart = func(p []byte) error {
+				if _, err := file.ReadAt(ctx, p, 0); !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
+				return nil
+			}
 		}
+		files = append(files, f)
 	}
-	if !hasMemory || !hasRoomForState(v) {
-		return "", nil
+	return vmstate.Find(files)
+}
+
+// refuseOtherState is for a checkpoint that captures a VM. That replaces only vmm.StateFile, so a state
+// of another name would stay behind beside newer memory and disks, and somebody could resume it.
+func refuseOtherState(ctx context.Context, v *volume.Volume) error {
+	state, err := findState(ctx, v, false)
+	if state != "" {
+		return api.Errorf(api.InvalidArgument, "volume %s has the state of a saved VM, which would not fit this checkpoint; "+
+			"remove %s, and resume the checkpoint from its file %s", v.Name(), state, vmm.StateFile)
 	}
-	for _, file := range candidates[:min(len(candidates), maxStateCandidates)] {
-		start := make([]byte, magicWithin)
-		_, err := file.ReadAt(ctx, start, 0)
-		if err != nil && err != io.EOF && !errors.Is(err, fs.ErrNotExist) {
-			return "", fmt.Errorf("checking whether %s is the state of a VM: %w", file.Name(), err)
-		}
-		if slices.ContainsFunc(stateMagics, func(magic string) bool { return bytes.Contains(start, []byte(magic)) }) {
-			return file.Name(), nil
-		}
-	}
-	return "", nil
+	return err
 }
 
 // refuseSavedVM returns an error if a checkpoint of a volume's files alone could pair a saved VM with newer disks.

@@ -2,7 +2,9 @@ package agent_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -27,6 +29,22 @@ func TestMemoryOfAnotherNameIsNotPairedWithANewerDisk(t *testing.T) {
 		w.wantSnapshot(h.volume("checkpoint", name, "--as-is"), content)
 		w.check(os.Remove(h.Path(name, saved.state)))
 		h.checkpoint(name)
+	}
+
+	stream := append([]byte("QEVM\x00\x00\x00\x03"), noise(999)...)
+	crowded := files{"ram": noise(mib), "disk": noise(mib), "saved": append(firecracker, noise(999)...)}
+	for i := range 70 {
+		crowded[fmt.Sprint("note", i)] = noise(10)
+	}
+	for name, content := range map[string]files{
+		"stream-with-memory": {"disk": noise(mib), "saved": stream},
+		"odd-sizes":          {"ram": noise(page), "disk": noise(page), "saved": append(firecracker, noise(999)...)},
+		"renamed-json":       {"ram": noise(mib), "disk": noise(mib), "saved": []byte(`{"snapshots":{"cpu-manager":{}}}`)},
+		"crowded":            crowded,
+	} {
+		h.open(name, w.push(content))
+		h.wantRefusal(2, "older than its disks; remove saved", "checkpoint", name)
+		h.wantRefusal(2, "would not fit this checkpoint; remove saved", "checkpoint", name, "--qmp", filepath.Join(t.TempDir(), "qmp"))
 	}
 
 	h.open("plain", w.push(files{"disk": noise(mib), "second": noise(mib), "state.json": []byte("{}"), "kernel": noise(999)}))
