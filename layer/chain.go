@@ -58,8 +58,8 @@ func (c *Chain) assemble() {
 	}
 }
 
-// prefix returns the chain of the first layers. It reads through the same Source.
-func (c *Chain) prefix(layers int) *Chain {
+// Prefix returns the chain of the first layers. It reads through the same Source.
+func (c *Chain) Prefix(layers int) *Chain {
 	below := &Chain{source: c.source, options: c.options, indexes: c.indexes[:layers]}
 	below.assemble()
 	return below

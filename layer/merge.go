@@ -17,14 +17,14 @@ func (b Builder) Merge(ctx context.Context, chain *Chain, from int) (*Object, er
 	if from < 0 || from >= chain.Depth() {
 		return nil, fmt.Errorf("a chain of %d layers cannot be merged from layer %d", chain.Depth(), from)
 	}
-	b.Parent = chain.prefix(from)
+	b.Parent = chain.Prefix(from)
 	b.Encrypt = b.Encrypt || chain.indexes[chain.Depth()-1].encrypted
 	return b.Build(ctx, mergeInputs(chain, b.Parent)...)
 }
 
 // MergeSize returns the total number of bytes that Merge will report to Progress.
 func MergeSize(chain *Chain, from int) int64 {
-	return DataSize(mergeInputs(chain, chain.prefix(from)))
+	return DataSize(mergeInputs(chain, chain.Prefix(from)))
 }
 
 func mergeInputs(chain, below *Chain) []Input {

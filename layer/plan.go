@@ -34,6 +34,8 @@ const (
 	// each other too closely. A sandbox's previous checkpoint still uses the layers that its last
 	// merge replaced, and needs time to be deleted.
 	fewestMerged = 3
+	// SmallWaste is the number of dead bytes below which a layer is not worth replacing by itself.
+	SmallWaste = 256 << 10
 )
 
 // PlanMerge says whether to merge the layers [from:] of a chain. shared is the number of layers at
@@ -77,6 +79,10 @@ func (p mergePolicy) mostWasteful(usage []Usage, shared int) (from int, ok bool)
 			worst = stored / visible
 			from = i
 		}
+	}
+	// A sandbox whose checkpoints take each other's place may never get a third layer.
+	if dead := stored - visible; len(usage)-shared == 2 && dead > max(visible, SmallWaste) {
+		return shared, true
 	}
 	return from, worst > 0 && stored > p.maxWaste*visible
 }

@@ -34,6 +34,8 @@ type parent struct {
 	covers int
 	// replaces is as in newLayer.
 	replaces int64
+	// withoutLast leaves out the chain's last layer. The others are the base's own.
+	withoutLast bool
 }
 
 // uploadOn makes and stores the layer that turns a parent's files into a content.
@@ -49,6 +51,11 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, err
 	if err != nil {
 		return nil, err
 	}
+	above := p.chain.depth()
+	if p.withoutLast {
+		above--
+		below, p.covers = below.Prefix(above), above
+	}
 	cited, err := v.citations(ctx, p.chain)
 	if err != nil {
 		return nil, err
@@ -62,7 +69,7 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, err
 		placement: v.placement,
 		cited:     cited,
 		relative:  p.chain,
-		above:     p.chain.depth(),
+		above:     above,
 		sizes:     c.view.Sizes(),
 		replaces:  p.replaces,
 		data:      layer.DataSize(difference.inputs(ctx)),

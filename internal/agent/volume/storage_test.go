@@ -50,6 +50,61 @@ func TestASandboxStoresAtMostTwiceWhatItsKeptCheckpointsRead(t *testing.T) {
 	}
 }
 
+func TestASandboxThatRewritesItsBlocksStoresOnlyWhatItsKeptCheckpointsRead(t *testing.T) {
+	t.Parallel()
+	const blocks = 100
+	for _, keep := range []int{1, 3, 10} {
+		t.Run(fmt.Sprint("Keep", keep), func(t *testing.T) {
+			t.Parallel()
+			h := newHost(t, startRepository(t, 1, 1))
+			want := files{"disk": noise(20 * blocks * block), "scratch": nil}
+			template := create(t, h, "template", map[string]int64{"disk": 0, "scratch": 0})
+			write(t, template, "disk", want["disk"], 0)
+			v := open(t, h, "sandbox", publish(t, h, template))
+			var kept []keptCheckpoint
+			version := 0
+			step := func(changed int) {
+				version++
+				copy(want["disk"], noise(changed*block))
+				write(t, v, "disk", want["disk"][:blocks*block], 0)
+				id := publish(t, h, v).Id
+				v.AwaitMerge()
+				expect(t, v, want)
+				kept = append(kept, keptCheckpoint{id, v.Status().Layers[1:], slices.Repeat([]int{version}, blocks)})
+				if len(kept) > keep {
+					must(t, h.life.sdk.DeleteSnapshot(h.ctx(), kept[0].id))
+					kept = kept[1:]
+				}
+			}
+			for i := range keep + 3 {
+				step(blocks - min(i, 2))
+				if ratio := storedOverReadable(kept); ratio > 1.1 {
+					t.Fatalf("checkpoint %d has left %.2f times the readable bytes", i, ratio)
+				}
+			}
+
+			// The checkpoints that were replaced do not keep a dead layer below them from being merged.
+			want["scratch"] = noise(2 * blocks * block)
+			write(t, v, "scratch", want["scratch"], 0)
+			step(blocks)
+			step(blocks)
+			want["scratch"] = nil
+			must(t, v.File("scratch").Truncate(0))
+			for range 2*keep + 3 {
+				step(blocks)
+			}
+			if ratio := storedOverReadable(kept); ratio > 1.1 {
+				t.Fatalf("a truncation has left %.2f times the readable bytes", ratio)
+			}
+
+			step(1) // The other blocks are written too, but have not changed.
+			if layers := v.Status().Layers; layers[len(layers)-1].Stored > 3*block {
+				t.Errorf("one changed block has made the layers %+v", layers)
+			}
+		})
+	}
+}
+
 func TestALargeTemplateHidesNoWaste(t *testing.T) {
 	t.Parallel()
 	h := newHost(t, startRepository(t, 1, 1))

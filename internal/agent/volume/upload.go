@@ -56,6 +56,7 @@ func (v *Volume) uploadOnHeldChain(ctx context.Context, c content, last bool) (*
 		if err != nil {
 			return nil, errors.Join(noRoom, err)
 		}
+		parent.withoutLast = v.rewritesLastLayer(ctx, parent, c.view)
 		next, err := v.uploadOn(ctx, parent, c)
 		if !errors.Is(err, errNoRoomForIndex) || urgency == layer.Forced {
 			return next, err

@@ -32,7 +32,8 @@ func SharedLayers(v *schema.View, chain []schema.Entry) int {
 	deletes := false // one of its checkpoints has been deleted
 	for depth := len(chain); depth > 0; depth-- {
 		id := chain[depth-1].ID
-		if id.Shard != v.Shard || leadsToSnapshot(v, id.Serial, next, false, &reads) {
+		isOwn := func(child uint64) bool { return child == next || own.hasReplaced(v, child, &reads) }
+		if id.Shard != v.Shard || leadsToSnapshot(v, id.Serial, isOwn, false, &reads) {
 			return max(kept, depth)
 		}
 		next = id.Serial
@@ -71,6 +72,21 @@ func (s *series) goesBackTo(earlier schema.Snapshot) bool {
 	return later.Namespace == earlier.Namespace && slices.Equal(later.Labels, earlier.Labels)
 }
 
+// hasReplaced reports whether a side branch is only an earlier checkpoint of the series, whose one layer a later
+// checkpoint has replaced. A guest that keeps rewriting the same blocks always has some, and they must not stop its merges.
+func (s *series) hasReplaced(v *schema.View, layer uint64, reads *int) bool {
+	if s.last == nil {
+		return false
+	}
+	earlier, isHead := firstSnapshot(v, ids.Layer{Shard: v.Shard, Serial: layer})
+	sameSandbox := earlier.Checkpoint.Sandbox != 0 && earlier.Checkpoint.Sandbox == s.last.Checkpoint.Sandbox
+	sameWriter := earlier.Origin.Writer != 0 && earlier.Origin.Writer == s.last.Origin.Writer
+	isOwn := isHead && (sameSandbox || sameWriter)
+	return isOwn && !leadsToSnapshot(v, layer, noChild, false, reads)
+}
+
+func noChild(uint64) bool { return false }
+
 func firstSnapshot(v *schema.View, head ids.Layer) (_ schema.Snapshot, found bool) {
 	heads := schema.Table(schema.TableReference).Serial(head.Serial).Tag(schema.ByHead)
 	first := v.Keys(heads, heads.End(), 1)
@@ -82,8 +98,8 @@ func firstSnapshot(v *schema.View, head ids.Layer) (_ schema.Snapshot, found boo
 }
 
 // leadsToSnapshot reports whether a layer, or a descendant by way of any child but
-// one, is a published head. It also says so once it has used up its reads.
-func leadsToSnapshot(v *schema.View, layer, exceptChild uint64, countHeads bool, reads *int) bool {
+// some, is a published head. It also says so once it has used up its reads.
+func leadsToSnapshot(v *schema.View, layer uint64, except func(child uint64) bool, countHeads bool, reads *int) bool {
 	heads := schema.Table(schema.TableReference).Serial(layer).Tag(schema.ByHead)
 	if countHeads && v.Count(heads, 1) > 0 {
 		return true
@@ -96,7 +112,7 @@ func leadsToSnapshot(v *schema.View, layer, exceptChild uint64, countHeads bool,
 			return true
 		}
 		child := k.LastSerial()
-		if child != exceptChild && leadsToSnapshot(v, child, 0, true, reads) {
+		if !except(child) && leadsToSnapshot(v, child, noChild, true, reads) {
 			return true
 		}
 	}
