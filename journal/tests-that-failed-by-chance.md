@@ -31,3 +31,8 @@ The first version of that hung in one run of three. One call in eight is repeate
 The race step itself kept over 200 threads waiting for 32 cores, so it now runs fewer packages and tests at once. The test is unchanged.
 
 **`TestTrash`** showed a data race once. `MakeRoom` read the results of a decision for which it had stopped waiting. It now returns the error first.
+
+**`TestProcessesVouchForTheLogsThatTheyHaveKept`** failed on a machine where nodes stood still for seconds. Its log shows a claim that found no leader in time. A second claim must not vouch (G11), so the test now demands that, and repeats the event.
+It also ships before each event, which G11 needs and it had only hoped for. And a replica that got in by a quorum confirmation did not learn the group's verdict; it now does.
+
+**`TestANodeTakesOnlySomeRebuildsAtATime`** slept to let the logs be cut, and a log that is not cut needs no rebuild. It now also waits for that. This was found by reading, and no log of its failure was kept.

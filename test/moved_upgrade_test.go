@@ -72,20 +72,25 @@ func (m *earlierMove) removeList() {
 // takeRecordBack leaves the bucket as a crash does that comes between a move and the next record.
 func (m *earlierMove) takeRecordBack() { m.check(os.WriteFile(m.root+"/owners/0", m.oldRecord, 0o600)) }
 
-// Either of the bucket's two traces of the move must keep the old disks from starting a second history.
+// Either of the bucket's two traces of the move must keep the old disks from starting a second history. So must an unclean stop that has left neither.
 func TestOldDisksOfAShardThatMovedBeforeTheUpgradeWait(t *testing.T) {
 	t.Parallel()
-	for name, hideTheOther := range map[string]func(*earlierMove){
-		"UnderTheRecord":     (*earlierMove).removeList,
-		"UnderTheMemberList": (*earlierMove).takeRecordBack,
+	const disksAreOld = "names a commit that no voter's disk has"
+	for name, test := range map[string]struct {
+		hide func(*earlierMove)
+		why  string
+	}{
+		"UnderTheRecord":     {(*earlierMove).removeList, disksAreOld},
+		"UnderTheMemberList": {(*earlierMove).takeRecordBack, disksAreOld},
+		"WithNeither":        {func(m *earlierMove) { m.removeList(); m.takeRecordBack() }, "left no member list"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := moveBeforeTheUpgrade(t, 3)
 			latest := m.object("owners/0")
-			hideTheOther(m)
+			test.hide(m)
 			m.switchTo(localtest.Binary(m), m.founders...)
-			m.waitForStatus(1, "names a commit that no voter's disk has")
+			m.waitForStatus(1, test.why)
 			m.wantText(m.cli(1, "recover", "--yes"), "bring back the others", "--from-disks")
 
 			m.swapWithOld(m.founders)

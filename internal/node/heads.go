@@ -81,6 +81,15 @@ func (h heads) Ask(ctx context.Context) error {
 	return h.layers.AskQuestion(ctx)
 }
 
+func (h heads) ReserveGroup(ctx context.Context, shard ids.Shard, lowest uint64) (uint64, error) {
+	h.comparison.Conclude(ctx)
+	return h.layers.ReserveGroup(ctx, shard, lowest)
+}
+
+func (h heads) LatestGroup(ctx context.Context, shard ids.Shard) (uint64, error) {
+	return h.layers.LatestGroup(ctx, shard)
+}
+
 func (h heads) Ship(shard ids.Shard) {
 	if leader := h.question.leader(shard); leader != nil {
 		leader.Ask()
@@ -101,11 +110,15 @@ func (h heads) RecordedCommit(ctx context.Context, shard ids.Shard) (*raft.Commi
 	if err != nil || !found {
 		return nil, err
 	}
-	listed, err := h.layers.LastListedChange(ctx, shard)
+	listed, knowsMembers, err := h.layers.LastListedChange(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
-	return &raft.Commit{Key: schema.EpochKey(record.Epoch), Shows: record.ShownBy, Listed: listed}, nil
+	answeredNoMore := record.Final || record.Complete
+	return &raft.Commit{
+		Key: schema.EpochKey(record.Epoch), Shows: record.ShownBy, Listed: listed,
+		MayHideMove: !knowsMembers && !answeredNoMore,
+	}, nil
 }
 
 // A storedHead implements raft.StoredHead.

@@ -19,6 +19,8 @@ type Archive interface {
 	ReadHead(ctx context.Context, shard ids.Shard) (StoredHead, error)
 	// Ask writes a new question, to which every leader responds by shipping an entry (G3).
 	Ask(ctx context.Context) error
+	// ReserveGroup returns a number for a shard's next group, from lowest on. It is above all that it has returned before.
+	ReserveGroup(ctx context.Context, shard ids.Shard, lowest uint64) (uint64, error)
 	// Ship has this node's leader of a shard ship its log soon. It does not block.
 	Ship(shard ids.Shard)
 	// Ships reports whether this node leads a shard, and has not found its head taken by another.
@@ -29,6 +31,8 @@ type Archive interface {
 	// Founded reports whether a shard has ever served. Such a shard is not founded again, however
 	// empty the disks are.
 	Founded(ctx context.Context, shard ids.Shard) (bool, error)
+	// LatestGroup returns the last result of ReserveGroup, or 0.
+	LatestGroup(ctx context.Context, shard ids.Shard) (uint64, error)
 	// RecordedCommit returns the commit that the shard's ownership record names, or nil if this
 	// cluster has written no record that can be read.
 	RecordedCommit(ctx context.Context, shard ids.Shard) (*Commit, error)
@@ -58,6 +62,8 @@ type Commit struct {
 	// Listed is the last change of members that an earlier format has noted in the bucket, or zero.
 	// It may be later than the commit, so a disk needs both.
 	Listed engine.Position
+	// MayHideMove says that the shard may have moved and answered calls since, with no trace in the bucket.
+	MayHideMove bool
 }
 
 func (e *Engine) readHead(ctx context.Context, shard ids.Shard) (StoredHead, error) {

@@ -24,12 +24,14 @@ type testBucket struct {
 	mu     sync.Mutex
 	heads  map[ids.Shard]testHead
 	writes int
+	groups map[ids.Shard]uint64
 
 	wanted  atomic.Int64 // rises whenever the leaders must ship
 	claims  atomic.Int64
 	founded sync.Map
 	// recorded is the value of the row k that the ownership record names. With none, there is no record.
 	recorded atomic.Pointer[string]
+	unlisted atomic.Bool // that record may hide a move
 
 	down        atomic.Bool
 	eager       atomic.Bool // leaders ship all the time
@@ -125,7 +127,27 @@ func (a testArchive) RecordedCommit(context.Context, ids.Shard) (*Commit, error)
 	if recorded == nil {
 		return nil, a.reach()
 	}
-	return &Commit{Key: []byte("k"), Shows: func(value []byte) bool { return string(value) == *recorded }}, a.reach()
+	shows := func(value []byte) bool { return string(value) == *recorded }
+	return &Commit{Key: []byte("k"), Shows: shows, MayHideMove: a.unlisted.Load()}, a.reach()
+}
+
+func (a testArchive) ReserveGroup(_ context.Context, shard ids.Shard, lowest uint64) (uint64, error) {
+	if err := a.reach(); err != nil {
+		return 0, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.groups == nil {
+		a.groups = map[ids.Shard]uint64{}
+	}
+	a.groups[shard] = max(a.groups[shard]+1, lowest)
+	return a.groups[shard], nil
+}
+
+func (a testArchive) LatestGroup(_ context.Context, shard ids.Shard) (uint64, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.groups[shard], a.reach()
 }
 
 func (h testHead) Head() cluster.Head     { return h.head }

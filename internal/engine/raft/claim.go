@@ -41,6 +41,11 @@ func (e *Engine) claim(ctx context.Context, shard ids.Shard, head StoredHead, pr
 	if err != nil {
 		return err
 	}
+	group, err := e.reserveGroup(ctx, shard, claim.Head.Group)
+	if err != nil {
+		return err
+	}
+	claim = claim.InGroup(group)
 	if err := e.writeClaim(ctx, shard, head, claim); err != nil {
 		return err
 	}
@@ -77,6 +82,18 @@ func (e *Engine) question(ctx context.Context, shard ids.Shard, head StoredHead)
 	return nil
 }
 
+// reserveGroup returns a number that no other claim has had. If the head has gone back, an absent disk
+// may be of a later group than anything in reach shows. It must not pass for the new group's, or outrank that.
+func (e *Engine) reserveGroup(ctx context.Context, shard ids.Shard, lowest uint64) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
+	defer cancel()
+	group, err := e.opts.Archive.ReserveGroup(ctx, shard, lowest)
+	if err != nil {
+		return 0, bucketError{fmt.Errorf("claiming the shard's head in the bucket: %w", err)}
+	}
+	return group, nil
+}
+
 func (e *Engine) writeClaim(ctx context.Context, shard ids.Shard, head StoredHead, claim cluster.Claim) error {
 	writing, cancel := context.WithTimeout(ctx, bucketTimeout)
 	defer cancel()
@@ -88,7 +105,7 @@ func (e *Engine) writeClaim(ctx context.Context, shard ids.Shard, head StoredHea
 	if readErr != nil || now.Version() == head.Version() {
 		return bucketError{fmt.Errorf("claiming the shard's head in the bucket: %w", err)}
 	}
-	// The reply may have been lost. A rival's claim of the same group and runs has the same pass.
+	// The reply may have been lost.
 	if landed := now.Claimed(); landed.Head.Group == claim.Head.Group && maps.Equal(landed.Runs, claim.Runs) {
 		return nil
 	}

@@ -129,6 +129,8 @@ type quorumConfirmation struct {
 	Members cluster.Members
 	// Welcome says that the asking replica is new: no run of it has yet spoken to any leader.
 	Welcome bool `json:",omitempty"`
+	// KeptSince is that of the leader's pass, in case the asking replica begins the group's first epoch.
+	KeptSince uint64 `json:",omitempty"`
 }
 
 // A confirmationProgress is how far a quorum confirmation has got. It lasts for one stay at the
@@ -155,7 +157,7 @@ func (k *supervisor) askQuorum(ctx context.Context, progress *confirmationProgre
 				case k.removed():
 					return cluster.Pass{}, errors.New("the member list has changed")
 				case v.Welcome || progress.first != 0 && v.Term > progress.first:
-					return cluster.Pass{Term: v.Term, Floor: cluster.Position{Term: v.Term}}, nil
+					return cluster.Pass{Term: v.Term, Floor: cluster.Position{Term: v.Term}, KeptSince: v.KeptSince}, nil
 				}
 				err = errors.New("the leader has not changed")
 				if progress.first == 0 {
@@ -193,7 +195,7 @@ func (r *replica) confirmQuorum(asker, resign uint64) (quorumConfirmation, error
 	if _, err := s.do(barrier); err != nil {
 		return quorumConfirmation{}, err
 	}
-	return quorumConfirmation{s.term, r.log.Members(), r.welcome(asker, s.term)}, nil
+	return quorumConfirmation{s.term, r.log.Members(), r.welcome(asker, s.term), r.pass.KeptSince}, nil
 }
 
 // welcome reports whether this leader added the replica, and returns true only once for it. The

@@ -123,3 +123,40 @@ func TestOnlyTheLatestReplicasThatLoadsHaveReplacedAreKept(t *testing.T) {
 		t.Errorf("the node has kept %v (%v), and should have deleted only the oldest", kept, err)
 	}
 }
+
+// Nothing but the bucket's count of groups is left to show that the first start has happened.
+func TestAGroupsNumberIsNotUsedAgainAfterTheHeadHasGoneBack(t *testing.T) {
+	t.Parallel()
+	for name, loads := range map[string]bool{"cold starts": false, "recoveries": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, 1, 1)
+			n := c.nodes[0]
+			rollBack := c.foundAndBackUp()
+			stale := c.bucket.get(0)
+			var last uint64
+			for range 2 {
+				rollBack()
+				c.bucket.set(stale)
+				if loads {
+					n.wipe()
+				}
+				n.start()
+				if loads {
+					c.recover()
+				}
+				c.writeShipped(0, "k", "new")
+				n.stop()
+				group := c.bucket.get(0).head.Group
+				if group <= last {
+					t.Fatalf("group %d follows group %d", group, last)
+				}
+				last = group
+			}
+			rollBack()
+			c.bucket.set(testHead{})
+			n.start()
+			n.wantStalled("has started again since")
+		})
+	}
+}

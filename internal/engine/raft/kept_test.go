@@ -78,19 +78,29 @@ func TestProcessesVouchForTheLogsThatTheyHaveKept(t *testing.T) {
 			c.start(c.nodes...)
 		}},
 	} {
-		c.write(0, "k", event.name)
-		c.awaitKeepers()
-		before, _ := c.begin()
-		event.do()
-		c.awaitKeepers() // A replica that passes the gate later could depose the leader in its first epoch.
-		after, _ := c.begin()
-		want := uint64(0)
-		if event.kept {
-			want = before.ColdStart()
-		}
-		if after.ColdStart() == before.ColdStart() || after.KeptSince() != want {
-			t.Fatalf("after %s, cold start %d follows %d, and KeptSince is %d", event.name, after.ColdStart(), before.ColdStart(), after.KeptSince())
-		}
+		// A busy machine can make a claim fail. The next one must not vouch (G11), and the event is then repeated.
+		c.eventually(func() error {
+			c.writeShipped(0, "k", "shipped")
+			c.write(0, "k", event.name)
+			c.awaitKeepers()
+			before, _ := c.begin()
+			claims := c.bucket.claims.Load()
+			event.do()
+			c.awaitKeepers() // A replica that passes the gate later could depose the leader in its first epoch.
+			after, _ := c.begin()
+			claims = c.bucket.claims.Load() - claims
+			want := uint64(0)
+			if event.kept && claims == 1 {
+				want = before.ColdStart()
+			}
+			if after.ColdStart() == before.ColdStart() || after.KeptSince() != want {
+				t.Fatalf("after %s, cold start %d follows %d, and KeptSince is %d", event.name, after.ColdStart(), before.ColdStart(), after.KeptSince())
+			}
+			if event.kept && claims != 1 {
+				return fmt.Errorf("after %s, the shard has needed %d claims", event.name, claims)
+			}
+			return nil
+		})
 		c.want(0, "k", event.name)
 	}
 }

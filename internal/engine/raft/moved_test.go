@@ -5,11 +5,9 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // drain orders a drain of the node, and returns the shards that it still has.
@@ -210,13 +208,10 @@ func TestRowsWithTheRecordedCommitLetAShardStart(t *testing.T) {
 // ownership record is from before the move.
 func TestOldDisksStartNoSecondHistoryWithoutAStoredList(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "no-stored-list")
 	c := newCluster(t, 1, 1, 1)
 	a := c.nodes[0]
 	a.start()
 	c.write(0, "k", "old")
-	before, _ := c.begin()
-	coldStart := before.ColdStart()
 	a.stop()
 	rollBack := a.backUp()
 	a.start()
@@ -226,15 +221,11 @@ func TestOldDisksStartNoSecondHistoryWithoutAStoredList(t *testing.T) {
 	rollBack()
 	c.bucket.set(testHead{})
 	c.bucket.recorded.Store(new("old"))
+	c.bucket.unlisted.Store(true)
 
 	a.start()
-	after, _ := c.begin()
-	if after.ColdStart() == coldStart {
-		t.Error("the start was not cold, so the catalog would not check the bucket, and would go on deleting")
-	}
-	if got := c.read(0, "k"); got != "acknowledged" {
-		bug.Errorf("the shard has started with k=%q", got)
-	}
+	a.wantStalled("may have moved")
+	c.wantNoLeader()
 }
 
 // wantSilent checks that a recovery would ask the operator about exactly these nodes.
@@ -261,7 +252,7 @@ func TestAShardMovesFromAFullDiskThatCannotShip(t *testing.T) {
 }
 
 // The head lacks the promotion, so its only voter could start alone without the other's word.
-func TestAVoterThatHasGoneBackWaitsBesideANewOneThatHasNot(t *testing.T) {
+func TestAVoterThatHasGoneBackFollowsANewOneThatHasNot(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1, 1)
 	voter := c.nodes[0]
@@ -283,11 +274,9 @@ func TestAVoterThatHasGoneBackWaitsBesideANewOneThatHasNot(t *testing.T) {
 	joiner.start()
 	c.config.Join = []string{joiner.url}
 	joiner.awaitState(cluster.Waiting)
-	c.tuning.recoveryWait = 5 * time.Second
 	voter.start()
-	voter.wantStalled("was committed")
-	c.recover()
-	c.want(0, "k", "old")
+	c.want(0, "k", "early")
+	voter.awaitRow("k", "early")
 }
 
 // removeWhileDown has a voter commit k=acknowledged, and then be replaced while it is down. All nodes

@@ -273,8 +273,8 @@ func TestTheLaterOfTwoRecoveriesHolds(t *testing.T) {
 }
 
 // The head lacks the third voter's promotion, and one of its two voters loses its disk. The other is no
-// majority of those (G2), and an early commit could have been on the lost disk and the third alone.
-func TestADiskThatIsLostBeforeAPromotionIsShippedNeedsOneRecovery(t *testing.T) {
+// majority of those, but it is one of the three, together with the new voter (G2).
+func TestADiskThatIsLostBeforeAPromotionIsShippedNeedsNoOperator(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	lost, second, third := c.nodes[0], c.nodes[1], c.nodes[2]
@@ -287,17 +287,15 @@ func TestADiskThatIsLostBeforeAPromotionIsShippedNeedsOneRecovery(t *testing.T) 
 	c.bucket.down.Store(true)
 	third.start()
 	c.awaitBalance(3)
+	c.isolate(raftPath, second)
 	c.write(0, "early", "acknowledged")
-	second.awaitRow("early", "acknowledged")
+	third.awaitRow("early", "acknowledged")
 	c.stop(c.nodes...)
 	c.bucket.down.Store(false)
 	c.awaitShippedVoters(lost, second)
 	lost.wipe()
+	c.isolate("")
 	c.start(c.nodes...)
-	second.wantStalled("most replicas have lost their logs")
-	if c.recover() {
-		t.Error("the shard was loaded")
-	}
 	c.want(0, "early", "acknowledged")
 	lost.wantRebuilt("shipped")
 }

@@ -47,7 +47,7 @@ func (k *supervisor) pollVoters(ctx context.Context, view cluster.View, since ti
 	}
 	if view.Cold(k.shard) {
 		// The record is read after the view was taken, because the voters may have gone on until then.
-		if err := k.e.checkRecord(ctx, k.shard); err != nil {
+		if err := k.e.checkPast(ctx, k.shard, cluster.Group(view.ColdStartTerm(k.shard))); err != nil {
 			return cluster.Pass{}, err
 		}
 		pass.Term = max(pass.Term, view.ColdStartTerm(k.shard))
@@ -93,14 +93,44 @@ func (k *supervisor) askBucket(ctx context.Context) (served bool, err error) {
 // A recordCheck is a node's answer to whether its disk has the commit that the ownership record names.
 type recordCheck struct{ RecordAhead bool }
 
-// checkRecord returns nil if some voter has the commit that the ownership record names. That was
-// committed before the record was written, so otherwise the shard has gone on without these disks.
-func (e *Engine) checkRecord(ctx context.Context, shard ids.Shard) error {
+// checkPast returns nil unless the bucket shows that the shard may have gone on without the disks in reach.
+// They would begin this group.
+func (e *Engine) checkPast(ctx context.Context, shard ids.Shard, group uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, bucketTimeout)
 	defer cancel()
-	own, err := e.lookForRecord(ctx, shard)
+	commit, err := e.opts.Archive.RecordedCommit(ctx, shard)
 	if err != nil {
 		return fmt.Errorf("reading the shard's ownership record: %w", err)
+	}
+	if commit == nil {
+		return e.checkGroupIsNew(ctx, shard, group)
+	}
+	if err := e.checkRecord(ctx, shard, *commit); err != nil {
+		return err
+	}
+	if commit.MayHideMove {
+		return cluster.ErrMayHaveMoved
+	}
+	return nil
+}
+
+func (e *Engine) checkGroupIsNew(ctx context.Context, shard ids.Shard, group uint64) error {
+	latest, err := e.opts.Archive.LatestGroup(ctx, shard)
+	if err != nil {
+		return fmt.Errorf("reading the shard's count of groups: %w", err)
+	}
+	if group <= latest {
+		return cluster.ErrGroupUsed
+	}
+	return nil
+}
+
+// checkRecord returns nil if some voter has the commit that the ownership record names. That was
+// committed before the record was written, so otherwise the shard has gone on without these disks.
+func (e *Engine) checkRecord(ctx context.Context, shard ids.Shard, commit Commit) error {
+	own, err := e.lookFor(shard, commit)
+	if err != nil {
+		return fmt.Errorf("looking for the commit that the shard's ownership record names: %w", err)
 	}
 	if !own.RecordAhead {
 		return nil
@@ -123,11 +153,15 @@ func (e *Engine) lookForRecord(ctx context.Context, shard ids.Shard) (recordChec
 	if err != nil || commit == nil {
 		return recordCheck{}, err
 	}
+	return e.lookFor(shard, *commit)
+}
+
+func (e *Engine) lookFor(shard ids.Shard, commit Commit) (recordCheck, error) {
 	d := e.usableDisk(shard)
 	if d == nil {
 		return recordCheck{RecordAhead: true}, nil
 	}
-	found, err := d.has(*commit)
+	found, err := d.has(commit)
 	return recordCheck{RecordAhead: !found}, err
 }
 

@@ -201,12 +201,26 @@ func TestANodeTakesOnlySomeRebuildsAtATime(t *testing.T) {
 	c.awaitBalance(3)
 	n := c.nodes[0]
 	n.stop()
+	var missed []uint64 // for each shard, an entry that the node lacks
+	for id := range ids.Shard(shards) {
+		missed = append(missed, max(c.nodes[1].hosted(id).Log.Index, c.nodes[2].hosted(id).Log.Index)+1)
+	}
 	for i := range 30 {
 		for id := range ids.Shard(shards) {
 			c.write(id, fmt.Sprint("k", i), noise(100<<10))
 		}
 		time.Sleep(tick / 2) // lets the log be cut
 	}
+	c.eventually(func() error {
+		for _, other := range c.up() {
+			for id, index := range missed {
+				if r := other.engine.Load().running(ids.Shard(id)); r == nil || r.log.TermAt(index) != 0 {
+					return fmt.Errorf("%s has not cut the log of shard %d", other.url, id)
+				}
+			}
+		}
+		return nil
+	})
 	n.start()
 	c.eventually(func() error {
 		for id := range ids.Shard(shards) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -280,6 +281,58 @@ func TestARecoveryStartsOverIfTheHeadChanges(t *testing.T) {
 			c.recover()
 			c.want(0, "k", "late")
 		})
+	}
+}
+
+// The nodes crash when two of them have loaded the head, and the third has only begun. A late write then lands,
+// so the rows that they have left must not be used.
+func TestACrashDuringALoadChangesNothing(t *testing.T) {
+	t.Parallel()
+	c := ticketsOnly(t, 3)
+	earlier := c.bucket.get(0)
+	c.writeShipped(0, "k", "late")
+	c.stop(c.nodes...)
+	late := c.bucket.get(0)
+	c.bucket.set(earlier)
+	for _, n := range c.nodes {
+		n.wipe()
+	}
+	var loads atomic.Int32
+	c.bucket.beforeLoad.Store(new(func() error {
+		if loads.Add(1) != 3 {
+			return nil
+		}
+		for len(c.up()) > 0 {
+			time.Sleep(tick)
+		}
+		return errors.New("the node has crashed")
+	}))
+	c.start(c.nodes...)
+	c.nodes[0].wantStalled("have lost their logs")
+	_, err := c.nodes[0].engine.Load().beginRecovery(t.Context(), Order{})
+	c.must(err)
+	c.eventually(func() error {
+		if loads.Load() < 3 {
+			return errors.New("some load has not begun")
+		}
+		ended := slices.DeleteFunc(c.up(), func(n *testNode) bool {
+			return n.engine.Load().supervisor(0).load(t.Context(), earlier.Version()).Run == 0
+		})
+		if len(ended) < 2 {
+			return errors.New("two loads have yet to end")
+		}
+		return nil
+	})
+	c.stop(c.nodes...)
+	if c.bucket.get(0).version != earlier.version {
+		t.Fatal("the head was claimed before all had loaded it")
+	}
+	c.bucket.set(late)
+	c.start(c.nodes...)
+	c.nodes[0].wantStalled("have lost their logs")
+	c.recover()
+	for _, n := range c.nodes {
+		n.awaitRow("k", "late")
 	}
 }
 

@@ -217,6 +217,29 @@ func TestVotersChangeOnlyOnceWhileTheBucketIsDown(t *testing.T) {
 	c.want(0, "k", "new")
 }
 
+// The shard needs the new voter for a majority, and the head does not have it.
+func TestACrashBeforeAPromotionIsShippedNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	for name, founders := range map[string]int{"the only replica moves": 1, "a dead replica is replaced": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := ticketsOnly(t, founders)
+			c.bucket.down.Store(true)
+			joiner := c.addNode()
+			joiner.start()
+			c.nodes[0].drain()
+			c.awaitBalance(founders + 1)
+			c.write(0, "k", "early")
+			c.stop(c.nodes...)
+			c.bucket.down.Store(false)
+			c.awaitShippedVoters(c.others(joiner)...)
+			c.start(c.nodes[founders/3:]...)
+			c.want(0, "k", "early")
+			c.writeShipped(0, "k", "later")
+		})
+	}
+}
+
 // Each disk is as a crash leaves it after one step of a rebuild. The power then fails everywhere.
 func TestACrashDuringARebuildLosesNothing(t *testing.T) {
 	t.Parallel()

@@ -29,8 +29,40 @@ func (sh regroupShape) enoughConsent(s *regroup, listed set) bool {
 	if is("emptyDiskCannotConsent") {
 		listed = sound
 	}
+	sound &^= sh.stranded(s, listed)
 	needsAll := sh.admitsOthers(s.head) && sh.mustDoubt(s, listed) && !is("majorityDespiteOthers")
-	return sound.majorityOf(voters) && (voters&^listed == 0 || !needsAll)
+	enough, all := sound.majorityOf(voters), voters
+	for i := range sh.nodes { // Any node may tell of a change of voters that the head lacks.
+		r := &s.nodes[i]
+		if s.lacksChangeOf(r.rows) {
+			enough = enough || sound.majorityOf(r.voters())
+		}
+		if listed.has(i) && s.lacksChangeOf(r.log) && !is("othersIgnoreTheNewVoter") {
+			all |= r.log.end().voters
+		}
+	}
+	return enough && (all&^listed == 0 || !needsAll)
+}
+
+// stranded returns the listed nodes that cannot stand, and whose logs are ahead of all that can.
+func (sh regroupShape) stranded(s *regroup, listed set) (found set) {
+	var best position
+	for i := range sh.nodes {
+		if r := &s.nodes[i]; listed.has(i) && r.counts(i) {
+			best = max(best, r.log.position())
+		}
+	}
+	for i := range sh.nodes {
+		if listed.has(i) && s.nodes[i].log.position() > best && !is("strandedLogCounts") {
+			found |= one(i)
+		}
+	}
+	return found
+}
+
+// lacksChangeOf reports whether a log's last change of voters is beyond the head.
+func (s *regroup) lacksChangeOf(l log) bool {
+	return l.group() >= s.head.group() && l.end().lastChange > s.head.length()
 }
 
 // mayPin reports whether a leader may decide an early pin, given the part of its log that is shipped.

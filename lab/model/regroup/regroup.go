@@ -398,9 +398,12 @@ func (sh regroupShape) mayClaim(s *regroup, listed set) bool {
 		needed = s.head.position()
 	}
 	for i := range sh.nodes {
-		if r := &s.nodes[i]; (listed & voters).has(i) && r.counts(i) {
+		if r := &s.nodes[i]; listed.has(i) && r.setsFloor(i, voters) {
 			best, needed = max(best, r.log.position()), max(needed, r.reported())
 		}
+	}
+	if is("listsOnlyTheHeadsVoters") && listed&^voters != 0 {
+		return false
 	}
 	return listed.majorityOf(voters) && best >= needed && sh.enoughConsent(s, listed) &&
 		(listed == sh.all() || !sh.allAnswer && !is("waitsForAllVoters"))
@@ -408,6 +411,11 @@ func (sh regroupShape) mayClaim(s *regroup, listed set) bool {
 
 // counts reports whether node i's log may set a floor, or count as kept. It must be able to stand.
 func (r *replica) counts(i int) bool { return r.voters().has(i) || is("floorFromANonVoter") }
+
+// setsFloor also holds for a voter whose promotion the head lacks.
+func (r *replica) setsFloor(i int, ofHead set) bool {
+	return r.counts(i) && (ofHead.has(i) || !is("newVoterSetsNoFloor"))
+}
 
 func (r *replica) reported() position {
 	if is("floorIgnoresRows") {
@@ -467,7 +475,7 @@ func (sh regroupShape) join(s regroup, i int, offer step[regroup]) {
 			if c.loads {
 				to.log, to.rows, to.term = c.head, c.head, firstTerm(g)
 			}
-			if c.head.end().voters.has(i) && to.counts(i) && !is("floorIsOnlyTheHead") {
+			if to.setsFloor(i, c.head.end().voters) && !is("floorIsOnlyTheHead") {
 				c.floor = max(c.floor, to.reported())
 			}
 		}

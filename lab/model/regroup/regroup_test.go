@@ -9,6 +9,7 @@ import (
 
 var (
 	replacement = []set{0b0111, 0b1111, 0b1011}
+	growth      = []set{0b001, 0b011, 0b111}
 	shrinking   = []set{0b111, 0b110, 0b100}
 )
 
@@ -67,6 +68,12 @@ var models = map[string]func() Result{
 	"wokenNoTicket": woken(regroupShape{faults: 1, holds: true, allowStale: true, noTicket: true}),
 	"lateNoTicket":  besideDead(regroupShape{holds: true, noTicket: true}),
 	"oldAndExact":   besideDead(regroupShape{holds: true, exact: true}),
+
+	"grow":        decided(regroupShape{nodes: 2, faults: 1, lists: growth[:2], exact: true}, plain).check,
+	"growEmpty":   decided(regroupShape{nodes: 3, recoverOn: 0b111, faults: 2, badDisks: 1, lists: growth[1:], exact: true}, emptied).check,
+	"growOld":     decided(regroupShape{nodes: 3, recoverOn: 0b111, faults: 2, badDisks: 2, lists: growth}, plain).check,
+	"growOthers":  decided(regroupShape{nodes: 3, recoverOn: 0b111, faults: 2, badDisks: 1, lists: growth[1:], holds: true, noTicket: true}, forgiving).check,
+	"shrinkEmpty": decided(regroupShape{nodes: 3, recoverOn: 0b111, faults: 2, badDisks: 2, lists: shrinking, exact: true}, emptied).check,
 
 	"duel": checkDuel,
 
@@ -198,6 +205,17 @@ var cases = []struct{ model, variant, want string }{
 	{"othersAllAlive", "emptyDiskCannotConsent", "leak"},
 	{"oldIsNotEmpty", "", "commit lost"},
 
+	// G2 and G5, if the head lacks a change of voters.
+	{"grow", "", ""},
+	{"growEmpty", "", ""},
+	{"growOld", "", ""},
+	{"growOthers", "", ""},
+	{"shrinkEmpty", "", ""},
+	{"shrinkEmpty", "strandedLogCounts", "commit lost"},
+	{"grow", "listsOnlyTheHeadsVoters", "leak"},
+	{"growOthers", "othersIgnoreTheNewVoter", "lost hold"},
+	{"growOthers", "newVoterSetsNoFloor", "lost hold"},
+
 	// G18's fence.
 	{"fenceTwo", "", ""},
 	{"fenceThree", "", ""},
@@ -210,7 +228,7 @@ var large = flag.Bool("large", false, "also explore the shapes that take minutes
 // small has the shapes that take about a second or less.
 var small = []string{
 	"honest", "oneOldOfThree", "rowsAhead", "duel", "question", "loneLeader", "frozenReads",
-	"others", "othersSoundDisks", "empty",
+	"others", "othersSoundDisks", "empty", "grow",
 }
 
 func TestModels(t *testing.T) {

@@ -1,7 +1,7 @@
 package cluster
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
@@ -35,6 +35,8 @@ type Claim struct {
 	Head Head
 	// Runs has, by the ID of its replica, each run that may enter the group on this claim (G4).
 	Runs map[uint64]uint64
+	// Promoted has the node of a voter that the head lacks, by the ID of its replica.
+	Promoted map[uint64]string `json:",omitempty"`
 	// KeptSince is the previous group if the shard has certainly lost none of its commits, or else 0 (G11).
 	KeptSince uint64 `json:",omitempty"`
 	// Loaded is the position at which a recovery has loaded the rows of all the head's voters, or zero.
@@ -42,6 +44,21 @@ type Claim struct {
 	Loaded Position `json:",omitzero"`
 	// Pass is zero until all the runs have reported their logs (G5).
 	Pass Pass `json:",omitzero"`
+}
+
+// nodeOf returns the URL of a listed replica.
+func (c Claim) nodeOf(id uint64) string { return cmp.Or(c.Head.Members.Voters[id], c.Promoted[id]) }
+
+// InGroup returns the claim with a higher number for its group.
+func (c Claim) InGroup(group uint64) Claim {
+	c.Head.Group = group
+	if c.Loaded.Index > 0 {
+		term := FirstTerm(group)
+		c.Head.End.Term = term
+		c.Head.Members.Term = term
+		c.Head.Members = c.Head.Members.AsOf(term)
+	}
+	return c
 }
 
 // Group returns the latest group of a shard that any node in reach has heard of.
@@ -68,53 +85,11 @@ func (v View) Admitting(shard ids.Shard, run uint64) (latest Claim, id uint64) {
 	return latest, id
 }
 
-// A muster is the replicas that are ready to begin a group, out of some voters.
-type muster struct {
-	voters int
-	listed []Replica
-}
-
-// majority reports whether counts returns true for more than half of the voters. Exactly half is too
-// few, because the list may have been one longer or shorter when an entry was committed.
-func (m muster) majority(counts func(Replica) bool) bool {
-	counted := 0
-	for _, r := range m.listed {
-		if counts(r) {
-			counted++
-		}
-	}
-	return counted > m.voters/2
-}
-
-// floor returns the position that the group's first leader must have: the best of the bucket, the
-// logs and the rows (G5). It fails if no log reaches that.
-func (m muster) floor(shipped Position) (Position, error) {
-	var best, applied Position
-	for _, r := range m.listed {
-		// A floor that only a learner reaches would leave nobody to elect.
-		if r.usable() && !r.Learner {
-			best = later(best, r.Log)
-			applied = later(applied, r.Applied)
-		}
-	}
-	if best.Before(shipped) {
-		return best, stuck("the bucket has entry %d, but the best usable log ends at %d, so the disks in reach are old or empty; "+
-			"bring back the latest disks, or run `tidemark recover`", shipped.Index, best.Index)
-	}
-	if best.Index == 0 {
-		return best, ErrBlank
-	}
-	if best.Before(applied) {
-		return best, errCommitLost(applied.Index, best)
-	}
-	return best, nil
-}
-
 // Propose returns the claim that may be made on a head, or else what to wait for (G2). since is when
 // the caller began to wait.
 func (v View) Propose(shard ids.Shard, head Head, since time.Time) (Claim, error) {
-	consenting, absent := v.muster(shard, head.Members, since)
-	if !consenting.majority(Replica.full) {
+	consenting, absent := v.muster(shard, head, since)
+	if !consenting.hasEveryCommit() {
 		return Claim{}, orAbsent(ErrLogsLost, absent)
 	}
 	claim, err := v.propose(shard, head, consenting, absent)
@@ -132,34 +107,18 @@ func (v View) Propose(shard ids.Shard, head Head, since time.Time) (Claim, error
 	return claim, v.checkCommitted(shard, best)
 }
 
-// unseenGroups is how many numbers a recovery skips. If the head is gone or has gone back, an absent disk may
-// be of a later group than anything in reach shows. It must not pass for the new group's, or outrank that.
+// unseenGroups is how many numbers a recovery skips. The bucket's count of groups is what keeps a number from
+// being used twice. This is only slack for a rollback of the whole bucket, which the guarantees exclude.
 const unseenGroups = 1 << 10
 
 // ProposeOnOrder is Propose once an operator has vouched that the absent voters have stopped, and has
 // accepted the loss of early grants (G18).
 func (v View) ProposeOnOrder(shard ids.Shard, head Head) (Claim, error) {
-	consenting, absent := v.muster(shard, head.Members, time.Time{})
+	consenting, absent := v.muster(shard, head, time.Time{})
 	claim, err := v.propose(shard, head, consenting, absent)
 	claim.Head.Group += unseenGroups
 	claim.KeptSince = 0
 	return claim, err
-}
-
-// muster returns the voters that consent, and the nodes of those that may still have a log to offer.
-func (v View) muster(shard ids.Shard, members Members, since time.Time) (consenting muster, absent []string) {
-	consenting.voters = len(members.Voters)
-	for id, url := range members.Voters {
-		r := v.replica(shard, id, url)
-		holdsNothing := r.ID == 0 && v.answered(shard, url, since)
-		if r.Consents {
-			consenting.listed = append(consenting.listed, r)
-		} else if !holdsNothing {
-			absent = append(absent, url)
-		}
-	}
-	slices.Sort(absent)
-	return consenting, absent
 }
 
 // propose checks the conditions without which a claim could lose what is shipped.
@@ -167,15 +126,15 @@ func (v View) propose(shard ids.Shard, head Head, consenting muster, absent []st
 	if _, err := consenting.floor(head.End); err != nil {
 		return Claim{}, orAbsent(err, absent)
 	}
-	if !consenting.majority(func(Replica) bool { return true }) {
+	if !consenting.canRegroup() {
 		return Claim{}, orAbsent(ErrLogsLost, absent)
 	}
-	claim := Claim{Head: head, Runs: map[uint64]uint64{}}
+	claim := Claim{Head: head, Runs: map[uint64]uint64{}, Promoted: consenting.promoted}
 	claim.Head.Group = v.nextGroup(shard, head)
 	for _, r := range consenting.listed {
 		claim.Runs[r.ID] = r.Run
 	}
-	kept := consenting.majority(func(r Replica) bool { return r.KeptSince != 0 && r.KeptSince <= head.Group && !r.Learner })
+	kept := consenting.majority(consenting.voters, func(r Replica) bool { return r.KeptSince != 0 && r.KeptSince <= head.Group && !r.Learner })
 	if kept && head.ShippedSinceClaim() {
 		claim.KeptSince = head.Group
 	}
@@ -219,7 +178,7 @@ func (v View) PassFor(shard ids.Shard, claim Claim) (_ Pass, ready bool) {
 	}
 	var reported muster
 	for id, run := range claim.Runs {
-		r := v.replica(shard, id, head.Members.Voters[id])
+		r := v.replica(shard, id, claim.nodeOf(id))
 		if r.Run != run || r.Group != head.Group || !r.atGate() {
 			return Pass{}, false
 		}
@@ -257,7 +216,7 @@ func (v View) Homes(previous Members, placed map[ids.Shard]Members) (urls []stri
 // RunHasEnded reports whether a claim waits in vain for the report of one of its runs.
 func (v View) RunHasEnded(shard ids.Shard, claim Claim) bool {
 	for id, run := range claim.Runs {
-		if claim.Loaded.Index == 0 && v.replica(shard, id, claim.Head.Members.Voters[id]).Run != run {
+		if claim.Loaded.Index == 0 && v.replica(shard, id, claim.nodeOf(id)).Run != run {
 			return true
 		}
 	}

@@ -35,6 +35,7 @@ func TestWhoMayClaim(t *testing.T) {
 	led := changed(sound, func(r *Replica) { r.State, r.Consents = Running, false })
 	keeper := changed(sound, func(r *Replica) { r.KeptSince = 3 })
 	unaware := changed(sound, func(r *Replica) { r.Learner = true })
+	stranded := changed(unaware, func(r *Replica) { r.Log = beyondEnd })
 	rowsAhead := changed(old, func(r *Replica) { r.Applied = beyondEnd })
 	heardMore := changed(sound, func(r *Replica) { r.Group = 8 })
 	others := func(h *Head) { h.Others = true }
@@ -52,6 +53,7 @@ func TestWhoMayClaim(t *testing.T) {
 		{"rows ahead of every log", []Replica{sound, sound, rowsAhead}, nil, "entry 12 was committed"},
 		{"an empty disk", []Replica{sound, empty}, nil, "waiting for c"},
 		{"a disk that is being refilled", []Replica{sound, refilling, empty}, nil, "most replicas have lost their logs"},
+		{"a commit that only a removed replica has", []Replica{sound, stranded, empty}, nil, "most replicas have lost their logs"},
 		{"a later group was heard of", []Replica{sound, heardMore}, nil, "group 9"},
 		{"others need every voter", []Replica{sound, sound}, others, "waiting for c"},
 		{"of which one may be empty", []Replica{sound, sound, empty}, others, "group 5"},

@@ -27,6 +27,12 @@ var (
 	// ErrObjected keeps a copy of a cluster from deposing its original.
 	ErrObjected = stuck("another history of the shard owns the bucket: a leader that this node cannot reach is writing its log there; " +
 		"mend the network, or turn this cluster off if it is a copy")
+	// ErrMayHaveMoved keeps disks of format 8 or 9 from starting a second history (C3).
+	ErrMayHaveMoved = stuck("an earlier version has stopped uncleanly and left no member list, so these disks may be old, and the shard " +
+		"may have moved; start that version on the latest disks and stop it cleanly, or give those disks to `tidemark salvage --disk`")
+	// ErrGroupUsed keeps a shard whose head is gone from using a group's number again.
+	ErrGroupUsed = stuck("the shard's head in the bucket is gone or damaged, and the shard has started again since these disks were " +
+		"written, or has tried to; put the head back, or see `tidemark salvage --help`")
 	// ErrServedBefore keeps empty disks from founding a shard again.
 	ErrServedBefore = stuck("no replica has a usable log, but the shard has served before, and the bucket has no log of it; " +
 		"bring back one of its disks, or see `tidemark salvage --help`")
