@@ -26,9 +26,20 @@ number after the old disks' group, which the real history had used too.
 A recovery's claim now skips 1,024 numbers. Groups are only ever compared, and G3 asks only for a higher one, so the model is unchanged. Numbers taken from the clock would
 have no such limit, but a term has only 28 bits for them below those that replicas' IDs depend on.
 
+## Counting the groups
+
+That skip was a guess. Two recoveries from one old head took the same number, and so did an ordinary cold start, which skips nothing. The fact that was lacking is the highest number that any claim has taken.
+
+| Where to keep it | Verdict |
+|---|---|
+| An object for each number, as for blocks of serials | A claim that keeps failing would add one each second, and finding the highest takes a listing. |
+| The names of the log's objects | A group may ship nothing but heads, and old objects are trimmed. |
+| **One counter for each shard, replaced on condition** | Chosen. It adds a read and a write to each claim. |
+
+Disks with no head also wait if the counter shows a later start than theirs. The skip stays as slack, for a bucket that goes back as a whole.
+
 ## What is left
 
-- Disks that are more than 1,024 cold starts behind can still repeat a number. So can two recoveries from the same old state, if neither sees the other's head or disks.
-- A recovery counts as 1,025 cold starts, so the same holds for old disks from before an earlier recovery, if the head is gone too.
+- If the counter goes back with the head, and every disk in reach is as old, nothing is left that knows. The guarantees exclude that.
 - A replica that is damaged when it returns, and is still a member, is rebuilt without keeping its files.
 - No command reads the kept files. `salvage` should.

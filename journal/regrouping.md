@@ -41,7 +41,22 @@ A leader then asked for a change to be shipped only every 500 ms, so the head ha
 
 G2 demands it. An early commit may be on the lost disk and the third voter alone, and a claim counts only the head's voters. Counting a list that is only on disks would
 be a new protocol, with no model. Shipping each change at once narrows the window, and cannot close it. So the set-up was wrong: `awaitBalance` now waits for the head's voters too.
-`TestADiskThatIsLostBeforeAPromotionIsShippedNeedsOneRecovery` keeps the other case, in which one `recover` goes on from the disks.
+A test kept the other case, in which one `recover` went on from the disks.
+
+## A crash before a promotion is shipped
+
+That wait had a worse relative, with no disk lost. A claim listed only the head's voters, but the logs elect by the later list. If the only replica was moving, or a dead one was being replaced,
+the new voter's vote was needed, and it could get in only once there was a leader. While the bucket is down, that window stays open. The model had not shown it, because its claims could list any node.
+
+| Option | Verdict |
+|---|---|
+| Ship a promotion before it is proposed | Not built. A leader on a full disk ships nothing, and must still be able to move. |
+| List the new voter, but take no floor from it | `newVoterSetsNoFloor` loses a hold beside one old disk. |
+| Let others' holds wait only for the head's voters, as before | `othersIgnoreTheNewVoter` loses a hold in the same way. The code had that fault if the new voter was silent. |
+| **Count the new voter like any other, and take a majority of either list** | Chosen. Two lists that differ by one voter have overlapping majorities, so this also ends the wait above. |
+
+The new shape `shrinkEmpty` found an older fault. A removed voter counted as a copy, although no leader can get its last entries, so one empty disk lost an early commit (`strandedLogCounts`). It no longer counts if its log is ahead.
+A shard of two voters that loses a disk still needs `recover`, as does one whose new voter dies while the head has only one other.
 
 ## What it costs
 
@@ -58,6 +73,5 @@ One survivor of three is no majority, so `recover` loads the shard, and the earl
 - The time to load 20 million layers has not been measured.
 - The catalog still has `EnterEra`, which only the simulation and some tests call, and reserves still use `AwaitReplicas`.
 - Replies do not yet name their group (G19).
-- `no-stored-list` stays open: nothing in reach shows a move that an earlier version never recorded.
 - The `moved` and `kept` shapes of the model `gate` describe the stored lists and the vouching that the head has replaced.
 - The simulation has no Raft, so it runs neither claims nor loads. The engine's tests run both, in one process, and `test/recover_load_test.go` on real processes.

@@ -1,9 +1,9 @@
 # Old disks start a second history if a move has left no trace in the bucket
 
 - **Bugs:** no-stored-list
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestOldDisksStartNoSecondHistoryWithoutAStoredList` in `internal/engine/raft`
-- **Cost:** Loss of the commits since a move, if an earlier version made the move and wrote no ownership record afterwards, and this version first starts on disks from just before it.
+- **Cost:** A replicated cluster of format 8 or 9 must be stopped cleanly before its upgrade.
 - **Found by:** the reviewer of the fix for the outdated member list
 
 ## How it showed
@@ -21,6 +21,11 @@ A cold start was made to wait whenever the shard has an ownership record and no 
 
 A cold start now waits if [no disk has the commit that the record names](old-disks-started-under-a-later-ownership-record.md). That covers every move after which the shard wrote its record.
 
-## What is left
+## Why it stayed open at first
 No fix is possible for the rest. The old disks have the commit that the record names, so they and the bucket are exactly those of a cluster that crashed when the disks were copied, and never moved.
 That cluster must start by itself, and nothing in reach tells the two apart.
+
+## The fix
+It need not start by itself, since the guide asks for a clean stop before such an upgrade. With no head and no member list, a cold start now waits unless the record is final, or says that every answer waits for it.
+Nothing was acknowledged after such a record, so a move that it hides has nothing to lose. That also spares single nodes, whose wait had ruled out the first try.
+After a crash, the operator starts and stops the earlier version once more, or vouches for the disks with `salvage --disk`.
