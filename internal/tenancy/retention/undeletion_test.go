@@ -69,7 +69,7 @@ func TestADeletionWithNoCountNeverUndoesAnUndeletion(t *testing.T) {
 	must(n.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: s.Id}))
 	wantRefusal := func(req *api.DeleteSnapshotRequest) {
 		t.Helper()
-		if _, err := n.DeleteSnapshot(ctx, req); api.ReasonOf(err) != api.SnapshotUndeleted {
+		if _, err := n.DeleteSnapshot(ctx, req); api.ReasonOf(shard.Explain(err)) != api.SnapshotUndeleted {
 			t.Fatalf("{%v} gave %v", req, err)
 		}
 	}

@@ -108,7 +108,7 @@ func (w *Worker) Expire(ctx context.Context, after expiry.Position) (_ expiry.Po
 func (w *Worker) keepApplyingRules(ctx context.Context) {
 	// The first pass comes early, or a shard that often changes its leader would never have one.
 	for interval := w.Interval / 10; clock.Sleep(ctx, interval); {
-		cluster := &timedCluster{Cluster: w.Cluster}
+		cluster := &timedCluster{Cluster: newPatientCluster(w.Cluster)}
 		w.note(ctx, &w.failures[1], w.applyRules(ctx, cluster))
 		interval = max(w.Interval, min(pauseFactor*cluster.listed, longestInterval))
 	}

@@ -41,3 +41,34 @@ func TestAStallDoesNotLengthenThePauseAfterAPass(t *testing.T) {
 		})
 	}
 }
+
+// No two calls in a row succeed, as if the store lost every other reply. The second shard is down for good.
+func TestARuleIsAppliedAlthoughEveryOtherCallFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 2)
+		must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{}))
+		c.pass(48 * time.Hour)
+		c.setRule(&api.RetentionRule{OlderThanMs: 1000})
+		fails := false
+		c.around = func(to *testNode, _ string, call func() error) error {
+			if to != c.nodes[0] {
+				return errDown
+			}
+			if fails = !fails; fails {
+				return errDown
+			}
+			return call()
+		}
+		for _, n := range c.nodes {
+			w := c.worker(n, DefaultSizes)
+			w.Interval = time.Minute
+			w.Log = slog.New(slog.DiscardHandler)
+			ctx, cancel := context.WithTimeout(t.Context(), w.Interval/10+2*retryFor)
+			w.keepApplyingRules(ctx)
+			cancel()
+		}
+		if len(c.live()) != 0 {
+			t.Error("one pass has not deleted the snapshot")
+		}
+	})
+}

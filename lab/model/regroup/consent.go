@@ -34,10 +34,10 @@ func (sh regroupShape) enoughConsent(s *regroup, listed set) bool {
 	enough, all := sound.majorityOf(voters), voters
 	for i := range sh.nodes { // Any node may tell of a change of voters that the head lacks.
 		r := &s.nodes[i]
-		if s.lacksChangeOf(r.rows) {
+		if s.head.lacksChangeOf(r.rows) {
 			enough = enough || sound.majorityOf(r.voters())
 		}
-		if listed.has(i) && s.lacksChangeOf(r.log) && !is("othersIgnoreTheNewVoter") {
+		if listed.has(i) && s.head.lacksChangeOf(r.log) && !is("othersIgnoreTheNewVoter") {
 			all |= r.log.end().voters
 		}
 	}
@@ -60,9 +60,9 @@ func (sh regroupShape) stranded(s *regroup, listed set) (found set) {
 	return found
 }
 
-// lacksChangeOf reports whether a log's last change of voters is beyond the head.
-func (s *regroup) lacksChangeOf(l log) bool {
-	return l.group() >= s.head.group() && l.end().lastChange > s.head.length()
+// lacksChangeOf reports whether another log's last change of voters is beyond this one's end.
+func (l log) lacksChangeOf(other log) bool {
+	return other.group() >= l.group() && other.end().lastChange > l.length()
 }
 
 // mayPin reports whether a leader may decide an early pin, given the part of its log that is shipped.

@@ -398,7 +398,7 @@ func (sh regroupShape) mayClaim(s *regroup, listed set) bool {
 		needed = s.head.position()
 	}
 	for i := range sh.nodes {
-		if r := &s.nodes[i]; listed.has(i) && r.setsFloor(i, voters) {
+		if r := &s.nodes[i]; listed.has(i) && r.setsFloor(i, s.head) {
 			best, needed = max(best, r.log.position()), max(needed, r.reported())
 		}
 	}
@@ -413,8 +413,9 @@ func (sh regroupShape) mayClaim(s *regroup, listed set) bool {
 func (r *replica) counts(i int) bool { return r.voters().has(i) || is("floorFromANonVoter") }
 
 // setsFloor also holds for a voter whose promotion the head lacks.
-func (r *replica) setsFloor(i int, ofHead set) bool {
-	return r.counts(i) && (ofHead.has(i) || !is("newVoterSetsNoFloor"))
+func (r *replica) setsFloor(i int, head log) bool {
+	promoted := head.lacksChangeOf(r.rows) && !is("newVoterSetsNoFloor")
+	return r.counts(i) && (head.end().voters.has(i) || promoted)
 }
 
 func (r *replica) reported() position {
@@ -475,7 +476,7 @@ func (sh regroupShape) join(s regroup, i int, offer step[regroup]) {
 			if c.loads {
 				to.log, to.rows, to.term = c.head, c.head, firstTerm(g)
 			}
-			if to.setsFloor(i, c.head.end().voters) && !is("floorIsOnlyTheHead") {
+			if to.setsFloor(i, c.head) && !is("floorIsOnlyTheHead") {
 				c.floor = max(c.floor, to.reported())
 			}
 		}
