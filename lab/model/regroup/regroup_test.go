@@ -72,7 +72,7 @@ var models = map[string]func() Result{
 	"grow":        decided(regroupShape{nodes: 2, faults: 1, lists: growth[:2], exact: true}, plain).check,
 	"growEmpty":   decided(regroupShape{nodes: 3, recoverOn: 0b111, faults: 2, badDisks: 1, lists: growth[1:], exact: true}, emptied).check,
 	"growOld":     decided(regroupShape{nodes: 3, recoverOn: 0b111, faults: 2, badDisks: 2, lists: growth}, plain).check,
-	"growOthers":  decided(regroupShape{nodes: 3, recoverOn: 0b111, faults: 2, badDisks: 1, lists: growth[1:], holds: true, noTicket: true}, forgiving).check,
+	"growOthers":  decided(regroupShape{nodes: 3, recoverOn: 0b111, faults: 2, badDisks: 1, lists: growth[1:], holds: true, noTicket: true, exact: true}, forgiving).check,
 	"shrinkEmpty": decided(regroupShape{nodes: 3, recoverOn: 0b111, faults: 2, badDisks: 2, lists: shrinking, exact: true}, emptied).check,
 
 	"duel": checkDuel,
@@ -213,8 +213,8 @@ var cases = []struct{ model, variant, want string }{
 	{"shrinkEmpty", "", ""},
 	{"shrinkEmpty", "strandedLogCounts", "commit lost"},
 	{"grow", "listsOnlyTheHeadsVoters", "leak"},
-	{"growOthers", "othersIgnoreTheNewVoter", "lost hold"},
-	{"growOthers", "newVoterSetsNoFloor", "lost hold"},
+	{"growOthers", "othersIgnoreTheNewVoter", "commit lost"},
+	{"growOthers", "newVoterSetsNoFloor", "commit lost"},
 
 	// G18's fence.
 	{"fenceTwo", "", ""},
