@@ -87,14 +87,19 @@ func TestOldDisksOfAShardThatMovedBeforeTheUpgradeWait(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := moveBeforeTheUpgrade(t, 3)
-			latest := m.object("owners/0")
+			latest := map[string][]byte{}
+			for _, name := range []string{"owners/0", "members/0.json", "listed/0"} {
+				latest[name] = m.object(name)
+			}
 			test.hide(m)
 			m.switchTo(localtest.Binary(m), m.founders...)
 			m.waitForStatus(1, test.why)
 			m.wantText(m.cli(1, "recover", "--yes"), "bring back the others", "--from-disks")
 
 			m.swapWithOld(m.founders)
-			m.check(os.WriteFile(m.root+"/owners/0", latest, 0o600)) // The real disks know that they wrote it.
+			for name, data := range latest { // The real disks know that they wrote the record, and after a crash they need the list.
+				m.check(os.WriteFile(m.root+"/"+name, data, 0o600))
+			}
 			m.switchTo(localtest.Binary(m), m.cluster.Nodes()...)
 			m.restore(m.before)
 			m.restore(m.after)

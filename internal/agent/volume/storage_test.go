@@ -57,7 +57,7 @@ func TestASandboxThatRewritesItsBlocksStoresOnlyWhatItsKeptCheckpointsRead(t *te
 		t.Run(fmt.Sprint("Keep", keep), func(t *testing.T) {
 			t.Parallel()
 			h := newHost(t, startRepository(t, 1, 1))
-			want := files{"disk": noise(20 * blocks * block), "scratch": nil}
+			want := files{"disk": noise(20 * blocks * block), "scratch": {}}
 			template := create(t, h, "template", map[string]int64{"disk": 0, "scratch": 0})
 			write(t, template, "disk", want["disk"], 0)
 			v := open(t, h, "sandbox", publish(t, h, template))
@@ -88,7 +88,7 @@ func TestASandboxThatRewritesItsBlocksStoresOnlyWhatItsKeptCheckpointsRead(t *te
 			write(t, v, "scratch", want["scratch"], 0)
 			step(blocks)
 			step(blocks)
-			want["scratch"] = nil
+			want["scratch"] = []byte{}
 			must(t, v.File("scratch").Truncate(0))
 			for range 2*keep + 3 {
 				step(blocks)
