@@ -90,6 +90,37 @@ The mixed guest gains little room for its extra uploads, but its median depth fa
 and the next checkpoint are already twice what it reads. Its checkpoint would have to replace the layers that it hides. That needs to know which
 blocks have really changed, and a mapped memory file reports all that its VM has ever written.
 
+## A checkpoint that takes a layer's place
+
+| How to find that a checkpoint hides the last layer | Verdict |
+|---|---|
+| By the ranges that were written | Not built. Mapped memory would be uploaded whole each time. |
+| Build the layer, measure, and build again lower down | Not built. It doubles the work of just these guests. |
+| **Compare 64 blocks of that layer, drawn by their stored size, with their sums** | Chosen. A wrong answer costs only bytes. |
+
+If at most 8 are unchanged, the checkpoint lies on the layers below, as a merge does. Only the last layer is replaced, so the branch that is left behind has one layer, and the catalog
+can tell it from a merge's. It had to: such branches made all lower layers look shared, and a guest that always has some would never have been merged again. For the same reason two layers
+are now merged if more than half of their bytes are dead. Layers under 256 KiB are left alone.
+
+These are single runs with the same commands as above, and the same cells.
+
+| Guest | Keeps | Before | With it | Checkpoints above 2 |
+|---|--:|---|---|--:|
+| Mixed | 1 | 1.25 (1.50), 2.51 | 1.27 (1.55), 2.49 | 0% |
+| | 3 | 1.30 (2.46), 2.65 | 1.30 (2.38), 2.42 | 2% |
+| | 10 | 1.36 (2.38), 2.28 | 1.36 (2.31), 2.17 | 7% |
+| Rewrites 1 MiB | 1 | 2.74 (4.00), 1.57 | 1.00 (1.00), 1.12 | 0% |
+| | 3 | 1.85 (2.67), 1.54 | 1.00 (1.00), 1.12 | 0% |
+| | 10 | 1.50 (2.50), 1.50 | 1.00 (1.00), 1.12 | 0% |
+
+The mixed guest's differences are probably only the timing of its merges. The time that the sample adds to a checkpoint was not measured.
+
+**The mixed guest's peak still misses 2, and no choice of merges can mend that.** Dead bytes in the lowest layer go only if all the living ones are written again, and the kept checkpoints keep
+the old chain until they are deleted. For that long, the store has the living bytes twice, and the dead ones too. A lower bound on waste only brings the peak nearer to 2: at 1.25 it would be 2.25,
+and random writes would be uploaded five times in place of three. Only moving the kept checkpoints onto the new layer would shorten the peak, and a snapshot's layers never change.
+
+An open volume's own hold is on its newest checkpoint, and so adds nothing. Two other holds do, and are not in these ratios: a merged layer until the next checkpoint, and the chain from which a running VM's memory is mapped.
+
 ## The builder
 
 Streaming each old layer's living chunks into the new one would read and compress the least. We did not build it: after many merges,

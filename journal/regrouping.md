@@ -51,8 +51,8 @@ the new voter's vote was needed, and it could get in only once there was a leade
 | Option | Verdict |
 |---|---|
 | Ship a promotion before it is proposed | Not built. A leader on a full disk ships nothing, and must still be able to move. |
-| List the new voter, but take no floor from it | `newVoterSetsNoFloor` loses a hold beside one old disk. |
-| Let others' holds wait only for the head's voters, as before | `othersIgnoreTheNewVoter` loses a hold in the same way. The code had that fault if the new voter was silent. |
+| List the new voter, but take no floor from it | `newVoterSetsNoFloor` loses a pin beside one old disk. |
+| Let others' holds wait only for the head's voters, as before | `othersIgnoreTheNewVoter` loses one in the same way. The code had that fault if the new voter was silent. |
 | **Count the new voter like any other, and take a majority of either list** | Chosen. Two lists that differ by one voter have overlapping majorities, so this also ends the wait above. |
 
 The new shape `shrinkEmpty` found an older fault. A removed voter counted as a copy, although no leader can get its last entries, so one empty disk lost an early commit (`strandedLogCounts`). It no longer counts if its log is ahead.
