@@ -3596,7 +3596,7 @@ type DeleteSnapshotRequest struct {
 	TrashForMs int64     `protobuf:"varint,63,opt,name=trash_for_ms,json=trashForMs,proto3" json:"trash_for_ms,omitempty"`
 	TrashMode  TrashMode `protobuf:"varint,64,opt,name=trash_mode,json=trashMode,proto3,enum=tidemark.v1.TrashMode" json:"trash_mode,omitempty"`
 	// The snapshot's `undeletions` when you decided to delete it. With any other count the request is refused with
-	// `snapshot_undeleted`, so it cannot undo an undeletion. With none, it is refused for an hour after an undeletion.
+	// `snapshot_undeleted`, so it cannot undo an undeletion. None counts as 0.
 	Undeletions *uint64 `protobuf:"varint,65,opt,name=undeletions,proto3,oneof" json:"undeletions,omitempty"`
 	// Up to 1,000 names that are removed with the snapshot. If it has any other, or one of these points elsewhere,
 	// nothing changes. Once the names are removed the cluster finishes the deletion by itself, or else puts them back.

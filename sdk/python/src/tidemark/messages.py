@@ -348,7 +348,7 @@ class DeleteSnapshotRequest:
     trash_mode: TrashMode = "TRASH_MODE_UNSPECIFIED"
     undeletions: int | None = None
     """The snapshot's `undeletions` when you decided to delete it. With any other count the request is refused with
-    `snapshot_undeleted`, so it cannot undo an undeletion. With none, it is refused for an hour after an undeletion."""
+    `snapshot_undeleted`, so it cannot undo an undeletion. None counts as 0."""
     names: list[str] = field(default_factory=list)
     """Up to 1,000 names that are removed with the snapshot. If it has any other, or one of these points elsewhere,
     nothing changes. Once the names are removed the cluster finishes the deletion by itself, or else puts them back."""
