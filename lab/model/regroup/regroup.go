@@ -171,6 +171,7 @@ func (sh regroupShape) violation(old, s *regroup) string {
 			case other.term > r.term || r.log.contains(other.rows):
 			case other.running && other.log.end().term == r.term:
 				return "replicas differ"
+			case r.group < s.group && !canCommit: // An old disk's rows may be from after this leader was deposed.
 			case sh.exact && !s.operated:
 				return "commit lost"
 			}
