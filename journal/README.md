@@ -52,6 +52,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [The start gate](start-gate.md)
 - [Regrouping, and one command to recover](regrouping.md)
 - [No more reserves](no-more-reserves.md)
+- [An idle shard writes nothing](idle-shards.md)
 - [Keeping the replicas that a recovery displaces](given-up-replicas.md)
 - [Restarting beside a dead node](restart-marks.md)
 - [What a review and real power cuts found in the new log](lost-write-ahead-log.md)

@@ -75,7 +75,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	defer shipper.Close()
 	claimer, claims := rows.(engine.Claimer)
 	owner := ownership.New(ownership.Options{
-		AwaitPoll: n.question.await, Claimed: claims && claimer.Claimed(), HasLog: heads{n}.hasLog,
+		AwaitPoll: n.question.await, AskQuestion: heads{n}.Ask, Claimed: claims && claimer.Claimed(), HasLog: heads{n}.hasLog,
 		Shipper: shipper, AnswerSpacing: n.config.Log.OrDefaults().Spacing,
 		Shard: id, Arbiter: loop, Store: n.layers, Clock: &n.clock, Log: log,
 		Period: cmp.Or(n.config.Testing.RecordEvery, ownership.DefaultPeriod), Epoch: name, EndEpoch: endEpoch,

@@ -96,16 +96,29 @@ func (q *questionPoll) poll(ctx context.Context) {
 		if len(q.leaders()) == 0 { // a new leader ships at once anyway
 			continue
 		}
-		reading, cancel := context.WithTimeout(ctx, recheckTimeout)
-		question, err := q.read(reading)
-		cancel()
-		if err != nil || question == last {
-			continue
+		question, err := q.readInTime(ctx)
+		if err != nil {
+			// A question may have been asked, and the heads may be in other buckets. If those are down too, the shards learn of that now.
+			q.respond()
+		} else if question != last {
+			last = question
+			q.respond()
 		}
-		last = question
-		for _, r := range q.leaders() {
-			r.Ask()
-		}
+	}
+}
+
+// readInTime reads the question. If that takes a whole period, the leaders respond without waiting for it.
+func (q *questionPoll) readInTime(ctx context.Context) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+	defer cancel()
+	late := time.AfterFunc(q.every, q.respond)
+	defer late.Stop()
+	return q.read(ctx)
+}
+
+func (q *questionPoll) respond() {
+	for _, r := range q.leaders() {
+		r.Ask()
 	}
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -47,6 +48,23 @@ func TestLeadersRespondOnceToEachQuestion(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLeadersRespondIfTheQuestionCannotBeRead(t *testing.T) {
+	for name, read := range map[string]func(context.Context) (string, error){
+		"fails": func(context.Context) (string, error) { return "", errors.New("denied") },
+		"hangs": func(ctx context.Context) (string, error) { <-ctx.Done(); return "", ctx.Err() },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			q, leader := newQuestionPoll(read, time.Second, &jumpingClock{began: time.Now()}), new(fakeRespondent)
+			defer q.lead(3, leader)()
+			go q.run(t.Context())
+			time.Sleep(2500 * time.Millisecond)
+			if leader.asked.Load() == 0 {
+				t.Errorf("the poll %s, and the leader has not responded", name)
+			}
+		})
+	}
 }
 
 func TestOnlyANodeThatHasStoodStillHoldsBackItsAnswers(t *testing.T) {

@@ -189,6 +189,11 @@ func (o *Owner) need(record recovery.RecordWrite) *attempt {
 	if record.Number <= o.written {
 		return nil
 	}
+	if !record.AddsNothing() {
+		o.mustWrite = max(o.mustWrite, record.Number)
+	} else if record.Number <= o.vouched {
+		return nil
+	}
 	if record.Number > o.needed.Number {
 		o.needed = record
 	}

@@ -5,7 +5,7 @@
 // The rules are in package catalog/recovery (ownership.go and blocks.go), and this package
 // carries out their reads and writes. It works in rounds. A round reads the record in every bucket,
 // decides in a commit whether they belong to this history, and then replaces them. Between
-// rounds it writes the records for which answers are waiting (write.go). A round's record
+// rounds it writes the records for which answers are waiting (write.go), and ships the other decisions (idle.go). A record
 // counts as written once other nodes have found it, for which neither rounds nor answers wait.
 //
 // In one bucket the record is part of the head of the shard's log, which package shipper makes.
@@ -14,6 +14,7 @@
 package ownership
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -35,7 +36,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// DefaultPeriod is how often an idle shard writes its record.
+// DefaultPeriod is how often a shard looks whether it has something to ship, and how often its node polls the question.
 const DefaultPeriod = time.Second
 
 const (
@@ -46,8 +47,8 @@ const (
 	// stopTimeout is how long a shard may take to stop after it was last asked for its final record.
 	stopTimeout = 5 * time.Second
 	// After a cold start, a shard waits for this many periods before it replaces a record. If the
-	// shard is a copy and its original is still running, the original writes its record in the
-	// first period, and the copy reads that record in the second.
+	// shard is a copy and its original is still running, the original reads the question in the
+	// first period, and writes its record by the end of the second.
 	periodsToWait = 3
 )
 
@@ -57,6 +58,7 @@ type Store interface {
 	Buckets() int
 	ReadRecords(ctx context.Context, shard ids.Shard) ([]store.Record, error)
 	WriteRecords(ctx context.Context, shard ids.Shard, read []store.Record, data []byte) (written []store.Record, err error)
+	WriteHead(ctx context.Context, shard ids.Shard, read []store.Record, data []byte) (written []store.Record, err error)
 	NoteStale(shard ids.Shard, read []store.Record)
 	NoteMissing(shard ids.Shard, missing bool)
 	ClaimSerials(ctx context.Context, shard ids.Shard, lowest uint64) (block uint64, err error)
@@ -90,6 +92,8 @@ type Options struct {
 	AwaitPoll func(ctx context.Context) error
 	// HasLog reports whether the bucket has a head from which this cluster could load the shard. It may be nil.
 	HasLog func(ctx context.Context, shard ids.Shard) (bool, error)
+	// AskQuestion has every running leader write its head, after a cold start that began with no claim. It may be nil.
+	AskQuestion func(ctx context.Context) error
 	// Claimed says that the last cold start began with a claim, which has left an original its time to object (G3).
 	Claimed bool
 	// FirstBlock is the repository's first block of serials. The default is 1.
@@ -115,12 +119,15 @@ type Owner struct {
 	group         atomic.Uint64                        // see Group
 	unnoted       atomic.Pointer[recovery.RecordWrite] // the last complete record that was written; see noteShipped
 
+	// These say when tend last had its turn, and when the records were last read between rounds. Only keepRecord uses them.
+	tendedAt, readAt time.Duration
+
 	mu        sync.Mutex
 	covered   catalog.Covered
 	wanted    bool          // somebody is waiting for the next write
 	triedAt   time.Duration // when the last round began, if tried
 	tried     bool
-	writtenAt time.Duration // when a record last counted as written, or the epoch began
+	writtenAt time.Duration // when a record last counted as written, or none was needed
 	stoppedAt time.Duration // when a final record was last asked for, if stopped
 	stopped   bool
 	values    []string      // what the buckets last said
@@ -128,17 +135,23 @@ type Owner struct {
 	wait      uint64        // the number of the wait that waitBegan is for
 	waitBegan time.Duration // when it would have begun, had all of it been in this epoch
 
-	unconfirmed    recovery.RecordWrite // the latest record of a round, until its witnesses have been asked
+	unconfirmed    recovery.RecordWrite // the latest record for the witnesses, until they have been asked
+	offered        uint64               // the number of that record, even afterwards
 	confirmFailure error                // why the last record did not count
 
-	needed    recovery.RecordWrite // the latest committed record for which an answer has waited
-	final     recovery.RecordWrite // the first final record of this epoch that was committed
-	written   uint64               // the number of the latest record that this epoch has put in every bucket
-	inBucket  []store.Record       // that record, unless a write has failed since
-	shippedAt time.Duration        // when that write began, or else the epoch
-	nextWrite time.Duration        // no write for answers begins before this
-	attempt   *attempt             // the write that ends next
-	failures  int                  // how many attempts have failed since the last that succeeded
+	needed           recovery.RecordWrite // the latest committed record for which an answer has waited
+	mustWrite        uint64               // the number of the latest of those for which a read will not do
+	vouched          uint64               // that of the latest after whose commit the records were read, and were unchanged
+	final            recovery.RecordWrite // the first final record of this epoch that was committed
+	written          uint64               // the number of the latest record that this epoch has put in the head
+	inBucket         []store.Record       // what the buckets then had, unless a write has failed since
+	headAt           time.Duration        // when that write began
+	headAdmitsOthers bool                 // the flag of the last head that was written
+	everywhere       recovery.RecordWrite // the latest record that this epoch has put in every bucket
+	shippedAt        time.Duration        // when the bucket last had every decision, or the epoch began
+	nextWrite        time.Duration        // no write for answers begins before this
+	attempt          *attempt             // the write that ends next
+	failures         int                  // how many attempts have failed since the last that succeeded
 }
 
 // New returns an owner that does nothing until its tasks run.
@@ -185,10 +198,14 @@ func (o *Owner) keepRecord(ctx context.Context) (time.Duration, error) {
 		return o.Period, nil
 	}
 	remaining := o.beginRoundIfDue()
-	if remaining > 0 {
-		return o.writeForAnswers(ctx, remaining)
+	if remaining == 0 {
+		return o.runRound(ctx)
 	}
-	return o.runRound(ctx)
+	untilTurn, err := o.tend(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return o.writeForAnswers(ctx, min(remaining, untilTurn))
 }
 
 // runRound is a round as a step of keepRecord.
@@ -201,12 +218,16 @@ func (o *Owner) runRound(ctx context.Context) (time.Duration, error) {
 	return o.Period / triesPerPeriod, err
 }
 
-// beginRoundIfDue returns the time until the next round. If one is due now, it notes that the round
+// beginRoundIfDue returns the time until a round may be due. If one is due now, it notes that the round
 // begins, and returns 0.
 func (o *Owner) beginRoundIfDue() time.Duration {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := o.Clock.Monotonic()
+	failed := o.failure != nil || o.confirmFailure != nil
+	if o.tried && !failed && !o.wanted {
+		return o.Period
+	}
 	interval := o.Period
 	if o.failure != nil && !errors.Is(o.failure, schema.ErrForeign) {
 		interval = o.Period / triesPerPeriod
@@ -244,10 +265,7 @@ func (o *Owner) round(ctx context.Context) error {
 	}
 	o.failure = err
 	if err == nil {
-		if write.Number > o.unconfirmed.Number {
-			o.unconfirmed = write
-		}
-		o.writes.Notify()
+		o.offerToWitnesses(write)
 		return nil
 	}
 	o.inBucket = nil
@@ -255,9 +273,21 @@ func (o *Owner) round(ctx context.Context) error {
 	return err
 }
 
+// offerToWitnesses gives confirmLatest a record that is in every bucket, unless it has had that or a later one. The caller has locked mu.
+func (o *Owner) offerToWitnesses(write recovery.RecordWrite) {
+	if write.Number > o.offered {
+		o.offered = write.Number
+		o.unconfirmed = write
+		o.writes.Notify()
+	}
+}
+
 // readRecords returns the records as the store has them, and as JudgeRecords takes them.
 func (o *Owner) readRecords(ctx context.Context) ([]store.Record, recovery.Reading, error) {
-	written := max(o.Arbiter.Committed().State().Ownership.Written, o.lastWritten())
+	confirmed := o.Arbiter.Committed().State().Ownership.Written
+	o.mu.Lock()
+	written, inHead := max(confirmed, o.everywhere.Number), o.written
+	o.mu.Unlock()
 	wait := o.Arbiter.Committed().State().Ownership.Wait
 	waited := o.timeWaited(wait)
 	hasAsked := o.Claimed && o.Arbiter.Committed().State().Ownership.Accepted == "" // A takeover begins a wait of its own.
@@ -267,8 +297,8 @@ func (o *Owner) readRecords(ctx context.Context) ([]store.Record, recovery.Readi
 	}
 	reading := recovery.Reading{
 		Writer: o.writer(), Values: Values(read),
-		WrittenBefore: written,
-		Wait:          wait.Number, Waited: waited, LongEnough: hasAsked || waited >= periodsToWait*o.Period,
+		WrittenBefore: written, HeadBefore: inHead, LogBucket: store.LogBucket(o.Shard, len(read)),
+		Wait: wait.Number, Waited: waited, LongEnough: hasAsked || waited >= periodsToWait*o.Period,
 	}
 	o.mu.Lock()
 	o.values = reading.Values
@@ -282,18 +312,21 @@ func (o *Owner) replaceRecords(ctx context.Context) (recovery.RecordWrite, error
 		return recovery.RecordWrite{}, err
 	}
 	write, err := decide(ctx, o, func(tx *catalog.Tx) (recovery.RecordWrite, error) { return recovery.JudgeRecords(tx, reading) })
-	o.noteStaleness(read, err)
+	o.noteStaleness(read, reading, err)
 	o.claims.Notify() // A claim may be waiting for this verdict.
+	if errors.Is(err, recovery.ErrMustWait) {
+		err = cmp.Or(o.beginWait(ctx), err)
+	}
 	if err != nil {
 		return recovery.RecordWrite{}, err
 	}
-	if err := o.write(ctx, read, write); err != nil {
+	if err := o.write(ctx, read, write, true); err != nil {
 		return recovery.RecordWrite{}, err
 	}
 	return write, nil
 }
 
-// confirmLatest notes the latest round's record as written, once other nodes have found it. That can take
+// confirmLatest notes the latest offered record as written, once other nodes have found it. That can take
 // seconds, so it is a task of its own. Pins may be waiting for the next write, and a copy of the shard may be watching for it.
 func (o *Owner) confirmLatest(ctx context.Context) (time.Duration, error) {
 	o.mu.Lock()
@@ -336,11 +369,11 @@ func (o *Owner) writer() recovery.Writer {
 // noteStaleness remembers what the verdict on the records has shown about this node's buckets. The
 // other nodes may be configured with the right buckets, so that is this node's problem, and is not
 // stored in the catalog.
-func (o *Owner) noteStaleness(read []store.Record, verdict error) {
+func (o *Owner) noteStaleness(read []store.Record, reading recovery.Reading, verdict error) {
 	switch {
 	case errors.Is(verdict, recovery.ErrRecordStale):
 		o.rightBuckets.Store(false)
-		o.Store.NoteStale(o.Shard, read)
+		o.Store.NoteStale(o.Shard, onlyStale(read, reading))
 	case errors.Is(verdict, recovery.ErrRecordMissing):
 		// This may be a false 404, or an unfinished copy of the bucket. So an epoch that has seen
 		// the right buckets goes on, and one that has not claims no block.
@@ -350,6 +383,17 @@ func (o *Owner) noteStaleness(read []store.Record, verdict error) {
 		o.Store.NoteStale(o.Shard, nil)
 		o.Store.NoteMissing(o.Shard, false)
 	}
+}
+
+// onlyStale returns the records, with zero in the place of those that are not stale.
+func onlyStale(read []store.Record, reading recovery.Reading) []store.Record {
+	stale := make([]store.Record, len(read))
+	for bucket, value := range reading.Values {
+		if record, err := recovery.ParseRecord(value); err == nil && reading.IsStale(bucket, record) {
+			stale[bucket] = read[bucket]
+		}
+	}
+	return stale
 }
 
 // Values returns what each bucket said, with "" where it has no record. A damaged record may be any
@@ -364,20 +408,6 @@ func Values(records []store.Record) []string {
 		}
 	}
 	return values
-}
-
-// timeWaited returns how long the shard has waited since its cold start. It adds this epoch's time
-// to the time that earlier epochs have committed. No time is counted twice, because each epoch
-// counts only from after its first commit until before its last.
-func (o *Owner) timeWaited(wait schema.Wait) time.Duration {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	now := o.Clock.Monotonic()
-	if wait.Number > o.wait {
-		o.wait = wait.Number
-		o.waitBegan = now - wait.Time
-	}
-	return now - o.waitBegan
 }
 
 // decide runs a decision ahead of the collector's, because grants may be waiting for its result.

@@ -118,6 +118,14 @@ func (s *testShard) setWitnesses(delay time.Duration, verdict error) (writes int
 	return s.writes
 }
 
+// askFor asks for a round in each of some periods, as a collector does that has garbage.
+func (s *testShard) askFor(periods int) {
+	for range periods {
+		s.owner.Ask()
+		time.Sleep(DefaultPeriod)
+	}
+}
+
 func (s *testShard) written() uint64 { return s.owner.Arbiter.Committed().State().Ownership.Written }
 
 // Pins wait for records, and a copy of the shard takes the bucket if it sees no new one for three periods.
@@ -126,7 +134,7 @@ func TestSlowWitnessesDelayNeitherRoundsNorAnswers(t *testing.T) {
 		s := startShard(t)
 		written := s.written()
 		before := s.setWitnesses(3*time.Second, nil)
-		time.Sleep(10 * DefaultPeriod)
+		s.askFor(10)
 		if rounds := s.setWitnesses(3*time.Second, nil) - before; rounds < 10 {
 			t.Errorf("there were %d rounds in 10 periods", rounds)
 		}
@@ -147,7 +155,7 @@ func TestARecordThatWitnessesDenyDoesNotCountAsWritten(t *testing.T) {
 		written := s.written()
 		denial := errors.New("the witnesses do not find it")
 		s.setWitnesses(2*time.Second, denial)
-		time.Sleep(10 * DefaultPeriod)
+		s.askFor(10)
 		if s.written() != written {
 			t.Error("a record counts as written")
 		}
@@ -170,11 +178,11 @@ func TestARecordThatWitnessesHaveDeniedIsNotPutToThemAgain(t *testing.T) {
 		s := startShard(t)
 		written := s.written()
 		s.setWitnesses(0, errors.New("the witnesses do not find it"))
-		time.Sleep(2 * DefaultPeriod)
+		s.askFor(2)
 		s.mu.Lock()
 		s.refusal = errors.New("this node's bucket is a copy")
 		s.mu.Unlock()
-		time.Sleep(2 * DefaultPeriod)
+		s.askFor(2)
 		s.setWitnesses(0, nil)
 		time.Sleep(time.Minute)
 		if s.written() != written {

@@ -3,8 +3,10 @@ package ownership
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/shipper"
 )
 
@@ -37,4 +39,39 @@ func (o *Owner) mayAnswer(ctx context.Context) error {
 		return arbiter.ErrEnded
 	}
 	return nil
+}
+
+// beginWait starts this epoch's part of the wait after a cold start, unless it has. An idle original
+// writes only in response to the question, so no time counts until some epoch has asked it.
+func (o *Owner) beginWait(ctx context.Context) error {
+	wait := o.Arbiter.Committed().State().Ownership.Wait
+	o.mu.Lock()
+	begun := wait.Number <= o.wait
+	o.mu.Unlock()
+	if begun {
+		return nil
+	}
+	if wait.Time == 0 && o.AskQuestion != nil {
+		if err := o.AskQuestion(ctx); err != nil {
+			return err
+		}
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := o.Clock.Monotonic()
+	o.wait = wait.Number
+	o.waitBegan = now - wait.Time
+	return nil
+}
+
+// timeWaited returns how long the shard has waited since its cold start. It adds this epoch's time
+// to the time that earlier epochs have committed. No time is counted twice, because each epoch
+// counts only from after its first commit until before its last.
+func (o *Owner) timeWaited(wait schema.Wait) time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if wait.Number > o.wait {
+		return wait.Time
+	}
+	return o.Clock.Monotonic() - o.waitBegan
 }

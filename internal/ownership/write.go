@@ -12,13 +12,15 @@ import (
 // spacingPerCaller is how much longer the next write waits for each further caller that the last has served (P2).
 const spacingPerCaller = 50 * time.Millisecond
 
-// writeForAnswers writes the latest record that an answer needs, and so serves all who wait. Its
-// condition is that the buckets still have this epoch's last write, so it needs no read and no
+// writeForAnswers writes the latest record that an answer needs, and so serves all who wait. Unless that is
+// final, it goes only into the head. Its condition is that the head is still this epoch's last write, so it needs no read and no
 // commit. If that fails, a whole round finds out why.
 func (o *Owner) writeForAnswers(ctx context.Context, untilRound time.Duration) (time.Duration, error) {
 	o.mu.Lock()
 	needed := o.needed
-	due := needed.Number > o.written && o.failure == nil
+	mustWrite := o.mustWrite > o.written
+	waiting := mustWrite || needed.Number > max(o.written, o.vouched)
+	due := waiting && o.failure == nil
 	inBucket := o.inBucket
 	untilWrite := o.nextWrite - o.Clock.Monotonic()
 	o.mu.Unlock()
@@ -28,10 +30,17 @@ func (o *Owner) writeForAnswers(ctx context.Context, untilRound time.Duration) (
 	if untilWrite > 0 {
 		return min(untilRound, untilWrite), nil
 	}
-	if inBucket != nil {
+	if !mustWrite && o.recordsAreUnchanged(ctx) {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.vouched = needed.Number
+		o.endAttempt(nil)
+		return 0, nil
+	}
+	if mustWrite && inBucket != nil {
 		writeCtx, cancel := context.WithTimeout(ctx, roundTimeout)
 		defer cancel()
-		err := o.write(writeCtx, inBucket, needed)
+		err := o.write(writeCtx, inBucket, needed, needed.Final || len(inBucket) == 1)
 		if err == nil {
 			return 0, nil
 		}
@@ -39,11 +48,11 @@ func (o *Owner) writeForAnswers(ctx context.Context, untilRound time.Duration) (
 	return o.runRound(ctx)
 }
 
-// write replaces the records, on condition that they are still the old ones. The record has been
+// write replaces the head, or the records everywhere, on condition that they are still the old ones. The record has been
 // committed, so the head that carries it has every entry up to that commit.
-func (o *Owner) write(ctx context.Context, old []store.Record, record recovery.RecordWrite) error {
+func (o *Owner) write(ctx context.Context, old []store.Record, record recovery.RecordWrite, everywhere bool) error {
 	began := o.Clock.Monotonic()
-	written, err := o.ship(ctx, old, record.Record)
+	written, err := o.ship(ctx, old, record.Record, everywhere)
 	if err != nil {
 		return err
 	}
@@ -54,7 +63,11 @@ func (o *Owner) write(ctx context.Context, old []store.Record, record recovery.R
 	defer o.mu.Unlock()
 	if record.Number > o.written {
 		o.nextWrite = began + o.spacingAfter(record.Record)
-		o.written, o.inBucket, o.shippedAt = record.Number, written, began
+		o.written, o.inBucket = record.Number, written
+		o.headAt, o.shippedAt = began, began
+	}
+	if everywhere && record.Number > o.everywhere.Number {
+		o.everywhere = record
 	}
 	o.endAttempt(nil)
 	return nil
@@ -69,10 +82,14 @@ func (o *Owner) spacingAfter(record recovery.Record) time.Duration {
 	return min(time.Duration(callers-1)*spacingPerCaller, o.AnswerSpacing)
 }
 
-// ship writes a record to every bucket, and to the log's bucket as part of a head.
-func (o *Owner) ship(ctx context.Context, old []store.Record, record recovery.Record) ([]store.Record, error) {
+// ship writes a record to the log's bucket as part of a head, and perhaps to the others.
+func (o *Owner) ship(ctx context.Context, old []store.Record, record recovery.Record, everywhere bool) ([]store.Record, error) {
+	write := o.Store.WriteHead
+	if everywhere {
+		write = o.Store.WriteRecords
+	}
 	if o.Shipper == nil {
-		return o.Store.WriteRecords(ctx, o.Shard, old, []byte(record.String()))
+		return write(ctx, o.Shard, old, []byte(record.String()))
 	}
 	view := o.Arbiter.Committed()
 	state := view.State()
@@ -89,11 +106,14 @@ func (o *Owner) ship(ctx context.Context, old []store.Record, record recovery.Re
 	if err != nil {
 		return nil, err
 	}
-	written, err := o.Store.WriteRecords(ctx, o.Shard, old, head.Data)
+	written, err := write(ctx, o.Shard, old, head.Data)
 	if err != nil {
 		return nil, err
 	}
 	o.Shipper.Written(head)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.headAdmitsOthers = head.Others
 	return written, nil
 }
 

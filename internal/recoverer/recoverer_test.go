@@ -620,3 +620,7 @@ func TestAPassWithNothingToTellTakesOneCall(t *testing.T) {
 		t.Errorf("the pass stopped at %q", reply.Next)
 	}
 }
+
+func (b *bucket) WriteHead(ctx context.Context, id ids.Shard, read []store.Record, data []byte) ([]store.Record, error) {
+	return b.WriteRecords(ctx, id, read, data)
+}

@@ -71,7 +71,8 @@ type Shipper struct {
 	began                  time.Time
 	term                   uint64
 	segments, bases, trims task.Notifier
-	trimmedTo              string // how far the present pass has listed; only trim uses this field
+	trimmedTo              string  // how far the present pass has listed; only trim uses this field
+	backlog                backlog // only UnshippedReaches uses this field
 
 	mu        sync.Mutex
 	draft     *draft          // nil until a head has been read

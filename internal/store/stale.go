@@ -39,7 +39,7 @@ func (s *staleRecords) err() error {
 }
 
 // NoteStale keeps the node from storing, sealing and deleting layers for as long as
-// a shard's records are as they were read. Nil says that they are not stale.
+// a shard's stale records are as they were read. Those of the other buckets are zero. Nil says that none is stale.
 func (l *Layers) NoteStale(shard ids.Shard, read []Record) {
 	s := &l.stale
 	s.mu.Lock()
@@ -120,8 +120,7 @@ func (l *Layers) watchStaleRecords(ctx context.Context, problems *health.Registr
 	}
 }
 
-// allReplaced reports whether a shard's record has changed in every bucket. If only
-// one bucket is a copy, the records in the others change all the time.
+// allReplaced reports whether every bucket has a record of the shard, and none has its stale one.
 func (l *Layers) allReplaced(ctx context.Context, shard ids.Shard, before []Record) bool {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()

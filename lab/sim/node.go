@@ -158,6 +158,10 @@ func (n *node) start() (err error) {
 		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Clock: n, Log: slog.New(slog.DiscardHandler),
 		Period: w.period(), Spacing: w.period() / 10, Epoch: n.name, EndEpoch: n.stop,
 		Claimed: n.shardHistory.claimed, AwaitPoll: n.awaitPoll,
+		AskQuestion: func(context.Context) error {
+			w.ask()
+			return nil
+		},
 		Shipper: n.newShipper(), AnswerSpacing: 40 * time.Millisecond,
 		WaitsForStore: func() bool { return !w.replicated }, Await: n.awaitClosed,
 		// Most claims leave out nothing, so that chance does not hide a claim that is not exclusive.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"time"
 
@@ -87,13 +88,25 @@ type recorder struct {
 	n *node
 }
 
-// WriteRecords writes to the buckets in turn, the log's first.
 func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.Record, object []byte) ([]store.Record, error) {
+	began := b.w.now
+	written, err := b.writeRecords(shard, read, object, len(read))
+	if err == nil {
+		b.n.beforeRecord = began
+	}
+	return written, err
+}
+
+func (b recorder) WriteHead(_ context.Context, shard ids.Shard, read []store.Record, object []byte) ([]store.Record, error) {
+	return b.writeRecords(shard, read, object, 1)
+}
+
+// writeRecords writes to so many buckets in turn, the log's first.
+func (b recorder) writeRecords(shard ids.Shard, read []store.Record, object []byte, buckets int) ([]store.Record, error) {
 	w := b.w
 	value := store.RecordIn(object, "").Data
-	began := w.now
-	written := make([]store.Record, len(read))
-	for turn := range read {
+	written := slices.Clone(read)
+	for turn := range buckets {
 		i := (w.logOf(shard).bucket() + turn) % len(read)
 		if turn > 0 && b.n.stopped {
 			return nil, errStore
@@ -110,12 +123,11 @@ func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.
 			}
 		})
 		if err != nil {
-			w.reachIf(turn > 0 && written[i].Data == nil, recordsDiffer)
+			w.reachIf(turn > 0 && written[i].Version == read[i].Version, recordsDiffer)
 			return nil, err
 		}
 		object = value
 	}
-	b.n.beforeRecord = began
 	return written, nil
 }
 

@@ -7,11 +7,17 @@ import "github.com/tidemark/tidemark/internal/catalog"
 // unless a later one is there. The record's number is 0 if the answer need not wait.
 func RecordForAnswer(tx *catalog.Tx, w Writer, stamp uint64) RecordWrite {
 	allWait := w.Complete || tx.State.Ownership.AllAnswersWait()
+	if tx.IsHousekeeping() { // Shards exchange loads all the time, and an idle one must not write for that (P3).
+		allWait = false
+	}
 	if !allWait && tx.State.Shipped(stamp) {
 		return RecordWrite{}
 	}
+	allShipped := tx.State.Shipped(max(stamp, tx.LastWrite(), tx.State.Shipping.Hold))
 	tx.Housekeeping()
-	return prepareRecord(tx, w)
+	record := prepareRecord(tx, w)
+	record.addsNothing = allShipped
+	return record
 }
 
 // NoteShipped records that the buckets have accepted a write. The answers that wait for the write
@@ -24,3 +30,7 @@ func NoteShipped(tx *catalog.Tx, w RecordWrite) {
 
 // Covers returns the bound below which the write ships every stamp and serial.
 func (w RecordWrite) Covers() uint64 { return w.covers }
+
+// AddsNothing reports that the bucket already has every decision before the record. Its answer then waits only
+// for proof that no other history has the head, and a read which finds the head unchanged is enough for that.
+func (w RecordWrite) AddsNothing() bool { return w.addsNothing }

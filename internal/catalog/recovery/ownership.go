@@ -143,13 +143,25 @@ type Reading struct {
 	// WrittenBefore is Ownership.Written as it was before the read began. A write
 	// that was confirmed later may have overtaken the read.
 	WrittenBefore uint64
+	// HeadBefore is the same for the log's bucket alone, which gets more records than the others.
+	HeadBefore uint64
+	LogBucket  int
+}
+
+// IsStale reports whether a bucket has had a later record than the one that was read from it.
+func (r Reading) IsStale(bucket int, record Record) bool {
+	if bucket == r.LogBucket && record.Number < r.HeadBefore {
+		return true
+	}
+	return record.Number < r.WrittenBefore
 }
 
 // A RecordWrite is a new value for the records. It may be written once the
 // decision that prepared it is committed.
 type RecordWrite struct {
 	Record
-	covers uint64
+	covers      uint64
+	addsNothing bool
 }
 
 // JudgeRecords decides whether the records belong to this history. If they do,
@@ -179,7 +191,7 @@ func JudgeRecords(tx *catalog.Tx, read Reading) (RecordWrite, error) {
 			}
 			o.Foreign = true
 		}
-		stale = stale || own && record.Number < read.WrittenBefore && !Accepts(o, bucket, value)
+		stale = stale || own && read.IsStale(bucket, record) && !Accepts(o, bucket, value)
 		writtenSinceStart := own && record.Number > o.StartedAt
 		old = old || !writtenSinceStart && !record.Final
 		unclean = unclean || own && !writtenSinceStart && !record.Final && !record.Complete

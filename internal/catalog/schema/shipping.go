@@ -66,6 +66,9 @@ const (
 // Housekeeping says that no answer depends on this decision's writes, and that they may be lost.
 func (tx *Tx) Housekeeping() { tx.exemption = housekeeping }
 
+// IsHousekeeping reports whether Housekeeping is in force.
+func (tx *Tx) IsHousekeeping() bool { return tx.exemption == housekeeping }
+
 // AllowEarly lets the decision's answer leave as soon as all that it RestsOn is shipped (W2).
 // The rules never call it, so a decision that combines them waits unless its author says otherwise.
 func (tx *Tx) AllowEarly() { tx.exemption = early }
