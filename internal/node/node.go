@@ -104,7 +104,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n.router.Proofs = proofs
 	if n.credential != nil {
 		n.guard = auth.New(auth.Options{
-			Catalog: n.router.Catalog(), Bucket: n.layers, Ring: n.keys.Ring(), Dir: c.Dir, Grants: c.Access.Grants, Log: log,
+			Catalog: n.router.Catalog(), Bucket: n.layers.Credentials(), Ring: n.keys.Ring(), Dir: c.Dir, Grants: c.Access.Grants, Log: log,
 			Peers: n.router.OtherNodes, ClockOffset: n.layers.ClockOffset,
 		})
 		n.governor = fair.NewGovernor(shard.TenantAllowance())

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -60,7 +61,7 @@ type Peers interface {
 	// Others returns their URLs, in a slice that the caller may change.
 	Others() []string
 	// AnswerProbe calls Layers.AnswerProbe on one of them.
-	AnswerProbe(ctx context.Context, url, probe string) (ProbeAnswer, error)
+	AnswerProbe(ctx context.Context, url, name string) (ProbeAnswer, error)
 	// Witness calls Layers.Witness on one of them. It returns ErrBusy if that one is overloaded.
 	Witness(ctx context.Context, url string, sought Sought) (found bool, err error)
 }
@@ -296,18 +297,18 @@ type vote struct{ silent, cast, same, inUse bool }
 func (c *Comparison) exchange(ctx context.Context, url string) (vote, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	probe := rand.Text()
-	key := probePrefix + probe
+	name := rand.Text()
+	key := probe.Prefix + name
 	for _, g := range c.layers.guards {
-		defer g.Bucket.Delete(ctx, []string{key}) // removeOldProbes deletes what this leaves
-		err := g.writeScratch(ctx, func() error { return g.Bucket.Create(ctx, key, []byte(probe)) })
+		defer g.Bucket.Delete(ctx, []string{key}) // probe.RemoveOld deletes what this leaves
+		err := g.writeScratch(ctx, func() error { return g.Bucket.Create(ctx, key, []byte(name)) })
 		if err != nil {
 			return vote{}, err
 		}
 	}
 	ask, cancelAsk := context.WithTimeout(ctx, compareTimeout)
 	defer cancelAsk()
-	answer, err := c.peers.AnswerProbe(ask, url, probe)
+	answer, err := c.peers.AnswerProbe(ask, url, name)
 	if err != nil || answer.Stale {
 		return vote{silent: err != nil}, nil
 	}
@@ -325,8 +326,8 @@ func (c *Comparison) exchange(ctx context.Context, url string) (vote, error) {
 
 // AnswerProbe overwrites a peer's probe in each of this node's buckets. It fails if this node
 // cannot use them.
-func (l *Layers) AnswerProbe(ctx context.Context, probe string) (ProbeAnswer, error) {
-	if !probeName.MatchString(probe) {
+func (l *Layers) AnswerProbe(ctx context.Context, name string) (ProbeAnswer, error) {
+	if !probeName.MatchString(name) {
 		return ProbeAnswer{}, errors.New("that is not the name of a probe")
 	}
 	// Nodes often start together, and one that is a moment behind must not lose its vote.
@@ -339,12 +340,12 @@ func (l *Layers) AnswerProbe(ctx context.Context, probe string) (ProbeAnswer, er
 	if l.stale.err() != nil {
 		return ProbeAnswer{Stale: true}, nil
 	}
-	key := probePrefix + probe
+	key := probe.Prefix + name
 	value := rand.Text()
 	for _, g := range l.guards {
 		_, version, err := g.Bucket.Read(ctx, key)
 		if errors.Is(err, s3.ErrMissing) {
-			// A 404 proves nothing (I13), but this write fails if there is a probe after all. removeOldProbes deletes what it leaves.
+			// A 404 proves nothing (I13), but this write fails if there is a probe after all. probe.RemoveOld deletes what it leaves.
 			err = g.writeScratch(ctx, func() error { return g.Bucket.Create(ctx, key, []byte(value)) })
 			if errors.Is(err, s3.ErrExists) {
 				return ProbeAnswer{}, errors.New("the store denies a probe that it has")

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -181,7 +182,7 @@ func TestNodesCompareTheirBuckets(t *testing.T) {
 			c.wantWriting("bc")
 			forgotten.wantProblems("bucket_differs")
 			forgotten.wantUsable(false)
-			if forgotten.Revoke(t.Context(), "key", "admin") == nil {
+			if forgotten.Credentials().Revoke(t.Context(), "key", "admin") == nil {
 				t.Error("a revocation went to the copy")
 			}
 		},
@@ -313,7 +314,7 @@ type deniesProbes struct {
 
 func (b *deniesProbes) Read(ctx context.Context, key string) ([]byte, string, error) {
 	data, version, err := b.memoryBucket.Read(ctx, key)
-	if key != probePrefix+string(data) {
+	if key != probe.Prefix+string(data) {
 		return data, version, err
 	}
 	left := b.left.Add(-1)

@@ -62,7 +62,7 @@ func (l *Layers) SinceLastRecord(ctx context.Context, shard ids.Shard) (time.Dur
 // RemoveDeleteLists deletes the lists in which formats 9 and 10 announced a shard's DELETEs.
 func (l *Layers) RemoveDeleteLists(ctx context.Context, shard ids.Shard) error {
 	prefix := l.ownKey(fmt.Sprintf("deleted/%d/", shard))
-	segments, err := l.under(ctx, prefix)
+	segments, err := s3.NamesUnder(ctx, l.buckets[0], prefix)
 	if err != nil {
 		return err
 	}

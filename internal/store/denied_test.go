@@ -14,6 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/store/hedge"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -104,7 +105,7 @@ func (deniesAll) Open(context.Context, string) (io.ReadCloser, error)  { return 
 func TestAPanicInARequestReachesItsCaller(t *testing.T) {
 	for name, call := range map[string]func(){
 		"side by side": func() { inParallel(8, func(int) { panic("a bug") }) },
-		"hedged":       func() { hedge(t.Context(), &hedger{}, func(context.Context) int { panic("a bug") }) },
+		"hedged":       func() { hedge.Do(t.Context(), &hedge.Hedger{}, func(context.Context) int { panic("a bug") }) },
 	} {
 		err := func() (err error) {
 			defer panics.Recover("the test", &err)

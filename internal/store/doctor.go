@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -28,14 +29,14 @@ func Examine(ctx context.Context, c config.Store, hosts *config.Store) []Finding
 	if err := e.Upload(ctx, e.Key, e.Data, http.StatusOK); err != nil {
 		return []Finding{{"a presigned PUT works", e.Explain(err)}}
 	}
-	probe := newProbe(bucket)
-	probe.key = e.Key + "-probe"
-	racer := newProbe(bucket)
+	trial := probe.New(bucket)
+	trial.Key = e.Key + "-probe"
+	racer := probe.New(bucket)
 	findings := []Finding{
 		{"a presigned PUT works", nil},
 		{"a presigned GET works", e.Download(ctx)},
-		{"a PUT can be create-only", cmp.Or(probe.createOnly(ctx), e.CreateOnly(ctx), racer.raceCreates(ctx))},
-		{"a PUT can be conditional on the ETag", cmp.Or(probe.ifMatch(ctx), racer.raceReplaces(ctx))},
+		{"a PUT can be create-only", cmp.Or(trial.CreateOnly(ctx), e.CreateOnly(ctx), racer.RaceCreates(ctx))},
+		{"a PUT can be conditional on the ETag", cmp.Or(trial.IfMatch(ctx), racer.RaceReplaces(ctx))},
 		{"a PUT is bound to its checksum", e.ChecksumBinds(ctx)},
 		{"the checksum is kept", e.ChecksumKept(ctx)},
 		{"a presigned PUT cannot copy", e.CannotCopy(ctx, e.Key+"-copy")},
@@ -49,7 +50,7 @@ func Examine(ctx context.Context, c config.Store, hosts *config.Store) []Finding
 	if hosts != nil {
 		findings = append(findings, Finding{"hosts cannot delete or overwrite", e.Harmless(ctx, *hosts)})
 	}
-	return append(findings, Finding{"nodes can delete", e.Deletes(ctx, probe.key)})
+	return append(findings, Finding{"nodes can delete", e.Deletes(ctx, trial.Key)})
 }
 
 func checkMarked(ctx context.Context, bucket s3.Bucket) error {

@@ -207,7 +207,7 @@ func (l *Layers) ReadOwn(ctx context.Context, name string) ([]byte, error) {
 // ListOwn lists the repository's own objects whose names have a prefix, in order. Their keys
 // are the names without that prefix.
 func (l *Layers) ListOwn(ctx context.Context, prefix string) ([]s3.Object, error) {
-	return l.objectsUnder(ctx, l.ownKey(prefix))
+	return s3.ObjectsUnder(ctx, l.buckets[0], l.ownKey(prefix))
 }
 
 // BackupPrefix begins the names of the objects that belong to backups.
@@ -232,27 +232,4 @@ func (l *Layers) DeleteBackups(ctx context.Context, names []string) error {
 		}
 	}
 	return nil
-}
-
-func (l *Layers) under(ctx context.Context, prefix string) (names []string, err error) {
-	objects, err := l.objectsUnder(ctx, prefix)
-	for _, o := range objects {
-		names = append(names, o.Key)
-	}
-	return names, err
-}
-
-// objectsUnder is under, with the objects' sizes and times.
-func (l *Layers) objectsUnder(ctx context.Context, prefix string) (all []s3.Object, err error) {
-	for after := ""; ; {
-		objects, more, err := l.buckets[0].List(ctx, prefix, after)
-		for _, o := range objects {
-			after = o.Key
-			o.Key = strings.TrimPrefix(o.Key, prefix)
-			all = append(all, o)
-		}
-		if err != nil || !more {
-			return all, err
-		}
-	}
 }

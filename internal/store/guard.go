@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/store/credentials"
+	"github.com/tidemark/tidemark/internal/store/hedge"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -51,7 +53,7 @@ type guard struct {
 	// recognised says that the bucket has no marker, but is fit and has other objects of this repository.
 	recognised atomic.Bool
 	ballast    ballast
-	deletes    hedger
+	deletes    hedge.Hedger
 
 	raced atomic.Pointer[time.Time] // when the bucket last passed a probe with races
 }
@@ -199,7 +201,7 @@ func (g *guard) Create(ctx context.Context, key string, data []byte) error {
 			return err
 		}
 		return cmp.Or(g.layers.witnesses.confirm(ctx, Sought{Keys: []string{key}}), err)
-	case strings.HasPrefix(key, revokedPrefix):
+	case strings.HasPrefix(key, credentials.RevokedPrefix):
 		if err := cmp.Or(g.layers.Checked(), g.layers.otherBuckets()); err != nil {
 			return err
 		}

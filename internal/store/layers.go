@@ -14,6 +14,8 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/credentials"
+	"github.com/tidemark/tidemark/internal/store/hedge"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -41,6 +43,9 @@ type Layers struct {
 
 // Repository returns the repository's ID.
 func (l *Layers) Repository() ids.Repository { return l.repository }
+
+// Credentials returns the records of API keys and revocations.
+func (l *Layers) Credentials() credentials.Records { return credentials.In(l.buckets[0]) }
 
 // Key returns the key of a layer's first object.
 func (l *Layers) Key(id ids.Layer) string { return l.repository.Key(id) }
@@ -155,7 +160,7 @@ func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []ca
 		done := 0
 		for some := range slices.Chunk(b.keys, s3.PageSize) {
 			request := func(ctx context.Context) []error { return l.buckets[bucket].Delete(ctx, some) }
-			answer := hedge(datedFor(ctx, bucket), &l.guards[bucket].deletes, request)
+			answer := hedge.Do(datedFor(ctx, bucket), &l.guards[bucket].deletes, request)
 			for k, err := range answer {
 				owner := b.owners[done+k]
 				if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -82,7 +83,7 @@ func markUnused(ctx context.Context, bucket s3.Bucket, m marker) error {
 	if err := checkUnused(ctx, bucket); err != nil {
 		return fmt.Errorf("store %d: %w", m.Bucket+1, err)
 	}
-	if err := newProbe(bucket).run(ctx); err != nil {
+	if err := probe.New(bucket).Run(ctx); err != nil {
 		return fmt.Errorf("store %d: %w", m.Bucket+1, err)
 	}
 	return createMarker(ctx, bucket, m)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -64,17 +65,29 @@ func (g *guard) check(ctx context.Context) error {
 // probe tests the bucket's conditional writes, and records whether it is fit. If the test cannot
 // run, the previous result stays.
 func (g *guard) probe(ctx context.Context) error {
-	p := newProbe(g.Bucket)
-	p.write = g.ballast.withRoom
-	p.races = g.racesDue()
-	err := p.run(ctx)
-	if err == nil && p.races > 0 {
+	p := probe.New(g.Bucket)
+	p.Write = g.ballast.withRoom
+	p.Races = g.racesDue()
+	err := p.Run(ctx)
+	if err == nil && p.Races > 0 {
 		g.raced.Store(new(time.Now()))
 	}
 	if err == nil || errors.Is(err, s3.ErrUnfit) {
 		g.unfit.set(err)
 	}
 	return err
+}
+
+// racesDue returns how many races a node's next probe runs.
+func (g *guard) racesDue() int {
+	last := g.raced.Load()
+	switch {
+	case g.unfit.err() != nil:
+		return probe.RacesToAcquit
+	case last == nil, time.Since(*last) > probe.RaceEvery:
+		return probe.RacesInRoutine
+	}
+	return 0
 }
 
 // Unusable returns an error once this node has for some seconds been unable to
@@ -211,7 +224,7 @@ func (m *monitor) poll(ctx context.Context) error {
 		return m.probe(ctx)
 	case time.Since(m.probed) > probeEvery && m.ballast.full.err() == nil:
 		m.probed = time.Now()
-		removeOldProbes(ctx, m.Bucket)
+		probe.RemoveOld(ctx, m.Bucket)
 		return m.probe(ctx)
 	}
 	return nil
@@ -223,12 +236,12 @@ func (m *monitor) checkUploadsCannotCopy(ctx context.Context) error {
 	if !isS3 || !m.DistrustsHosts {
 		return nil
 	}
-	e := s3.NewExamination(bucket, probePrefix+rand.Text())
-	defer bucket.Delete(ctx, []string{e.Key}) // removeOldProbes deletes what this leaves
+	e := s3.NewExamination(bucket, probe.Prefix+rand.Text())
+	defer bucket.Delete(ctx, []string{e.Key}) // probe.RemoveOld deletes what this leaves
 	if err := m.writeScratch(ctx, func() error { return bucket.Create(ctx, e.Key, e.Data) }); err != nil {
 		return err
 	}
-	return e.CannotCopy(ctx, probePrefix+rand.Text())
+	return e.CannotCopy(ctx, probe.Prefix+rand.Text())
 }
 
 // pollLayers finds out whether the store fails all of this node's requests for layers, as when its role has

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -60,7 +61,7 @@ func TestAStoreOnWhichTwoConditionalWritesCanWinIsRefused(t *testing.T) {
 
 				// A running node finds it, and does not take it back when some races go well.
 				n := startNode(t, founder.Repository(), &racyBucket{memoryBucket: b, overlooked: overlooked})
-				time.Sleep(raceEvery + 3*probeEvery)
+				time.Sleep(probe.RaceEvery + 3*probeEvery)
 				for range 20 {
 					n.wantProblems("bucket_ignores_conditions")
 					if n.claimSerials() == nil {

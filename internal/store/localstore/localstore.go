@@ -21,7 +21,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/store"
 )
 
 // maxWrites bounds the PUTs under way, so that a stalled disk leaves room for
@@ -78,7 +77,7 @@ func Serve(ctx context.Context, c config.LocalStore) error {
 		return err
 	}
 	if c.HostAccessKey != "" {
-		backend.policy = store.Policy(c.Bucket, c.AccessKey, c.HostAccessKey)
+		backend.policy = bucketPolicy(c.Bucket, c.AccessKey, c.HostAccessKey)
 	}
 	err = embedgw.RunVersityGW(ctx, backend, &embedgw.Config{
 		RootUserAccess:    c.AccessKey,

@@ -1,4 +1,4 @@
-package store
+package probe
 
 import (
 	"context"
@@ -17,43 +17,31 @@ import (
 // MinIO with two pools does so in about one race of four, and a pool can be added at any time. These say how many
 // races a probe runs (journal/racing-the-stores-conditions.md).
 const (
-	// racesInRoutine is for a node's start, and then for each raceEvery. Three nodes nearly always find such a store within an hour.
-	racesInRoutine = 2
-	raceEvery      = 30 * time.Minute
+	// RacesInRoutine is for a node's start, and then for each RaceEvery. Three nodes nearly always find such a store within an hour.
+	RacesInRoutine = 2
+	RaceEvery      = 30 * time.Minute
 	// racesToAccept is for a founding and for doctor. They miss such a store once in 10,000 times.
 	racesToAccept = 32
-	// racesToAcquit is for a store that has failed. It is probed again and again, and must not pass by luck.
-	racesToAcquit = 64
+	// RacesToAcquit is for a store that has failed. It is probed again and again, and must not pass by luck.
+	RacesToAcquit = 64
 
 	racesAtOnce = 16
 )
 
-// racesDue returns how many races a node's next probe runs.
-func (g *guard) racesDue() int {
-	last := g.raced.Load()
-	switch {
-	case g.unfit.err() != nil:
-		return racesToAcquit
-	case last == nil, time.Since(*last) > raceEvery:
-		return racesInRoutine
-	}
-	return 0
-}
-
-// raceCreates checks that only one of two simultaneous create-only writes wins.
-func (p *probe) raceCreates(ctx context.Context) error {
-	return p.race(ctx, func(own *probe) error {
+// RaceCreates checks that only one of two simultaneous create-only writes wins.
+func (p *Probe) RaceCreates(ctx context.Context) error {
+	return p.race(ctx, func(own *Probe) error {
 		return wantOneWinner("If-None-Match", func() error { return own.create(ctx) })
 	})
 }
 
-// raceReplaces checks that only one of two simultaneous writes with the same ETag wins.
-func (p *probe) raceReplaces(ctx context.Context) error {
-	return p.race(ctx, func(own *probe) error {
+// RaceReplaces checks that only one of two simultaneous writes with the same ETag wins.
+func (p *Probe) RaceReplaces(ctx context.Context) error {
+	return p.race(ctx, func(own *Probe) error {
 		if err := own.create(ctx); err != nil {
 			return err
 		}
-		_, version, err := own.bucket.Read(ctx, own.key)
+		_, version, err := own.bucket.Read(ctx, own.Key)
 		if err != nil {
 			return err
 		}
@@ -61,24 +49,24 @@ func (p *probe) raceReplaces(ctx context.Context) error {
 	})
 }
 
-// race runs p.races races, each on an object of its own, and removes those objects. Up to half of the races may fail to run.
-func (p *probe) race(ctx context.Context, run func(own *probe) error) error {
-	if p.races == 0 {
+// race runs p.Races races, each on an object of its own, and removes those objects. Up to half of the races may fail to run.
+func (p *Probe) race(ctx context.Context, run func(own *Probe) error) error {
+	if p.Races == 0 {
 		return nil
 	}
-	keys := make([]string, p.races)
-	outcomes := make([]error, p.races)
+	keys := make([]string, p.Races)
+	outcomes := make([]error, p.Races)
 	var running errgroup.Group
 	running.SetLimit(racesAtOnce)
 	for i := range keys {
-		keys[i] = fmt.Sprint(p.key, "-", rand.Text())
+		keys[i] = fmt.Sprint(p.Key, "-", rand.Text())
 		running.Go(func() error {
-			outcomes[i] = run(&probe{bucket: p.bucket, key: keys[i], write: p.write})
+			outcomes[i] = run(&Probe{bucket: p.bucket, Key: keys[i], Write: p.Write})
 			return outcomes[i]
 		})
 	}
 	firstFailure := running.Wait()
-	p.bucket.Delete(ctx, keys) // removeOldProbes finds what this leaves
+	p.bucket.Delete(ctx, keys) // RemoveOld finds what this leaves
 	failed := 0
 	for _, err := range outcomes {
 		if errors.Is(err, s3.ErrUnfit) {
@@ -88,7 +76,7 @@ func (p *probe) race(ctx context.Context, run func(own *probe) error) error {
 			failed++
 		}
 	}
-	if 2*failed > p.races {
+	if 2*failed > p.Races {
 		return firstFailure
 	}
 	return nil

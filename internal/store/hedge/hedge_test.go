@@ -1,4 +1,4 @@
-package store
+package hedge
 
 import (
 	"context"
@@ -7,12 +7,12 @@ import (
 )
 
 func TestALostReplyIsNotWaitedFor(t *testing.T) {
-	var h hedger
-	hedge(t.Context(), &h, func(context.Context) int { return 0 })
+	var h Hedger
+	Do(t.Context(), &h, func(context.Context) int { return 0 })
 	var sent, abandoned atomic.Int32
 	ended := make(chan struct{})
 	// The first three replies never come, and nothing else would end this wait.
-	got := hedge(t.Context(), &h, func(ctx context.Context) int32 {
+	got := Do(t.Context(), &h, func(ctx context.Context) int32 {
 		try := sent.Add(1)
 		if try > 3 {
 			return try

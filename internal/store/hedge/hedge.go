@@ -1,4 +1,5 @@
-package store
+// Package hedge repeats requests whose replies are late.
+package hedge
 
 import (
 	"context"
@@ -8,10 +9,10 @@ import (
 	"github.com/tidemark/tidemark/internal/base/panics"
 )
 
-// A hedger sends a request again when its reply is late, and takes whichever reply comes first. A
+// A Hedger sends a request again when its reply is late, and takes whichever reply comes first. A
 // lost reply then costs a few normal round trips instead of a timeout. It is only for requests that
 // may safely be repeated.
-type hedger struct {
+type Hedger struct {
 	usual atomic.Int64 // a moving average of how long replies have taken
 }
 
@@ -25,7 +26,7 @@ const (
 	promptTries = 4
 )
 
-func (h *hedger) timeout() time.Duration {
+func (h *Hedger) timeout() time.Duration {
 	usual := time.Duration(h.usual.Load())
 	if usual == 0 {
 		return firstTimeout
@@ -33,7 +34,7 @@ func (h *hedger) timeout() time.Duration {
 	return max(lateFactor*usual, leastTimeout)
 }
 
-func (h *hedger) note(took time.Duration) {
+func (h *Hedger) note(took time.Duration) {
 	const weight = 8
 	usual := h.usual.Load()
 	if usual == 0 {
@@ -42,8 +43,8 @@ func (h *hedger) note(took time.Duration) {
 	h.usual.Store(usual + (int64(took)-usual)/weight)
 }
 
-// hedge returns the first result of request, which must return soon after its context ends.
-func hedge[T any](ctx context.Context, h *hedger, request func(context.Context) T) T {
+// Do returns the first result of request, which must return soon after its context ends.
+func Do[T any](ctx context.Context, h *Hedger, request func(context.Context) T) T {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan T, 1)
