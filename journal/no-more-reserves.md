@@ -40,6 +40,9 @@ Two more cases came up while reading the old task.
 
 A copy with no row counts as deleted if its serial was issued. That very rule once [lost data](bugs/a-reserve-outlived-its-copys-tombstone.md), because a backup still needed the reserve. It is safe now that all shards have bases first.
 
+One case is left, and only while the versions are mixed. An upgraded shard 0 no longer tells an earlier version's leader that a name has moved to a copy. If a rule then deletes
+the original before the squash does, that leader makes no reserve. If every disk is then lost before the upgrade ends, the backup lacks that snapshot's layers.
+
 ## The lists of deletions
 
 Before each batch of DELETEs, a shard read and rewrote a list in the bucket, committed twice, and then waited for a record. A restored catalog read that list

@@ -67,6 +67,7 @@ func (w *world) copyRunningDirs(suffix string) {
 // disks then have the commits that the records name.
 func (w *world) stopRecords(refusing *atomic.Bool) {
 	refusing.Store(true)
+	localtest.AskQuestion(w, w.cluster)
 	for shard := range w.topology().Leaders {
 		eventually(w, "the record cannot be written", func() bool { return w.collector(shard).Ownership.Problem.GetKind() == "record_unwritten" })
 	}

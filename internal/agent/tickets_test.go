@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 func startDoubting(t *testing.T) *world {
@@ -65,6 +66,7 @@ func (w *world) awaitStatus(part string) (status string) {
 // loseDisks runs some calls while nothing can be shipped. It then leaves the nodes stopped, with their disks as they were before, or with none.
 func (w *world) loseDisks(destroyed bool, calls func()) {
 	w.refusingHeads.Store(true)
+	localtest.AskQuestion(w, w.cluster)
 	w.eventually("the head cannot be written", func() bool { return w.shardState().Ownership.Problem.GetKind() == "record_unwritten" })
 	if !destroyed {
 		w.copyRunningDirs()
