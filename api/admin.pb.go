@@ -412,9 +412,7 @@ type GetCollectorResponse struct {
 	// The longest time for which any garbage has been waiting to be condemned, to be deleted, or for
 	// another shard.
 	OldestGarbageMs  int64      `protobuf:"varint,16,opt,name=oldest_garbage_ms,json=oldestGarbageMs,proto3" json:"oldest_garbage_ms,omitempty"`
-	BackupEveryMs    int64      `protobuf:"varint,17,opt,name=backup_every_ms,json=backupEveryMs,proto3" json:"backup_every_ms,omitempty"` // only on shard 0, and if it has a schedule
-	BackupUnixMs     int64      `protobuf:"varint,18,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`    // when the newest complete backup began, as that schedule last saw
-	Problems         []*Problem `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`                                   // of the shard
+	Problems         []*Problem `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"` // of the shard
 	Ownership        *Ownership `protobuf:"bytes,20,opt,name=ownership,proto3" json:"ownership,omitempty"`
 	Losses           *Losses    `protobuf:"bytes,21,opt,name=losses,proto3" json:"losses,omitempty"`
 	ExpiredSnapshots int64      `protobuf:"varint,40,opt,name=expired_snapshots,json=expiredSnapshots,proto3" json:"expired_snapshots,omitempty"` // that retention has deleted, since the shard was made
@@ -561,20 +559,6 @@ func (x *GetCollectorResponse) GetHorizonUnixMs() int64 {
 func (x *GetCollectorResponse) GetOldestGarbageMs() int64 {
 	if x != nil {
 		return x.OldestGarbageMs
-	}
-	return 0
-}
-
-func (x *GetCollectorResponse) GetBackupEveryMs() int64 {
-	if x != nil {
-		return x.BackupEveryMs
-	}
-	return 0
-}
-
-func (x *GetCollectorResponse) GetBackupUnixMs() int64 {
-	if x != nil {
-		return x.BackupUnixMs
 	}
 	return 0
 }
@@ -1709,12 +1693,11 @@ func (x *SetNodeDutyResponse) GetShards() []uint32 {
 	return nil
 }
 
-// Copies one shard to the bucket, as it is at one moment. Shard 0 must come after all the
-// others have answered, and completes the backup.
+// Writes a new base of one shard's log, and answers once the bucket has it.
 type BackUpShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Backup        string                 `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"` // the time in UTC at which it began, such as 20270104T110000.000Z
+	Backup        string                 `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"` // ignored
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1766,7 +1749,8 @@ func (x *BackUpShardRequest) GetBackup() string {
 type BackUpShardResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rows          int64                  `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
-	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // in the bucket
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`                   // in the bucket
+	UnixMs        int64                  `protobuf:"varint,130,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"` // a salvage to this time keeps all that the shard had done before the call
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1811,6 +1795,13 @@ func (x *BackUpShardResponse) GetRows() int64 {
 func (x *BackUpShardResponse) GetBytes() int64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *BackUpShardResponse) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
 	}
 	return 0
 }
@@ -2169,7 +2160,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fabandon_volumes\x184 \x01(\bR\x0eabandonVolumes\"\x19\n" +
 	"\x17ResumeCollectorResponse\"+\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xc9\x06\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x87\x06\n" +
 	"\x14GetCollectorResponse\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\tR\x06paused\x12\x1a\n" +
 	"\bproposed\x18\x02 \x01(\x03R\bproposed\x12\x1c\n" +
@@ -2189,14 +2180,12 @@ const file_admin_proto_rawDesc = "" +
 	"lastMarkMs\x12#\n" +
 	"\rmarked_layers\x18\x0e \x01(\x03R\fmarkedLayers\x12&\n" +
 	"\x0fhorizon_unix_ms\x18\x0f \x01(\x03R\rhorizonUnixMs\x12*\n" +
-	"\x11oldest_garbage_ms\x18\x10 \x01(\x03R\x0foldestGarbageMs\x12&\n" +
-	"\x0fbackup_every_ms\x18\x11 \x01(\x03R\rbackupEveryMs\x12$\n" +
-	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\x120\n" +
+	"\x11oldest_garbage_ms\x18\x10 \x01(\x03R\x0foldestGarbageMs\x120\n" +
 	"\bproblems\x18\x13 \x03(\v2\x14.tidemark.v1.ProblemR\bproblems\x124\n" +
 	"\townership\x18\x14 \x01(\v2\x16.tidemark.v1.OwnershipR\townership\x12+\n" +
 	"\x06losses\x18\x15 \x01(\v2\x13.tidemark.v1.LossesR\x06losses\x12+\n" +
 	"\x11expired_snapshots\x18( \x01(\x03R\x10expiredSnapshots\x12!\n" +
-	"\funclean_stop\x18) \x01(\bR\vuncleanStop\"\xd0\x01\n" +
+	"\funclean_stop\x18) \x01(\bR\vuncleanStopJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"\xd0\x01\n" +
 	"\tOwnership\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.tidemark.v1.OwnershipStateR\x05state\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\tR\arecords\x12\x16\n" +
@@ -2285,10 +2274,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"B\n" +
 	"\x12BackUpShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"?\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"Y\n" +
 	"\x13BackUpShardResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x03R\x04rows\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x0f\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x18\n" +
+	"\aunix_ms\x18\x82\x01 \x01(\x03R\x06unixMs\"\x0f\n" +
 	"\rSettleRequest\">\n" +
 	"\x0eSettleResponse\x12,\n" +
 	"\x06shards\x18\x01 \x03(\v2\x14.tidemark.v1.DroppedR\x06shards\"k\n" +

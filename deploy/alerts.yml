@@ -102,9 +102,3 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The log of shard {{ $labels.shard }} has had no new base for two periods, or has none at all."
-      - alert: TidemarkBackupIsOld
-        expr: time() - max by (job) (tidemark_backup_timestamp_seconds) > 2 * max by (job) (tidemark_backup_every_seconds)
-        for: 30m
-        labels: {severity: warning}
-        annotations:
-          summary: "No backup has been completed for two periods of the schedule."

@@ -37,10 +37,6 @@ tests:
       - {series: 'tidemark_log_base_every_seconds{shard="1"}', values: 600+0x70}
       - {series: 'tidemark_log_base_timestamp_seconds{shard="0"}', values: 0+50x70}
       - {series: 'tidemark_log_base_timestamp_seconds{shard="1"}', values: 0+0x70}
-      - {series: 'tidemark_backup_every_seconds{job="late"}', values: 600+0x70}
-      - {series: 'tidemark_backup_timestamp_seconds{job="late"}', values: 0+0x70}
-      - {series: 'tidemark_backup_every_seconds{job="on time"}', values: 600+0x70}
-      - {series: 'tidemark_backup_timestamp_seconds{job="on time"}', values: 0+50x70}
     promql_expr_test:
       - expr: count by (alertname, shard, method) (ALERTS{alertstate="firing"})
         eval_time: 4m
@@ -61,7 +57,6 @@ tests:
           - {value: 1, labels: '{alertname="TidemarkReplicaNotReady", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkLogLags", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkBaseIsOld", shard="1"}'}
-          - {value: 1, labels: '{alertname="TidemarkBackupIsOld"}'}
           - {value: 1, labels: '{alertname="TidemarkNodeHasProblem"}'}
           - {value: 1, labels: '{alertname="TidemarkAgentHasProblem"}'}
           - {value: 1, labels: '{alertname="TidemarkShardHasProblem", shard="1"}'}

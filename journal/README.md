@@ -51,6 +51,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [PostgreSQL as the second engine](postgres.md)
 - [The start gate](start-gate.md)
 - [Regrouping, and one command to recover](regrouping.md)
+- [Salvage: going back in time in one process](salvage.md)
 - [No more reserves](no-more-reserves.md)
 - [An idle shard writes nothing](idle-shards.md)
 - [Keeping the replicas that a recovery displaces](given-up-replicas.md)

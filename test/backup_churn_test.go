@@ -86,7 +86,7 @@ func (w *world) crashLeaderOf(shard int) {
 	}
 }
 
-// Leaders are killed during the backup and during the settling.
+// Each shard's log ends at another time. Leaders are killed during a base, and just after the salvage.
 func TestRestoreAfterChurn(t *testing.T) {
 	t.Parallel()
 	c := &crowd{world: enter(t, startCluster(t, 3, 3, time.Hour)), byID: map[string]saved{}}
@@ -102,25 +102,24 @@ func TestRestoreAfterChurn(t *testing.T) {
 		workers.Go(func() { c.work(c.ctx) })
 	}
 	before := c.runFor(100)
+	var harms []func()
 	for _, shard := range []int{2, 1, 0} {
 		taken := make(chan error, 1)
-		go func() { taken <- c.backUp(uint32(shard)) }()
+		go func() {
+			_, err := c.sdk.Raw().BackUpShard(c.ctx, &api.BackUpShardRequest{Shard: uint32(shard)})
+			taken <- err
+		}()
 		if shard == 1 {
 			c.crashLeaderOf(shard)
 		}
 		c.check(<-taken)
+		harms = append(harms, localtest.KeepHead(c, c.cluster, shard))
 		c.runFor(80)
 	}
 	stop()
 
-	c.restoreFrom(backupID)
-	settled := make(chan error, 1)
-	go func() {
-		_, err := c.sdk.Raw().Settle(c.ctx, &api.SettleRequest{})
-		settled <- err
-	}()
+	c.salvageAfter(harms...)
 	c.crashLeaderOf(1)
-	c.check(<-settled)
 	_ = c.command(localtest.Binary(t), "fsck").Run() // it finds the layers that were deleted after the backup
 	c.cli(0, "gc", "accept-loss", "--yes")
 	c.cli(0, "fsck")

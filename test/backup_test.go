@@ -1,16 +1,11 @@
 package test
 
 import (
-	"errors"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -19,11 +14,21 @@ import (
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
-const backupID = "20270101T000000.000Z"
+// keepLog ships all that a shard has committed, and returns a function that takes its log back to that.
+func (w *world) keepLog(shard int) (goBack func()) {
+	w.Helper()
+	ask(w, w.sdk.Raw().BackUpShard, &api.BackUpShardRequest{Shard: uint32(shard)})
+	return localtest.KeepHead(w, w.cluster, shard)
+}
 
-func (w *world) backUp(shard uint32) error {
-	_, err := w.sdk.Raw().BackUpShard(w.ctx, &api.BackUpShardRequest{Shard: shard, Backup: backupID})
-	return err
+// salvageAfter kills every node, harms the logs, and salvages what they then have.
+func (w *world) salvageAfter(harms ...func()) (output string) {
+	w.Helper()
+	w.killAll()
+	for _, harm := range harms {
+		harm()
+	}
+	return localtest.Salvage(w, w.cluster)
 }
 
 // publishOn publishes a root, or a child of a popular parent, until it lands on a shard.
@@ -54,27 +59,15 @@ func (w *world) name(name string, s saved) {
 	w.check(err)
 }
 
-// restoreFrom kills every node, and starts a cluster at the same URLs from a backup.
+// restoreFrom kills every node, and starts a cluster at the same URLs that has gone back to what backup take has printed.
 func (w *world) restoreFrom(id string) {
 	w.Helper()
-	nodes := w.cluster.Nodes()
-	for _, node := range nodes {
-		node.Kill()
-		w.check(os.RemoveAll(node.Dir))
-	}
-	if databases := w.cluster.Databases(); len(databases) > 0 {
-		db, err := pgx.Connect(w.ctx, w.cluster.DatabaseURL(databases[0]))
-		w.check(err)
-		_, err = db.Exec(w.ctx, "DROP SCHEMA tidemark CASCADE")
-		w.check(errors.Join(err, db.Close(w.ctx)))
-	}
-	w.cli(0, "backup", "restore", id, "--config", nodes[0].Config, "--yes", "--even-if-running") // the check would only take time
-	for _, node := range nodes {
-		w.check(node.Start())
-	}
-	for _, node := range nodes {
-		w.check(node.Ready(w.within(timeout)))
-	}
+	localtest.Salvage(w, w.cluster, "--to", id)
+}
+
+// salvageArgs returns the arguments of a salvage that does not wait for late DELETEs.
+func (w *world) salvageArgs(file string, flags ...string) []string {
+	return append([]string{"salvage", "--config", localtest.SalvageFile(w, file, time.Millisecond)}, flags...)
 }
 
 func (w *world) wantStored(snapshots ...saved) {
@@ -86,7 +79,7 @@ func (w *world) wantStored(snapshots ...saved) {
 	}
 }
 
-// A skew is what happens while shard 1, then 2 and then 0 are backed up, and after.
+// A skew is what happens between the ends of the logs of shard 1, then 2 and then 0, and after. Together those are "the backup".
 type skew struct {
 	*world
 	family1, family2 []saved // popular on those shards
@@ -98,6 +91,7 @@ type skew struct {
 	unknown, orphan  saved   // a root that is in no backup, and its child that is
 	after            saved
 	zombie, newcomer *client.Host // fenced during the backup, and registered after it
+	harms            []func()
 }
 
 func (s *skew) happen() {
@@ -115,8 +109,7 @@ func (s *skew) happen() {
 		return s.collector(0).Links == 1 && s.collector(1).Links == 0 && s.collector(2).Links == 1
 	})
 
-	s.wantError(s.backUp(0), api.InvalidArgument)
-	s.check(s.backUp(1))
+	s.harms = append(s.harms, s.keepLog(1))
 	s.late = s.publishOn(0, s.family1[0].Head)
 	s.publishOn(1, s.family2[0].Head) // leaves a hold on shard 2 for a link that is in no backup
 	s.unknown = s.popularOn(1)[0]
@@ -124,8 +117,7 @@ func (s *skew) happen() {
 	s.name("unstamped:name", s.unstamped)
 	s.name("unknown:name", s.unknown)
 	s.check(s.sdk.Fence(s.ctx, s.zombie.ID(), "off"))
-	s.check(s.backUp(2))
-	s.check(s.backUp(0))
+	s.harms = append(s.harms, s.keepLog(2), s.keepLog(0))
 
 	s.newcomer, s.after = s.register("newcomer", "first"), s.publish("", 1)
 	s.cli(0, "snapshot", "delete", "--now", "emptied:name", "--yes")
@@ -136,26 +128,7 @@ func TestRestoreOfShardsFromDifferentMoments(t *testing.T) {
 	t.Parallel()
 	s := &skew{world: enter(t, startCluster(t, 3, 3, time.Hour))}
 	s.happen()
-	s.restoreFrom(backupID)
-
-	// Until it has settled it grants nothing, and cannot be made to delete.
-	once := api.NewRepositoryServiceClient(http.DefaultClient, s.cluster.Nodes()[0].URL)
-	eventually(t, "a pin is told why it must wait", func() bool {
-		holder := s.register(t.Name(), "first").ID()
-		_, err := once.Pin(s.ctx, &api.PinRequest{Token: token(), Holder: holder, Target: &api.PinRequest_Snapshot{Snapshot: s.early.Id}})
-		if err == nil {
-			t.Fatal("it was granted")
-		}
-		return strings.Contains(err.Error(), "is settling")
-	})
-	adminOnce := api.NewAdminServiceClient(http.DefaultClient, s.cluster.Nodes()[0].URL)
-	eventually(t, "a resume is told why it must wait", func() bool {
-		_, err := adminOnce.ResumeCollector(s.ctx, &api.ResumeCollectorRequest{Restored: true})
-		if api.ReasonOf(err) != api.Unavailable {
-			t.Fatalf("resuming gave %v", err)
-		}
-		return strings.Contains(err.Error(), "is settling")
-	})
+	s.wantText(s.salvageAfter(s.harms...), s.emptied.Id+" is not whole", s.orphan.Id+" is not whole", `"unknown:name" is removed`)
 	s.wantText(s.cli(5, "fsck"), s.emptied.Head, s.unknown.Head)
 	s.wantText(s.cli(2, "gc", "resume", "--restored", "--yes"), "accept-loss")
 	s.cli(0, "gc", "accept-loss", "--yes")
@@ -214,23 +187,24 @@ func TestRestoreOnPostgres(t *testing.T) {
 	}
 }
 
-func TestScheduledBackupsAndASecondRestore(t *testing.T) {
+func TestASecondSalvageAndTheOldClusters(t *testing.T) {
 	t.Parallel()
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
-		c.BackupEvery = 2 * time.Second
+		c.BackupEvery = 6 * time.Hour // Files with these settings must still start.
+		c.BackupKeep = 28
 	}}))
 	node := w.cluster.Nodes()[0]
 	kept := w.publishOnEveryShard()
-	list := func() []string { return strings.Fields(w.cli(0, "backup", "list", "--config", node.Config)) }
 	id := w.cli(0, "backup", "take")
-	eventually(w, "the schedule has taken a later one", func() bool { return slices.Max(list()) > id })
+	later := w.cli(0, "backup", "take")
 
 	node.Kill()
 	w.check(os.Rename(node.Dir, node.Dir+".old"))
-	w.wantText(w.cli(1, "backup", "restore", id, "--config", node.Config), "may be lost", "nothing was changed")
-	w.wantText(w.cli(1, "backup", "restore", backupID, "--config", node.Config, "--yes"), "choose another")
-	for _, from := range []string{id, slices.Max(list())} {
+	w.wantText(w.cli(2, "backup", "restore", id, "--config", node.Config), "tidemark recover", "tidemark salvage")
+	w.wantText(w.cli(1, w.salvageArgs(node.Config, "--to", id)...), "may be lost", "nothing was changed")
+	w.wantText(w.cli(1, w.salvageArgs(node.Config, "--to", "20010101T000000.000Z", "--yes")...), "choose another")
+	for _, from := range []string{id, later} {
 		w.restoreFrom(from)
 		w.cli(0, "fsck")
 		w.host = w.register(t.Name(), "first")
@@ -244,7 +218,7 @@ func TestScheduledBackupsAndASecondRestore(t *testing.T) {
 	left := w.command(localtest.LabBinary(t), "serve", "--config", node.Config)
 	w.check(left.Start())
 	w.restore(kept[0])
-	w.cli(0, "backup", "restore", id, "--config", node.Config, "--yes", "--even-if-running")
+	w.cli(0, w.salvageArgs(node.Config, "--to", id, "--yes", "--even-if-running")...)
 	if err := left.Wait(); left.ProcessState.ExitCode() != 1 {
 		t.Errorf("the old node ended with %v", err)
 	}
@@ -263,54 +237,6 @@ func (w *world) reconfigure(node *local.Process, change func(*config.Node)) {
 	w.check(c.Save(node.Config))
 }
 
-func TestOldBackupsArePruned(t *testing.T) {
-	t.Parallel()
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Configure: func(_ int, c *config.Node) {
-		c.CacheMiB = 32
-		c.BackupEvery = time.Second
-		c.BackupKeep = 2
-	}}))
-	node := w.cluster.Nodes()[0]
-	kept := w.publishOnEveryShard()
-	list := func() []string { return strings.Fields(w.cli(0, "backup", "list", "--config", node.Config)) }
-	outlive := func(id string) {
-		eventually(w, "three later backups are there", func() bool { return slices.Index(list(), id) < len(list())-3 })
-	}
-	w.cli(0, "gc", "pause")
-	w.check(w.backUp(1)) // and never completed
-	origin := w.cli(0, "backup", "take")
-	outlive(origin)
-	w.restoreFrom(origin)
-	w.cli(0, "fsck")
-	later := w.cli(0, "backup", "take")
-	outlive(later)
-	w.expect(slices.Contains(list(), later), "a backup to be deleted before the restore was accepted")
-
-	w.cli(0, "gc", "resume", "--restored", "--yes")
-	eventually(w, "two are left, and the one that was restored", func() bool {
-		parts, _ := filepath.Glob(objectPath(w.store, "tidemark/*/backups/2*/1.manifest"))
-		return len(list()) == 3 && len(parts) == 3
-	})
-	w.expect(list()[0] == origin, list())
-	if age := time.Since(time.Unix(int64(w.metrics()["tidemark_backup_timestamp_seconds"]), 0)); age.Abs() > timeout {
-		t.Errorf("the metric says that the newest backup is %v old", age)
-	}
-
-	// A new shard needs that one, and the newest is whole.
-	node.Stop()
-	w.reconfigure(node, func(c *config.Node) {
-		c.Shards = 3
-		c.BackupKeep = 0
-	})
-	w.restart(node)
-	w.restoreFrom(slices.Max(list()))
-	w.cli(0, "fsck")
-	w.host = w.register(t.Name(), "first")
-	for _, s := range kept {
-		w.restore(s)
-	}
-}
-
 // This follows docs/how-to/security.md.
 func TestFromHTTPToTLS(t *testing.T) {
 	t.Parallel()
@@ -321,7 +247,6 @@ func TestFromHTTPToTLS(t *testing.T) {
 	dir := t.TempDir()
 	hold := w.pin(held.Id)
 	w.delete(held)
-	id := w.cli(0, "backup", "take")
 	node.Stop()
 
 	w.cli(0, "certs", "init", "--dir", dir)
@@ -337,9 +262,10 @@ func TestFromHTTPToTLS(t *testing.T) {
 	w.wantText(w.cli(1, "serve", "--config", node.Config), "From http to TLS")
 
 	w.reconfigure(node, func(c *config.Node) { c.Dir = t.TempDir() })
-	w.cli(0, "backup", "restore", id, "--config", node.Config, "--yes", "--discard-logs")
+	w.cli(0, w.salvageArgs(node.Config, "--yes")...)
 	w.check(node.Start())
 	defer node.Stop()
+	w.cli(0, "recover", "--yes", "--node", url, "--credential", admin)
 	w.cli(0, "fsck", "--node", url, "--credential", admin)
 	w.cli(0, "gc", "resume", "--restored", "--yes", "--node", url, "--credential", admin)
 	sdk, err := client.New(client.Config{Nodes: []string{url}, Credential: admin})

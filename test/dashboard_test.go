@@ -16,7 +16,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -155,7 +154,6 @@ func (d *dashboard) waitForEveryQuery() {
 func TestDashboard(t *testing.T) {
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Secure: true, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
-		c.BackupEvery = 5 * time.Second
 	}}))
 	d := w.openDashboard()
 	stop := w.churn()

@@ -63,13 +63,15 @@ func (w *world) contentsOf(dirs ...string) (all []byte, backups int) {
 	decoder, err := zstd.NewReader(nil)
 	w.check(err)
 	defer decoder.Close()
+	const frame = "\x28\xb5\x2f\xfd"
 	for _, dir := range dirs {
 		// A file that goes during the walk is of no interest.
 		_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 			data, _ := os.ReadFile(path)
 			all = append(all, data...)
-			plain, err := decoder.DecodeAll(data, nil)
-			if err == nil && len(plain) > 0 && strings.Contains(path, "/backups/") {
+			if strings.Contains(path, "/log/") && strings.Contains(path, ".part") {
+				// A part that was not encrypted would have a frame of zstd after its envelope.
+				plain, _ := decoder.DecodeAll(data[max(bytes.Index(data, []byte(frame)), 0):], nil)
 				all = append(all, plain...)
 				backups++
 			}
@@ -440,7 +442,7 @@ func rotateUnderLoad(w *world) {
 	settings.MasterKey = master + ".old"
 	stale := filepath.Join(w.TempDir(), "stale.toml")
 	w.check(settings.Save(stale))
-	w.wantText(w.cli(1, "backup", "restore", backup, "--config", stale, "--yes"), "wrong master key")
+	w.wantText(w.cli(1, w.salvageArgs(stale, "--to", backup, "--yes")...), "wrong master key")
 
 	w.restoreFrom(backup)
 	w.cli(0, "fsck")

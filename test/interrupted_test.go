@@ -160,37 +160,3 @@ func TestAnRmThatASquashOvertakesLeavesTheName(t *testing.T) {
 		w.wantFiles(name, map[string][]byte{"disk": []byte("2")})
 	}
 }
-
-// Prune is retention by hand. If it deletes an original whose name a squash has moved, the newest backup must not lose that name.
-func TestARestoreHasANameWhoseOriginalWasPrunedDuringItsSquash(t *testing.T) {
-	t.Parallel()
-	restoreAfterDeletionDuringSquash(t, func(w *world, original string) {
-		time.Sleep(2 * time.Second)
-		w.wantText(w.cli(0, "prune", "--yes", "--now", "--namespace", w.namespace(), "--older-than", "1s"), original)
-	})
-}
-
-// The request of `rm` is also that of an earlier version's `prune`. Both would have spared the original a moment earlier.
-func TestARestoreHasANameWhoseOriginalWasDeletedDuringItsSquash(t *testing.T) {
-	t.Parallel()
-	restoreAfterDeletionDuringSquash(t, func(w *world, original string) { w.cli(0, "rm", "--now", "--yes", original) })
-}
-
-func restoreAfterDeletionDuringSquash(t *testing.T, deleteOriginal func(w *world, original string)) {
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1}))
-	original := w.pushText(w.pushText("", "1").Id, "2").Id
-	w.check(w.sdk.MoveName(w.ctx, "app:kept", "", original))
-	backup := w.cli(0, "backup", "take")
-	w.check(w.sdk.MoveName(w.ctx, "app:kept", original, w.cli(0, "squash", "--keep", original)))
-	deleteOriginal(w, original)
-	garbage := w.pushText("", "garbage").Id
-	layer := w.chain(garbage)[0]
-	w.check(w.sdk.DeleteSnapshot(w.ctx, garbage))
-	w.waitUntilGone(layer)
-
-	w.restoreFrom(backup)
-	report, _ := w.command(localtest.Binary(t), "fsck").CombinedOutput() // It fails, since the copy's object is unaccounted for.
-	w.expect(!strings.Contains(string(report), "is missing"), string(report))
-	w.host = w.register("restored", "first")
-	w.wantFiles("app:kept", map[string][]byte{"disk": []byte("2")})
-}

@@ -59,7 +59,7 @@ func TestARestoreNeedsTheShardsThatWereAddedAfterTheBackup(t *testing.T) {
 
 	node.Kill()
 	w.reconfigure(node, func(c *config.Node) { c.Shards = 1 })
-	w.wantText(w.cli(2, "backup", "restore", id, "--config", node.Config, "--yes"), "at least 2")
+	w.wantText(w.cli(2, w.salvageArgs(node.Config, "--to", id, "--yes")...), "at least 2")
 	w.reconfigure(node, func(c *config.Node) { c.Shards = 2 })
 	w.restoreFrom(id)
 	w.cli(0, "fsck")
@@ -133,13 +133,12 @@ func TestARestoreRefusesTheBucketOfARunningCluster(t *testing.T) {
 	node := w.cluster.Nodes()[0]
 	id := w.cli(0, "backup", "take")
 	later := w.publish("", 1)
-	restore := []string{"backup", "restore", id, "--config", node.Config, "--yes"}
+	restore := w.salvageArgs(node.Config, "--to", id, "--yes")
 	w.wantText(w.cli(1, restore...), "its cluster is running")
 	w.restart(node)
 	w.restore(later)
 	node.Stop()
-	w.wantText(w.cli(1, restore...), "tidemark recover", "nothing was changed")
-	w.cli(0, append(restore, "--discard-logs")...)
+	w.cli(0, restore...)
 }
 
 // A script pauses deletion, works on the nodes, and resumes. It never looks at the status.

@@ -1,11 +1,9 @@
 package test
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -48,7 +46,7 @@ func TestARestoreRefusesAClusterThatServesAfterACrash(t *testing.T) {
 	w.killAll()
 	w.restart(node)
 	confirmed := w.publish(parent.Head, 1)
-	w.wantText(w.cli(1, "backup", "restore", backup, "--config", w.rehearsalFile(node), "--yes"), "its cluster is running")
+	w.wantText(w.cli(1, w.salvageArgs(w.rehearsalFile(node), "--to", backup, "--yes")...), "its cluster is running")
 	w.restore(confirmed)
 }
 
@@ -61,26 +59,36 @@ func TestARestoreRefusesANodeThatHasNoMajority(t *testing.T) {
 	nodes[1].Kill()
 	nodes[2].Kill()
 	for range 2 { // the second question replaces the first one's answer
-		w.wantText(w.cli(1, "backup", "restore", backup, "--config", w.rehearsalFile(nodes[0]), "--yes"), nodes[0].URL+`" has just answered`)
+		w.wantText(w.cli(1, w.salvageArgs(w.rehearsalFile(nodes[0]), "--to", backup, "--yes")...), nodes[0].URL+`" has just answered`)
 	}
 	w.start(nodes[1])
 	w.start(nodes[2])
 	w.restore(confirmed)
 }
 
-// A node that is frozen, or cut off from the bucket, answers no roll call.
-func TestARestoreRefusesAClusterThatIsFrozen(t *testing.T) {
+// A node that is frozen, or cut off from the bucket, answers no roll call. Its log has all that it has
+// acknowledged, and it can do no harm when it wakes, even if it does not find out why.
+func TestAClusterThatWakesDuringASalvageNeitherShipsNorDeletes(t *testing.T) {
 	t.Parallel()
-	w := enter(t, startCluster(t, 1, 1, time.Hour))
-	backup := w.cli(0, "backup", "take")
-	w.publish("", 1)
+	w, store := startOwned(t, local.Options{Nodes: 1, Shards: 1, Configure: neverWaitForStore})
+	kept := w.publish("", 1)
 	node := w.cluster.Nodes()[0]
 	node.Freeze()
-	err := w.command(localtest.Binary(w), "backup", "restore", backup, "--config", w.rehearsalFile(node), "--yes").Run()
+	w.killSalvageAt("waiting", localtest.SalvageFile(w, w.rehearsalFile(node), time.Hour))
+	fence, err := os.ReadFile(w.recordPath("0"))
+	w.check(err)
+
+	store.deny(func(r *http.Request) bool { return strings.Contains(r.URL.Path, "/restores/") })
+	node.Thaw()
+	w.expect(w.sdk.DeleteSnapshot(w.within(3*time.Second), kept.Id) != nil, "the old cluster to acknowledge a deletion")
 	node.Kill()
-	if err == nil {
-		t.Error("the restore has ended a cluster that had a snapshot which the backup lacks")
-	}
+	store.stop()
+	now, err := os.ReadFile(w.recordPath("0"))
+	w.expect(err == nil && string(now) == string(fence), "the old cluster to replace the fence")
+
+	localtest.Salvage(w, w.cluster)
+	w.host = w.register(t.Name(), "first")
+	w.restore(kept)
 }
 
 // A false 404 or a lost reply costs a restore only time, whichever of its requests it hits.
@@ -123,12 +131,20 @@ func TestARestoreOutlastsFalse404sAndLostReplies(t *testing.T) {
 		return strings.Contains(kind, "/tidemark/tidemark/") && seen[kind]%2 == 1
 	}
 	mu.Unlock()
-	w.wantText(w.cli(0, "backup", "restore", backup, "--config", w.rehearsalFile(w.cluster.Nodes()[0]), "--yes", "--discard-logs"), "now start the new nodes")
+	w.wantText(w.cli(0, w.salvageArgs(w.rehearsalFile(w.cluster.Nodes()[0]), "--to", backup, "--yes")...), "now start the new nodes")
 }
 
-// A restore cannot see a cluster that is silent. So until deletion is resumed, the runbook can give
-// the repository back to that cluster, with all that it had confirmed.
-func TestARestoreOverASilentClusterCanBeUndone(t *testing.T) {
+// undoPoint returns the time that the output of a salvage gives for undoing it.
+func (w *world) undoPoint(output string) string {
+	w.Helper()
+	_, rest, found := strings.Cut(output, "salvage again with --to ")
+	w.expect(found, output)
+	return strings.Fields(rest)[0]
+}
+
+// A salvage cannot see a cluster that is silent. So until deletion is resumed, another can bring back
+// all that the old cluster had confirmed.
+func TestASalvageOverASilentClusterCanBeUndone(t *testing.T) {
 	t.Parallel()
 	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
 	kept := w.publishOnEveryShard()
@@ -137,41 +153,38 @@ func TestARestoreOverASilentClusterCanBeUndone(t *testing.T) {
 	held := w.publish("", 1)
 	hold := w.pin(held.Id)
 	w.delete(held)
-	original := w.host
-	w.killAll()
-	w.copyDirs(".old")
 
-	w.restoreFrom(backup)
+	undo := w.undoPoint(localtest.Salvage(w, w.cluster, "--to", backup))
+	w.wantText(w.cli(0, "backup", "list", "--config", w.cluster.Nodes()[0].Config), undo)
 	w.cli(0, "fsck")
 	w.host = w.register("rehearsal", "first")
+	rehearsal := w.host
 	w.publish("", 1)
 	w.delete(kept[1])
 	w.cli(0, "gc", "accept-loss", "--yes")
 	outlastTheWait()
-	w.withdrawRestore()
+	w.killAll()
+	w.copyDirs(".undone")
 
-	w.swapDirs(".old")
-	w.startAll()
-	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_FOREIGN)
-	w.recover("--from-disks")
+	w.restoreFrom(undo)
 	w.cli(0, "fsck")
 	w.cli(0, "gc", "accept-loss", "--yes")
-	w.cli(0, "gc", "resume")
-	w.host = original
+	w.cli(0, "gc", "resume", "--restored", "--yes")
+	w.host = w.register(t.Name(), "first")
+	w.waitForMarks()
 	for _, s := range kept {
 		w.restore(s)
 	}
 	w.check(readAll(w.ctx, hold))
 	w.cli(0, "backup", "take")
 	eventually(w, "fsck passes", func() bool { return w.command(localtest.Binary(w), "fsck").Run() == nil })
-}
 
-// withdrawRestore turns the first restored cluster off, and deletes the object that gave it the repository.
-func (w *world) withdrawRestore() {
+	// Nothing of the undone cluster passes for this one's.
+	_, err := w.sdk.Raw().Heartbeat(w.ctx, &api.HeartbeatRequest{Holder: rehearsal.ID()})
+	w.wantError(err, api.NotFound)
 	w.killAll()
-	restores, err := filepath.Glob(objectPath(w.store, "tidemark/*/restores/1.json"))
-	w.expect(err == nil && len(restores) == 1, restores)
-	w.check(os.Remove(restores[0]))
+	w.swapDirs(".undone")
+	w.wantText(w.cli(1, "serve", "--config", w.cluster.Nodes()[0].Config), "must stay off")
 }
 
 func (w *world) setShards(n int) {
@@ -186,93 +199,25 @@ func (w *world) awaitShards(n int) {
 	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
 }
 
-// The record of a shard that only the undone cluster had does not make it a shard of the old one.
-func TestARestoreWithMoreShardsCanBeUndone(t *testing.T) {
-	t.Parallel()
-	for name, shards := range map[string]int{"TheOldNumber": 2, "TheNewNumber": 3} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
-			backup := w.cli(0, "backup", "take")
-			kept := w.publishOnEveryShard()
-			w.killAll()
-			w.copyDirs(".old")
-			w.setShards(3)
-			w.restoreFrom(backup)
-			w.awaitShards(3)
-			w.withdrawRestore()
-
-			w.swapDirs(".old")
-			w.setShards(shards)
-			w.check(w.cluster.Nodes()[0].Start())
-			eventually(w, "the old shards have found the new cluster's records", func() bool {
-				status, _ := w.sdk.Raw().GetStatus(w.within(5*time.Second), &api.GetStatusRequest{})
-				return len(status.GetShards()) == shards && !slices.ContainsFunc(status.Shards[:2], func(s *api.ShardStatus) bool {
-					return s.Collector.GetOwnership().GetState() != api.OwnershipState_OWNERSHIP_STATE_FOREIGN
-				})
-			})
-			w.recover("--from-disks")
-			w.cli(0, "fsck", "--timeout", "1m")
-			w.cli(0, "gc", "resume")
-			for _, s := range kept {
-				w.restore(s)
-			}
-		})
-	}
-}
-
-// The second restore has the number of the first, whose records are in the bucket.
-func TestARestoreCanFollowOneThatWasUndone(t *testing.T) {
+// Nobody would ever delete the objects of a shard that only the undone cluster had.
+func TestASalvageWithMoreShardsCanBeUndone(t *testing.T) {
 	t.Parallel()
 	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
-	kept := w.publishOnEveryShard()
 	backup := w.cli(0, "backup", "take")
-	w.restoreFrom(backup)
-	w.cli(0, "fsck")
-	w.withdrawRestore()
+	kept := w.publishOnEveryShard()
+	w.setShards(3)
+	undo := w.undoPoint(localtest.Salvage(w, w.cluster, "--to", backup))
+	w.awaitShards(3)
+	w.killAll()
 
-	w.restoreFrom(backup)
-	w.cli(0, "fsck", "--timeout", "1m")
-	w.host = w.register("later", "first")
+	w.setShards(2)
+	w.wantText(w.cli(2, w.salvageArgs(w.cluster.Nodes()[0].Config, "--to", undo, "--yes")...), "at least 3")
+	w.setShards(3)
+	w.restoreFrom(undo)
+	w.cli(0, "fsck")
+	w.cli(0, "gc", "resume", "--restored", "--yes")
+	w.host = w.register(t.Name(), "first")
 	for _, s := range kept {
 		w.restore(s)
-	}
-}
-
-// A restore after an undo has the same generation as the undone one, and must share nothing else with it.
-func TestNothingOfAnUndoneRestorePassesForTheNextOnes(t *testing.T) {
-	t.Parallel()
-	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
-	node := w.cluster.Nodes()[0]
-	backup := w.cli(0, "backup", "take")
-	w.restoreFrom(backup)
-	w.cli(0, "fsck")
-	holder := w.register("undone", "first")
-	undone := w.cli(0, "backup", "take")
-	binary := localtest.BinaryFor(w, []string{"--config", node.Config})
-	wantNote := func(when string) {
-		out, err := exec.CommandContext(w.ctx, binary, "backup", "list", "--config", node.Config).CombinedOutput()
-		w.check(err)
-		if !strings.Contains(string(out), undone+" is of a cluster whose restore was undone") {
-			t.Errorf("%s, backup list says %s", when, out)
-		}
-	}
-	w.withdrawRestore()
-	w.copyDirs(".undone")
-	wantNote("after the undo")
-
-	w.restoreFrom(backup)
-	w.cli(0, "fsck", "--timeout", "1m")
-	w.cli(0, "backup", "take")
-	wantNote("after the next restore")
-	if _, err := w.sdk.Raw().Heartbeat(w.ctx, &api.HeartbeatRequest{Holder: holder.ID()}); !errors.Is(err, api.NotFound) {
-		t.Errorf("the heartbeat of the undone cluster's holder gave %v", err)
-	}
-
-	w.killAll()
-	w.swapDirs(".undone")
-	out, _ := exec.CommandContext(w.within(30*time.Second), binary, "serve", "--config", node.Config).CombinedOutput()
-	if !strings.Contains(string(out), "must stay off") {
-		t.Errorf("a node with the undone cluster's disks was not refused: %s", out)
 	}
 }

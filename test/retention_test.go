@@ -285,9 +285,8 @@ func TestTenantsAfterARestore(t *testing.T) {
 	w.setExpiry(expiring.Id, time.Millisecond)
 	w.setQuota(client.NamespaceScope("limited"), &api.Quota{Snapshots: new(int64(0))})
 
-	// Shard 0 is copied last, so its ledger has usage and a quota that the other shards lack.
-	w.check(w.backUp(1))
-	w.check(w.backUp(2))
+	// Shard 0's log ends last, so its ledger has usage and a quota that the other shards lack.
+	harms := []func(){w.keepLog(1), w.keepLog(2)}
 	eventually(w, "a late snapshot is on each of those", func() bool {
 		s := w.saveIn("late", "", 5)
 		if shardOf(s.Id) == 0 {
@@ -297,9 +296,7 @@ func TestTenantsAfterARestore(t *testing.T) {
 		return w.usageOf("late").Snapshots >= 6
 	})
 	w.setQuota(client.NamespaceScope("limited-late"), &api.Quota{Snapshots: new(int64(0))})
-	w.check(w.backUp(0))
-	w.restoreFrom(backupID)
-	ask(w, w.sdk.Raw().Settle, &api.SettleRequest{})
+	w.salvageAfter(append(harms, w.keepLog(0))...)
 	w.host = w.register(t.Name(), "first")
 
 	eventually(w, "the ledger has forgotten the lost snapshots", func() bool { return w.usageOf("late").Snapshots == 0 })

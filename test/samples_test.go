@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/testreport"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/security/certs"
@@ -69,7 +70,7 @@ type sampleContents struct {
 	Objects           []string // of that hold's layers, and of that family's
 }
 
-// TestStoredDataOpens starts today's nodes on each sample, and then restores its backup.
+// TestStoredDataOpens starts today's nodes on each sample, and then salvages its backup and its disks.
 func TestStoredDataOpens(t *testing.T) {
 	t.Parallel()
 	for _, s := range samples {
@@ -87,9 +88,14 @@ func TestStoredDataOpens(t *testing.T) {
 			})
 			t.Run("Backup", func(t *testing.T) {
 				dir, want := s.unpack(t)
-				s.restoreBackup(t, dir, want.Backup)
-				w := enter(t, localtest.Start(t, local.Options{Dir: dir, Configure: quickPasses}))
-				w.checkSampleSnapshots(want)
+				s.salvage(t, dir, "--to", want.Backup).checkSampleSnapshots(want)
+			})
+			t.Run("Disks", func(t *testing.T) {
+				dir, want := s.unpack(t)
+				if s.engine == config.EnginePostgres {
+					loadDump(t, dir)
+				}
+				s.salvage(t, dir).checkSampleSnapshots(want)
 			})
 		})
 	}
@@ -140,38 +146,30 @@ func loadDump(t *testing.T, dir string) {
 	check(t, errors.Join(err, db.Close(t.Context()), cluster.Close()))
 }
 
-// restoreBackup prepares the bucket for nodes with empty disks. No node of today has seen it before.
-func (s sample) restoreBackup(t *testing.T, dir, backup string) {
-	for _, node := range []string{"node1", "node2", "node3"} {
-		check(t, os.RemoveAll(filepath.Join(dir, node)))
-	}
+// salvage starts nodes with empty disks from what a salvage makes of the sample, by default of its disks. No node of today has seen it before.
+func (s sample) salvage(t *testing.T, dir string, flags ...string) *world {
 	cluster := localtest.Start(t, local.Options{Dir: dir, StoresOnly: true})
-	mustRun(t, exec.Command(localtest.Binary(t), "backup", "restore", backup, "--config", s.nodeFile(t, dir, cluster), "--yes", "--even-if-running"))
+	file := localtest.SalvageFile(t, s.nodeFile(t, dir, cluster), time.Millisecond)
+	disks := []string{filepath.Join(dir, "node1"), filepath.Join(dir, "node2"), filepath.Join(dir, "node3")}
+	switch {
+	case len(flags) > 0:
+	case s.engine == config.EnginePostgres:
+		flags = []string{"--database", cluster.DatabaseURL(cluster.Databases()[0])}
+	default:
+		flags = []string{"--disk", disks[0], "--disk", disks[1], "--disk", disks[2]}
+	}
+	mustRun(t, exec.Command(localtest.LabBinary(t), append([]string{"salvage", "--config", file, "--yes", "--even-if-running"}, flags...)...))
+	for _, disk := range disks {
+		check(t, os.RemoveAll(disk))
+	}
+	options := local.Options{Dir: dir, Configure: quickPasses}
+	if s.engine == config.EnginePostgres {
+		localtest.RecoverDatabase(t, cluster, file)
+	} else {
+		options.Recover = func(raft.ShardRecovery) {}
+	}
 	check(t, cluster.Close())
-}
-
-// A cluster of format 8 kept no list of its DELETEs, so a restore waits until they are too old for the store.
-func TestARestoreWaitsForTheDeletesOfFormat8(t *testing.T) {
-	t.Parallel()
-	s := samples[0]
-	dir, contents := s.unpack(t)
-	path := s.nodeFile(t, dir, localtest.Start(t, local.Options{Dir: dir, StoresOnly: true}))
-	records, err := filepath.Glob(filepath.Join(dir, "store1/tidemark/tidemark/*/owners/*"))
-	check(t, err)
-	restoreAfter := func(silences ...time.Duration) *exec.Cmd {
-		for shard, silence := range silences {
-			written := time.Now().Add(-silence)
-			check(t, os.Chtimes(records[shard], written, written))
-		}
-		return exec.Command(localtest.Binary(t), "backup", "restore", contents.Backup, "--config", path, "--yes")
-	}
-	for _, silences := range [][]time.Duration{{0, 0, 0}, {time.Hour, time.Hour, 10 * time.Minute}} {
-		output, err := restoreAfter(silences...).CombinedOutput()
-		if err == nil || !strings.Contains(string(output), "may still be on their way") {
-			t.Fatalf("with shards that were silent for %v, the restore ended with %v: %s", silences, err, output)
-		}
-	}
-	mustRun(t, restoreAfter(time.Hour, time.Hour, time.Hour))
+	return enter(t, localtest.Start(t, options))
 }
 
 // nodeFile returns the path of the settings for a new first node.

@@ -32,7 +32,6 @@ func startWatched(t *testing.T, shards int) *local.Cluster {
 		c.Testing.Filler = true
 		c.Hosts.SuspectAfter = 2 * time.Second
 		c.Collector.MarkRest = time.Hour
-		c.BackupEvery = time.Hour
 	}})
 }
 

@@ -6,7 +6,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -68,51 +67,6 @@ func TestPruneWithTheLongestAgeDeletesNothing(t *testing.T) {
 	_, err := w.sdk.SetExpiry(w.ctx, s.Id, math.MaxInt64)
 	w.wantError(err, api.InvalidArgument)
 	w.restore(s)
-}
-
-// A backup from a machine whose clock is ahead must not be listed after backups that have more.
-func TestABackupFromAClockThatIsAheadIsNotTheNewest(t *testing.T) {
-	t.Parallel()
-	const idFormat = "20060102T150405.000Z"
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) {
-		c.CacheMiB = 32
-		c.BackupEvery = 2 * time.Second
-		c.Testing.RecordEvery = time.Second // a restored cluster waits for three of these
-	}}))
-	list := func() []string {
-		return strings.Fields(w.cli(0, "backup", "list", "--config", w.cluster.Nodes()[0].Config))
-	}
-	eventually(w, "the schedule has taken its first backup", func() bool { return len(list()) > 0 })
-
-	// This is the request that "backup take" sends from that machine. The node may refuse it.
-	claimed := time.Now().Add(8 * time.Hour).UTC().Format(idFormat)
-	_, refusal := w.sdk.Raw().BackUpShard(w.within(5*time.Second), &api.BackUpShardRequest{Backup: claimed})
-	t.Log("the request got:", refusal)
-
-	confirmed := w.publish("", 1)
-	confirmedAt := time.Now().UTC().Format(idFormat)
-	var backups []string
-	var scheduled int
-	eventually(w, "the schedule has taken a backup since", func() bool {
-		backups = list()
-		scheduled = slices.IndexFunc(backups, func(id string) bool { return id > confirmedAt && id != claimed })
-		return scheduled >= 0
-	})
-
-	restored := func(id string) error {
-		w.restoreFrom(id)
-		_ = w.command(localtest.Binary(t), "fsck").Run() // it waits for the recovery, and fails if it finds later objects
-		_, _, err := w.sdk.Snapshot(w.ctx, confirmed.Id)
-		return err
-	}
-	last := backups[len(backups)-1]
-	err := restored(last)
-	if errors.Is(err, api.NotFound) {
-		w.check(restored(backups[scheduled]))
-		t.Fatalf("the last backup in the list, %s, lacks a snapshot that was confirmed at %s, and the earlier %s has it",
-			last, confirmedAt, backups[scheduled])
-	}
-	w.check(err)
 }
 
 // The first leader's clock is a day ahead at the founding, and is then put right. New tokens must be accepted.

@@ -38,12 +38,7 @@ func (w *world) restore(backup string) {
 // startFrom is restore, without waiting for the recovery.
 func (w *world) startFrom(backup string) {
 	w.Helper()
-	node := w.cluster.Nodes()[0]
-	node.Kill()
-	w.check(os.RemoveAll(node.Dir))
-	w.run("backup", "restore", backup, "--config", node.Config, "--yes", "--discard-logs")
-	w.check(node.Start())
-	w.check(node.Ready(w.ctx))
+	localtest.Salvage(w, w.cluster, "--to", backup)
 }
 
 func (w *world) chainOf(snapshot string) []*api.Layer {
@@ -287,10 +282,11 @@ func TestAnotherAgentsHeartbeatsWithdrawNoReport(t *testing.T) {
 func TestAVolumeWhoseAncestorIsLostIsReportedInTime(t *testing.T) {
 	w := startWorld(t, 1, open, func(c *config.Node) { c.Shards = 2 })
 	h := w.startHost()
-	backup := time.Now().UTC().Format("20060102T150405.000Z")
+	var putBacks []func()
 	backUp := func(shard uint32) {
-		_, err := w.sdk.Raw().BackUpShard(w.ctx, &api.BackUpShardRequest{Shard: shard, Backup: backup})
+		_, err := w.sdk.Raw().BackUpShard(w.ctx, &api.BackUpShardRequest{Shard: shard})
 		w.check(err)
+		putBacks = append(putBacks, localtest.KeepHead(w, w.cluster, int(shard)))
 	}
 	isOn := func(shard ids.Shard, id string) bool {
 		of, err := ids.Check(id)
@@ -320,7 +316,11 @@ func TestAVolumeWhoseAncestorIsLostIsReportedInTime(t *testing.T) {
 	}
 	lost := w.chainOf(fork)
 
-	w.startFrom(backup)
+	w.cluster.Nodes()[0].Kill()
+	for _, putBack := range putBacks {
+		putBack()
+	}
+	localtest.Salvage(w, w.cluster)
 	_, _ = w.tidemark("fsck") // it fails, because the template is missing
 	h.awaitAtRisk("held", "unheld")
 	w.run("gc", "accept-loss", "--yes")

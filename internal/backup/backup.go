@@ -1,131 +1,58 @@
-// Package backup copies the catalog to the bucket, and loads it into a new cluster.
-// docs/how-to/operations.md says what a restore can lose.
+// Package backup reads the backups that the versions with row formats 8 to 10 have written. Only a salvage uses them.
 //
 // Among the repository's own objects, a backup is:
 //
 //	backups/ID/3/SHA256   a part of shard 3: some rows as an engine.Batch, compressed
-//	backups/ID/3.manifest the list of its parts, in compressed JSON, written after them
-//	backups/begun/ID      a note that is stored before any row is read
-//	backups/begun/any     a note that there are others, which can be read without a listing
+//	backups/ID/3.manifest the shard's state and the list of its parts, in compressed JSON
 //	backups/done/ID       the manifest of shard 0, which marks the backup as complete
-//	backups/pruned/ID     a note that its parts are being deleted, even if it is completed later
+//	backups/pruned/ID     a note that its parts are being deleted
 //
-// Shard 0 is copied last, so that its copy has every holder, fence and shard that the other shards'
-// copies mention.
+// Each shard was copied at a moment of its own, and shard 0 last.
 package backup
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/klauspost/compress/zstd"
 
-	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/base/clock"
-	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
-// A backup's ID is the time at which it began.
+// ErrDamaged means that a backup cannot give a shard's rows. Any other error says nothing about the backup.
+var ErrDamaged = errors.New("it is missing or damaged")
+
 const idFormat = "20060102T150405.000Z"
 
-func began(id string) time.Time {
-	t, _ := time.Parse(idFormat, id) // validID rejects an ID that cannot be parsed.
-	return t
-}
+// ID returns the ID of a backup that began at a time. Points in the logs are written in the same way.
+func ID(at time.Time) string { return at.UTC().Format(idFormat) }
 
-func validID(id string) bool { return began(id).Format(idFormat) == id }
+// ParseID is the reverse of ID.
+func ParseID(id string) (time.Time, error) { return time.Parse(idFormat, id) }
 
-// nowBy reads a clock, or the system's if it is nil.
-func nowBy(now func() time.Time) time.Time {
-	if now == nil {
-		return time.Now()
-	}
-	return now()
-}
-
-// atOnce is how many shards are copied or verified in parallel.
-const atOnce = 4
-
-// Store is the part of store.Layers that backups use. It cannot delete.
+// Store is the part of store.Layers that this package uses.
 type Store interface {
-	CreateOwn(ctx context.Context, name string, data []byte) error
 	ReadOwn(ctx context.Context, name string) ([]byte, error)
 	ListOwn(ctx context.Context, prefix string) ([]s3.Object, error)
-	Generation() int
-	Attempt() int
-}
-
-// A Manifest describes one shard of a backup.
-type Manifest struct {
-	Shards int    `json:"shards"` // how many shards there are; exact only in shard 0's manifest
-	Rows   int64  `json:"rows"`
-	Bytes  int64  `json:"bytes"`
-	State  []byte `json:"state"`
-	Parts  []part `json:"parts"`
-	// Generation and Attempt name the cluster that took it. Earlier versions left them out.
-	Generation int `json:"generation,omitempty"`
-	Attempt    int `json:"attempt,omitempty"`
-}
-
-// IsOf reports whether a store's cluster took the backup, and not one that a restore or its undoing has given up.
-func (m Manifest) IsOf(s Store) bool {
-	return m.Generation == s.Generation() && m.Attempt == s.Attempt()
-}
-
-type part struct {
-	SHA256  string `json:"sha256"`
-	LastKey []byte `json:"last_key"`
 }
 
 const (
-	prefix       = store.BackupPrefix
-	begunPrefix  = prefix + "begun/"
-	anyBegun     = begunPrefix + "any"
+	prefix       = "backups/"
 	donePrefix   = prefix + "done/"
 	prunedPrefix = prefix + "pruned/"
 )
 
-func manifestName(id string, shard ids.Shard) string {
-	if shard == 0 {
-		return donePrefix + id
-	}
-	return fmt.Sprintf("%s%s/%d.manifest", prefix, id, shard)
-}
-
-func partName(id string, shard ids.Shard, p part) string {
-	return fmt.Sprintf("%s%s/%d/%s", prefix, id, shard, p.SHA256)
-}
-
-// ReadManifest reads the manifest of one shard. It fails with s3.ErrMissing if the backup lacks
-// that shard.
-func ReadManifest(ctx context.Context, s Store, id string, shard ids.Shard) (m Manifest, err error) {
-	text, err := s.ReadOwn(ctx, manifestName(id, shard))
-	if err == nil {
-		text, err = decompress(text)
-	}
-	if err != nil {
-		return m, fmt.Errorf("shard %d of backup %s: %w", shard, id, err)
-	}
-	return m, json.Unmarshal(text, &m)
-}
-
-// A listed backup is complete.
-type listed struct {
-	id string
-	// at is the time in its ID, unless that is clearly later than the backup was written.
-	// Earlier versions took that time from the caller's clock, unchecked.
-	at time.Time
-}
-
-func list(ctx context.Context, s Store) ([]listed, error) {
-	const precision = 3 * time.Second // of the store's times, and of a node's knowledge of its clock
+// List returns the IDs of the complete backups, in order.
+func List(ctx context.Context, s Store) (complete []string, _ error) {
 	done, err := s.ListOwn(ctx, donePrefix)
 	if err != nil {
 		return nil, err
@@ -134,81 +61,79 @@ func list(ctx context.Context, s Store) ([]listed, error) {
 	if err != nil {
 		return nil, err
 	}
-	var all []listed
 	for _, o := range done {
-		b := listed{id: o.Key, at: began(o.Key)}
-		if written := time.UnixMilli(o.Written); o.Written > 0 && b.at.Sub(written) > precision {
-			b.at = written
-		}
-		if !slices.ContainsFunc(pruned, func(note s3.Object) bool { return note.Key == b.id }) {
-			all = append(all, b)
+		_, malformed := ParseID(o.Key)
+		if malformed == nil && !slices.ContainsFunc(pruned, func(note s3.Object) bool { return note.Key == o.Key }) {
+			complete = append(complete, o.Key)
 		}
 	}
-	slices.SortStableFunc(all, func(a, b listed) int { return a.at.Compare(b.at) })
-	return all, nil
+	return complete, nil
 }
 
-// List returns the IDs of the complete backups, oldest first.
-func List(ctx context.Context, s Store) (done []string, _ error) {
-	all, err := list(ctx, s)
-	for _, b := range all {
-		done = append(done, b.id)
+// A manifest describes one shard of a backup.
+type manifest struct {
+	State []byte `json:"state"`
+	Parts []struct {
+		SHA256 string `json:"sha256"`
+	} `json:"parts"`
+}
+
+func manifestName(id string, shard ids.Shard) string {
+	if shard == 0 {
+		return donePrefix + id
 	}
-	return done, err
+	return fmt.Sprintf("%s%s/%d.manifest", prefix, id, shard)
 }
 
-// Take backs up a cluster, and returns the ID and each shard's answer.
-func Take(ctx context.Context, admin api.AdminServiceClient, shards int) (string, []*api.BackUpShardResponse, error) {
-	return takeAt(ctx, admin, shards, time.Now())
-}
-
-func takeAt(ctx context.Context, admin api.AdminServiceClient, shards int, now time.Time) (string, []*api.BackUpShardResponse, error) {
-	id := now.UTC().Format(idFormat)
-	replies := make([]*api.BackUpShardResponse, max(shards, 1))
-	take := func(ctx context.Context, shard uint32) (err error) {
-		replies[shard], err = admin.BackUpShard(ctx, &api.BackUpShardRequest{Shard: shard, Backup: id})
+// Read gives apply all of a shard's rows, a part at a time. After an error, what was applied must be thrown away.
+func Read(ctx context.Context, s Store, id string, shard ids.Shard, apply func(*engine.Batch) error) error {
+	text, err := read(ctx, s, manifestName(id, shard), "")
+	if err != nil {
 		return err
 	}
-	if err := onOtherShards(ctx, shards, take); err != nil {
-		return id, nil, err
+	var m manifest
+	if json.Unmarshal(text, &m) != nil || len(m.State) == 0 {
+		return damaged(manifestName(id, shard))
 	}
-	return id, replies, take(ctx, 0)
-}
-
-// onOtherShards calls f for every shard but 0.
-func onOtherShards(ctx context.Context, shards int, f func(context.Context, uint32) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(atOnce)
-	for shard := 1; shard < shards; shard++ {
-		group.Go(func() (err error) {
-			defer panics.Recover("a call to a shard", &err) // A shard that this node leads works in this goroutine.
-			if err := f(ctx, uint32(shard)); err != nil {
-				return fmt.Errorf("shard %d: %w", shard, err)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
-// storeTimeout bounds one request to the store.
-const storeTimeout = time.Minute
-
-// create stores an object. It tries more than once, because one failure would waste the copy of a
-// whole shard. An object that already exists counts as success: a part with that name has the same
-// bytes, and a manifest with that name is as good as this one.
-func create(ctx context.Context, s Store, name string, data []byte) (err error) {
-	for interval := time.Duration(0); interval < 4*time.Second; interval = 2*interval + 200*time.Millisecond {
-		slept := clock.Sleep(ctx, interval)
-		if !slept {
-			break
+	for _, part := range m.Parts {
+		rows, err := read(ctx, s, fmt.Sprintf("%s%s/%d/%s", prefix, id, shard, part.SHA256), part.SHA256)
+		if err != nil {
+			return err
 		}
-		attempt, cancel := context.WithTimeout(ctx, storeTimeout)
-		err = s.CreateOwn(attempt, name, data)
-		cancel()
-		if err == nil || errors.Is(err, s3.ErrExists) {
-			return nil
+		if err := apply(engine.BatchOf(rows)); err != nil {
+			return err
 		}
 	}
-	return errors.Join(err, ctx.Err())
+	var state engine.Batch
+	state.Add(engine.Put, schema.Table(schema.TableState), m.State)
+	return apply(&state)
+}
+
+func damaged(name string) error { return fmt.Errorf("%s: %w", name, ErrDamaged) }
+
+// The constructor fails only if its options are invalid.
+var decoder = sync.OnceValue(func() *zstd.Decoder {
+	d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(1<<30))
+	return d
+})
+
+// read returns the contents of an object. A manifest has no hash, but its zstd frame has a checksum.
+func read(ctx context.Context, s Store, name, hash string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	data, err := s.ReadOwn(ctx, name)
+	if errors.Is(err, s3.ErrMissing) {
+		return nil, damaged(name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if hash != "" && hash != fmt.Sprintf("%x", sha256.Sum256(data)) {
+		return nil, damaged(name)
+	}
+	contents, err := decoder().DecodeAll(data, nil)
+	if err != nil {
+		return nil, damaged(name)
+	}
+	return contents, nil
 }

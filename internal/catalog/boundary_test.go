@@ -100,7 +100,7 @@ func TestOnlyTheRightCodeMakesProofs(t *testing.T) {
 }
 
 func TestOnlyTheRulesWriteRows(t *testing.T) {
-	writers := []string{"catalog", "schema", "policy", "registry", "names", "expiry", "recovery", "migrate", "sandbox", "doubt", "synthetic"}
+	writers := []string{"catalog", "schema", "policy", "registry", "names", "expiry", "recovery", "mend", "migrate", "sandbox", "doubt", "synthetic"}
 	// A method that skips the rules' checks, and the catalog's packages that may call it.
 	allowed := map[string][]string{
 		"PutRow":            writers,
@@ -110,9 +110,9 @@ func TestOnlyTheRulesWriteRows(t *testing.T) {
 		"DecideOnce":        {"catalog", "sandbox", "doubt", "names", "synthetic"},
 		"PutTombstones":     {"catalog", "recovery"},
 		"UnmarkMissing":     {"catalog", "recovery"},
-		"CondemnRow":        {"catalog", "recovery"},
+		"CondemnRow":        {"catalog", "recovery", "mend"},
 		"ReleaseHold":       {"catalog", "recovery"},
-		"RecordFence":       {"catalog", "recovery"},
+		"RecordFence":       {"catalog", "recovery", "mend"},
 		"DeleteSnapshotRow": {"catalog", "sandbox", "expiry"},
 		"PutInTrash":        {"migrate"},
 		"AddChild":          {"catalog", "synthetic"},
@@ -156,7 +156,7 @@ func TestOnlyTheRulesWriteRows(t *testing.T) {
 func TestTheCatalogHasNoIOClockOrGoroutines(t *testing.T) {
 	const module = "github.com/tidemark/tidemark/"
 	pure := []string{
-		"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/json", "errors", "fmt", "hash/crc32",
+		"bytes", "cmp", "crypto/sha256", "encoding/binary", "encoding/json", "errors", "fmt", "iter", "hash/crc32",
 		"maps", "math", "slices", "sort", "strconv", "strings", "time", "github.com/dustin/go-humanize",
 		"google.golang.org/protobuf/proto", module + "api", module + "internal/engine", module + "internal/ids",
 	}

@@ -4,81 +4,89 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/salvage"
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
-var backupGroup = commandGroup("backup", "Back up the catalog to the bucket, and restore it")
+var backupGroup = commandGroup("backup", "Copy the catalog to the bucket now, and list the times to go back to")
 
 func init() {
 	take := &cobra.Command{
 		Use:   "take",
-		Short: "Copy the catalog to the bucket, while it serves",
-		Long: `Take prints the backup's ID once it is complete. A backup has the catalog, not the
-layers. It keeps nothing from being deleted. Set backup_every for a schedule.
-
-Each shard's log then gets a new base too, which "tidemark status" shows.`,
+		Short: "Write a new base of every shard's log",
+		Long: `The bucket always has the catalog's log, so nothing depends on this command. It gives
+each log a new base, which makes a recovery quicker. It prints the present time, as
+"tidemark salvage --to" takes it. That time stays in reach for log.keep.`,
 		Example: `  tidemark backup take`,
 		Args:    cobra.NoArgs,
 	}
-	newRemote(take, untilDone, func(ctx context.Context, r *remote, _ []string) error {
-		shards, err := countShards(ctx, r)
-		if err != nil {
-			return err
-		}
-		id, replies, err := backup.Take(ctx, r.Raw(), shards)
-		if err != nil {
-			return err
-		}
-		total := &api.BackUpShardResponse{}
-		for _, reply := range replies {
-			total.Rows = total.Rows + reply.Rows
-			total.Bytes = total.Bytes + reply.Bytes
-		}
-		r.row(id)
-		return r.object(total, map[string]any{"backup": id})
-	})
+	newRemote(take, untilDone, takeBases)
 
 	list := &cobra.Command{
-		Use:     "list --config FILE",
-		Short:   "List the complete backups, oldest first",
-		Long:    "List reads the bucket that a node's configuration names, and needs no running node.",
+		Use:   "list --config FILE",
+		Short: "List the times to which a salvage can go back, oldest first",
+		Long: `List reads the bucket that a node's configuration names, and needs no running node.
+It prints one time on each line, and says on standard error what each is.`,
 		Example: `  tidemark backup list --config /etc/tidemark/node.toml`,
 		Args:    cobra.NoArgs,
 	}
 	onBucket(list, func(ctx context.Context, _ config.Node, layers *store.Layers, _ []string) error {
-		done, err := backup.List(ctx, layers)
-		for _, id := range done {
-			fmt.Fprintln(list.OutOrStdout(), id)
+		points, err := salvage.Points(ctx, layers)
+		for _, point := range points {
+			fmt.Fprintln(list.OutOrStdout(), backup.ID(point.At))
 		}
-		for i, id := range done {
-			fmt.Fprint(list.ErrOrStderr(), noteIfGivenUp(ctx, layers, id, i == len(done)-1))
+		for _, point := range points {
+			fmt.Fprintf(list.ErrOrStderr(), "%s is %s.\n", backup.ID(point.At), point.What)
 		}
 		return err
 	})
-	backupGroup.AddCommand(take, list)
+	backupGroup.AddCommand(take, list, &cobra.Command{
+		Use: "restore", Hidden: true, DisableFlagParsing: true,
+		RunE: func(*cobra.Command, []string) error {
+			return fmt.Errorf("%w: run `tidemark recover` instead, which loses nothing, or `tidemark salvage` to go back in time", ErrUsage)
+		},
+	})
 }
 
-// noteIfGivenUp returns a line that says so if a backup is of a cluster whose restore was undone.
-// If the backup may be taken for the latest, it does the same for a cluster that a restore has replaced.
-func noteIfGivenUp(ctx context.Context, layers *store.Layers, id string, passesForLatest bool) string {
-	m, err := backup.ReadManifest(ctx, layers, id, 0)
-	if err != nil || m.IsOf(layers) {
-		return ""
+func takeBases(ctx context.Context, r *remote, _ []string) error {
+	const atOnce = 4
+	shards, err := countShards(ctx, r)
+	if err != nil {
+		return err
 	}
-	if undone, _ := layers.WasUndone(ctx, m.Generation, m.Attempt); undone {
-		return fmt.Sprintf("Backup %s is of a cluster whose restore was undone. It lacks what the other clusters did after the backup that that one started from.\n", id)
+	replies := make([]*api.BackUpShardResponse, shards)
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(atOnce)
+	for shard := range replies {
+		calls.Go(func() (err error) {
+			replies[shard], err = r.Raw().BackUpShard(ctx, &api.BackUpShardRequest{Shard: uint32(shard)})
+			if err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
+			}
+			return nil
+		})
 	}
-	if !passesForLatest {
-		return ""
+	if err := calls.Wait(); err != nil {
+		return err
 	}
-	return fmt.Sprintf("Backup %s is from before the last restore, unless an earlier version took it. It then has nothing that was done since.\n", id)
+	total := &api.BackUpShardResponse{}
+	for _, reply := range replies {
+		total.Rows += reply.Rows
+		total.Bytes += reply.Bytes
+		total.UnixMs = max(total.UnixMs, reply.UnixMs)
+	}
+	id := backup.ID(time.UnixMilli(total.UnixMs))
+	r.row(id)
+	return r.object(total, map[string]any{"backup": id})
 }
 
 // onBucket makes cmd call run with the repository that a node's file names.

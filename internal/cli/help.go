@@ -17,7 +17,7 @@ func arrangeHelp() {
 		{"Snapshots and their files:", "ls rm undelete push restore attach squash snapshot name prune"},
 		{"Snapshots as writable files, on a host that runs VMs:", "agent volume sandbox"},
 		{"Layers and holds, as a host's agent uses them:", "register heartbeat pin holds release read add seal publish layer"},
-		{"Running a cluster:", "up serve store certs keys doctor node backup recover"},
+		{"Running a cluster:", "up serve store certs keys doctor node backup recover salvage"},
 		{"Looking after it:", "status topology why audit holders fence gc fsck"},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})

@@ -51,6 +51,9 @@ func (r *remote) recoverDatabase(cmd *cobra.Command, path string) error {
 	if c.Engine != config.EnginePostgres {
 		return fmt.Errorf("%w: --config is for a cluster on PostgreSQL; start this one's nodes, and name one with --node", ErrUsage)
 	}
+	if err := layers.CheckNoSalvage(); err != nil {
+		return err
+	}
 	plan, err := databaseRecovery(ctx, c, layers)
 	if err != nil {
 		return err

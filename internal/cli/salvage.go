@@ -2,96 +2,139 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/backup"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/salvage"
 	"github.com/tidemark/tidemark/internal/security/keyring"
+	"github.com/tidemark/tidemark/internal/server/auth"
 	"github.com/tidemark/tidemark/internal/shipper"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
+const salvagePlan = `Repository %s, in %s, passes to a new cluster, founded by %s.
+The old cluster can never run again. Turn it off first.
+What a shard has acknowledged since the time to which it goes back may be lost: snapshots,
+holds, names and settings. Hosts must register again. No object is deleted until
+"tidemark gc resume --restored", and until then another salvage can undo this one.`
+
 func init() {
 	cmd := &cobra.Command{
 		Use:   "salvage --config FILE",
-		Short: "Go back in time, to what a damaged log or an old backup still has",
+		Short: "Go back in time, to what the logs, an old backup or the disks still have",
 		Long: `Salvage can lose acknowledged work, so try "tidemark recover" first. It is for a log
-that recover refuses, for rows that a bug has spoiled, and for a repository that has
-only backups. It takes each shard as far as its log can be read, says how far that
-is, and hands the repository to a new cluster.
+that recover refuses, for rows that a bug has spoiled, for a bucket that was rolled
+back, and for the backups of earlier versions. It says how far each shard gets, asks,
+and hands the repository to a new cluster. It prints each snapshot that is not whole.
 
-Turn the cluster off, give salvage the configuration of a new node, and then start the
-new nodes with empty directories. Read docs/how-to/salvage.md first.`,
+Turn the cluster off, and give salvage the configuration of a new node. It waits 20
+minutes for the old cluster's last DELETEs. If it is interrupted, run it again.
+Read docs/how-to/salvage.md first.`,
 		Example: `  tidemark salvage --config node.toml
-  tidemark salvage --config node.toml --before 2027-01-04T11:00:00Z
-  tidemark salvage --config node.toml --backup 20270104T110000.000Z`,
+  tidemark salvage --config node.toml --to 2027-01-04T11:00:00Z
+  tidemark salvage --config node.toml --disk /mnt/old1 --disk /mnt/old2`,
 		Args: cobra.NoArgs,
 	}
-	before := cmd.Flags().String("before", "", "use only what the bucket got before this `time`, as in 2027-01-04T11:00:00Z")
-	id := cmd.Flags().String("backup", "", "start from the backup with this `ID` instead of the logs")
-	cmd.MarkFlagsMutuallyExclusive("before", "backup")
-	handsOver(cmd, func(ctx context.Context, layers *store.Layers, ring *keyring.Ring, _ []string) (newStart, error) {
-		if cmd.Flags().Changed("backup") {
-			return startFromBackup(ctx, layers, *id)
+	var o salvage.Options
+	flags := cmd.Flags()
+	to := flags.String("to", "", "go back to this `time`, as in 2027-01-04T11:00:00Z, or as backup list prints it")
+	flags.StringArrayVar(&o.Disks, "disk", nil, "also read this `dir` of an old node; repeat it to name more")
+	flags.StringVar(&o.Database, "database", "", "also read the old cluster's PostgreSQL database at this `URL`")
+	flags.StringVar(&o.Work, "work", "", "keep a copy of the catalog in this `dir` meanwhile (default the node's dir)")
+	giveUp := flags.UintSlice("give-up-shard", nil, "let this shard start empty if nothing of it can be read; repeat it to name more")
+	// This saves the check, which takes up to 12 s, and gets past its refusal. It is off because a file that names the
+	// wrong bucket would end a cluster that serves. Use it only if the old cluster cannot be turned off.
+	// See journal/bugs/a-rehearsed-restore-ended-a-serving-cluster.md.
+	flags.BoolVar(&o.EvenIfRunning, "even-if-running", false, "do not check that the old cluster is off; its nodes will exit")
+	cmd.MarkFlagsMutuallyExclusive("to", "disk", "database")
+	asker := &remote{}
+	asker.addYesFlag(cmd)
+	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, _ []string) (err error) {
+		o.Node, o.Store = c, layers
+		if flags.Changed("to") {
+			if o.To, err = parsePoint(*to); err != nil {
+				return err
+			}
 		}
-		if !cmd.Flags().Changed("before") {
-			return startFromLogs(ctx, layers, ring, time.Time{})
+		for _, shard := range *giveUp {
+			if shard >= ids.MaxShards {
+				return fmt.Errorf("%w: there is no shard %d", ErrUsage, shard)
+			}
+			o.GiveUp = append(o.GiveUp, ids.Shard(shard))
 		}
-		limit, err := time.Parse(time.RFC3339, *before)
-		if err != nil || limit.IsZero() {
-			return newStart{}, fmt.Errorf("%w: write --before like 2027-01-04T11:00:00Z", ErrUsage)
-		}
-		return startFromLogs(ctx, layers, ring, limit)
+		return asker.salvage(cmd, o)
 	})
 	root.AddCommand(cmd)
 }
 
-func startFromLogs(ctx context.Context, layers *store.Layers, ring *keyring.Ring, before time.Time) (newStart, error) {
-	const atOnce = 4
-	records, err := readAllRecords(ctx, layers, 1)
+func parsePoint(text string) (time.Time, error) {
+	at, err := backup.ParseID(text)
 	if err != nil {
-		return newStart{}, err
+		at, err = time.Parse(time.RFC3339, text)
 	}
-	shards, err := layers.CountLogs(ctx, len(records))
+	if err != nil || at.IsZero() {
+		return at, fmt.Errorf("%w: write --to like 2027-01-04T11:00:00Z, or take it from tidemark backup list", ErrUsage)
+	}
+	return at, nil
+}
+
+func (r *remote) salvage(cmd *cobra.Command, o salvage.Options) error {
+	ctx := cmd.Context()
+	if err := store.Patiently(ctx, func() error { return o.Store.Check(ctx) }); err != nil {
+		return err
+	}
+	ring, err := keyring.Read(ctx, o.Store, o.Node.MasterKey)
 	if err != nil {
-		return newStart{}, err
+		return fmt.Errorf("opening the keyring: %w; see docs/how-to/encryption.md", err)
 	}
-	found := make([]*salvage.Rows, shards)
-	searches, searching := errgroup.WithContext(ctx)
-	searches.SetLimit(atOnce)
-	for shard := range ids.Shard(shards) {
-		log := salvage.Log{Archive: layers.Archive(shard, shipper.KeysOf(ring)), List: layers.Log(shard).List}
-		searches.Go(func() (err error) {
-			found[shard], err = salvage.Find(searching, log, before)
+	o.Keys = shipper.KeysOf(ring)
+	for _, dir := range o.Disks {
+		o.Revoked = append(o.Revoked, auth.RevokedIn(dir)...)
+	}
+	var printing sync.Mutex
+	printTo := func(w io.Writer) func(string) {
+		return func(line string) {
+			printing.Lock()
+			defer printing.Unlock()
+			fmt.Fprintln(w, line)
+		}
+	}
+	o.Progress, o.Report = printTo(cmd.ErrOrStderr()), printTo(cmd.OutOrStdout())
+	plan, err := salvage.Prepare(ctx, o)
+	switch {
+	case errors.Is(err, salvage.ErrOptions):
+		return fmt.Errorf("%w: %w", ErrUsage, err)
+	case errors.Is(err, salvage.ErrNothing):
+		return fmt.Errorf("%w\nnothing was changed; choose another time from tidemark backup list, or see --disk and --give-up-shard", err)
+	case err != nil:
+		return fmt.Errorf("%w; nothing was changed", err)
+	}
+	defer plan.Close()
+	first := o.Node.Stores[0]
+	bucket := strings.TrimSuffix(first.URL+"/"+first.Bucket+"/"+first.Prefix, "/")
+	lines := append(plan.Account(), fmt.Sprintf(salvagePlan, o.Store.Repository(), bucket, strings.Join(o.Node.Founders, ", ")))
+	return r.confirmed(cmd, strings.Join(lines, "\n"), func(ctx context.Context) error {
+		undo, err := plan.Carry(ctx)
+		if err != nil {
 			return err
-		})
-	}
-	if err := searches.Wait(); err != nil {
-		return newStart{}, fmt.Errorf("%w\nnothing was changed; tidemark backup list shows what --backup could use", err)
-	}
-	asOf := layers.EarliestTime()
-	var account strings.Builder
-	var rows []backup.Rows
-	for shard, r := range found {
-		rows = append(rows, r)
-		for _, damage := range r.Damage {
-			fmt.Fprintf(&account, "Shard %d: %v.\n", shard, damage)
 		}
-		if r.Stored.IsZero() {
-			fmt.Fprintf(&account, "Shard %d keeps all that its log has.\n", shard)
-			continue
+		if plan.CanBeUndone() {
+			o.Report("to undo this, salvage again with --to " + backup.ID(undo))
 		}
-		fmt.Fprintf(&account, "Shard %d goes BACK to about %s.\n", shard, timeOf(r.Stored.UnixMilli()))
-		if r.Stored.Before(asOf) {
-			asOf = r.Stored
+		if o.Node.Engine == config.EnginePostgres {
+			o.Report("now run tidemark recover --config on an empty database, and start the new nodes with empty directories")
+		} else {
+			o.Report("now start the new nodes with empty directories, and run tidemark recover")
 		}
-	}
-	write := func(ctx context.Context) (string, error) { return backup.Make(ctx, layers, asOf, rows) }
-	return newStart{shards: shards, name: "a backup of those rows", account: account.String(), seen: records, backup: write}, nil
+		return nil
+	})
 }

@@ -89,20 +89,9 @@ type Node struct {
 	// can still be emptied when it is full. The ballast grows in steps of this size.
 	BallastMiB int `toml:"ballast_mib"`
 
-	// BackupEvery is how often the catalog is copied to the bucket; 0 is never.
-	//
-	// A backup is the only way back once all of a shard's disks are lost. It is off because the period is how much
-	// work the operator accepts to lose, and because a squash then frees its old layers only at the next backup.
-	// Set it on every cluster whose snapshots matter. In one run with 20 million layers, a backup took 30 s and
-	// 1.2 GB, and noise hid any cost to pins. See journal/backup.md, and for the squash
-	// journal/bugs/a-restore-loses-what-was-squashed-since-the-backup.md.
+	// BackupEvery and BackupKeep have no effect. Files that set them must still load, and Log has taken their place.
 	BackupEvery time.Duration `toml:"backup_every,omitzero"`
-	// BackupKeep is how many backups the schedule leaves; 0 is all.
-	//
-	// A bound saves the room of the older backups, which was 1.2 GB each for 20 million layers. It is off because
-	// a deleted backup cannot be had back. Set it together with BackupEvery, once you know how far back you may
-	// have to go. See "Pruning" in journal/backup.md.
-	BackupKeep int `toml:"backup_keep,omitzero"`
+	BackupKeep  int           `toml:"backup_keep,omitzero"`
 
 	// Engine is what stores and replicates the catalog. It never changes.
 	//
@@ -236,6 +225,11 @@ type Testing struct {
 	// wait protects a running cluster from a copy of its disks. Set it only in tests. journal/product-and-lab.md
 	// says why the product refuses it, and no entry is about the setting itself.
 	RecordEvery time.Duration `toml:"record_every,omitzero"`
+	// RequestLife replaces the 20 minutes for which a salvage waits for late DELETEs.
+	//
+	// A test of a salvage then takes seconds. It is off because a layer that the salvage has found could
+	// still be deleted afterwards. Set it only in tests. See journal/salvage.md.
+	RequestLife time.Duration `toml:"request_life,omitzero"`
 	// RebuildKiB makes a small shard behave like a large one: its log is short,
 	// and a node sends only this many KiB of rebuilds a second.
 	//
@@ -355,10 +349,6 @@ func (n *Node) complete() error {
 		return fmt.Errorf("replicas: use 1, 3 or 5")
 	case n.ReplaceAfter < time.Second:
 		return fmt.Errorf(`replace_after: use a duration of "1s" or more`)
-	case n.BackupEvery != 0 && n.BackupEvery < time.Second:
-		return fmt.Errorf(`backup_every: use a duration such as "6h", or leave it out`)
-	case n.BackupKeep != 0 && (n.BackupKeep < 2 || n.BackupEvery == 0):
-		return fmt.Errorf("backup_keep: use 2 or more, together with backup_every, or leave it out")
 	case n.BallastMiB < 1 || n.BallastMiB > 1024:
 		return fmt.Errorf("ballast_mib: use 1 to 1024")
 	case n.CacheMiB < 16:

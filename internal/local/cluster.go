@@ -256,7 +256,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if err := launch(c.nodes); err != nil {
 		return err
 	}
-	if err := c.recover(ctx); err != nil {
+	if err := c.Recover(ctx); err != nil {
 		return err
 	}
 	return awaitReady(ctx, c.nodes)

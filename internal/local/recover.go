@@ -13,8 +13,8 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster/gossip"
 )
 
-// recover has the nodes, which have just been started, recover the shards that cannot start by themselves.
-func (c *Cluster) recover(ctx context.Context) error {
+// Recover has the nodes, which have just been started, recover the shards that cannot start by themselves.
+func (c *Cluster) Recover(ctx context.Context) error {
 	if c.plan.engine() == config.EnginePostgres {
 		return errors.New("only a cluster on the built-in engine can be recovered this way; for PostgreSQL, see tidemark recover --help")
 	}
@@ -25,7 +25,11 @@ func (c *Cluster) recover(ctx context.Context) error {
 		return err
 	}
 	operator := raft.Operator{HTTP: client, Node: c.nodes[0].URL, Repository: status.Repository}
-	return operator.Recover(ctx, raft.Order{}, c.options.Recover)
+	return operator.Recover(ctx, raft.Order{}, func(s raft.ShardRecovery) {
+		if c.options.Recover != nil {
+			c.options.Recover(s)
+		}
+	})
 }
 
 // awaitGossip returns the first node's status, once that node hears all the others.

@@ -15,7 +15,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
-	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -53,9 +52,6 @@ func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
 }
 
 func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) error {
-	if err := backup.Load(ctx, n.layers, id, rows); err != nil {
-		return err
-	}
 	order, err := arbiter.Begin(ctx, rows, arbiter.Settings{
 		Shard: id, Clock: &n.clock, StoreTime: n.layers.Time, StoreLag: n.layers.TimeLag,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
@@ -120,7 +116,6 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		if id == 0 {
 			n.watchHosts(ctx, group, local)
 		}
-		n.keepBackups(ctx, group, local)
 		n.serveTenants(ctx, group, local, log)
 		defer n.question.lead(id, owner)()
 		defer n.router.Lead(local)()

@@ -5,16 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/shard"
 )
 
 // When answers wait for the store, nothing may leave a shard that no ownership record names. Old
@@ -97,31 +94,6 @@ func TestOtherShardsHearOfNoFenceThatTheRecordLacks(t *testing.T) {
 	tell()
 	if others.heard != 1 {
 		t.Errorf("%d messages were sent for one fence", others.heard)
-	}
-}
-
-// backUp takes a backup of shard 0 that must be refused, so it has no store.
-func (p *pair) backUp() error {
-	s := backup.Shard{Arbiter: p.shards[0].Arbiter, Owner: p.shards[0].Owner, Epoch: p.t.Context()}
-	id := time.Now().Add(-time.Second).UTC().Format("20060102T150405.000Z")
-	_, err := s.BackUpShard(p.t.Context(), &api.BackUpShardRequest{Backup: id})
-	return err
-}
-
-// A history that has lost the bucket, and does not know yet, would make the newest backup.
-func TestNoBackupIsTakenWithoutTheRecord(t *testing.T) {
-	p := newPair(t)
-	p.waitForStore(func() error { return errNoRecord })
-	if err := p.backUp(); !errors.Is(err, errNoRecord) {
-		t.Errorf("the backup gave %v", err)
-	}
-}
-
-func TestABackupMayBeRepeatedWhileTheShardsSettle(t *testing.T) {
-	p := newPair(t)
-	p.oldDisks()()
-	if err := shard.Explain(p.backUp()); api.ReasonOf(err) != api.Unavailable {
-		t.Errorf("the backup gave %v", err)
 	}
 }
 

@@ -1,167 +1,196 @@
-// Package salvage gets what it can from a shard's log in the bucket, when a recovery refuses that log or an
-// operator wants to go back in time (B15). The result is always the shard's rows as they once were. It only reads.
+// Package salvage is the one way back in time (B15). It runs in one process, with the cluster off.
+//
+// [Prepare] reads each shard's rows from its log, an old backup or the nodes' disks, and changes nothing.
+// [Plan.Carry] ends the old cluster, has package mend make the shards agree, and writes each as a new lineage
+// of its log, which a recovery then loads. All rows are kept on disk.
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/backup"
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
-	"github.com/tidemark/tidemark/internal/store/s3"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/salvage/scratch"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
-// ErrNothing means that no base of a shard can be read, or that none is old enough.
-var ErrNothing = errors.New("the bucket has no usable copy of its rows")
+// ErrOptions wraps a mistake in the Options.
+var ErrOptions = errors.New("the salvage cannot begin")
 
-// basesToTry is how many readable bases are tried at most. An older one helps only if the newer ones are of a history that was given up.
-const basesToTry = 3
+// shardsAtOnce bounds the memory, since each shard has a few parts of a base in hand.
+const shardsAtOnce = 4
 
-// A Log is one shard's log.
-type Log struct {
-	bucketlog.Archive
-	// List returns the next objects after a name, in order, with their names as their keys.
-	List func(ctx context.Context, after string) (objects []s3.Object, more bool, err error)
+// Options say what to salvage, and for which cluster.
+type Options struct {
+	// Node has the settings of a node of the new cluster.
+	Node config.Node
+	// Store is the repository in its last generation. Its buckets are patient, and have been checked.
+	Store *store.Layers
+	Keys  bucketlog.Keys
+	// Work is the directory in which the rows are kept meanwhile. The default is the node's.
+	Work string
+
+	// To is zero, or the time to go back to. If a backup of an earlier version has that ID, it is used.
+	To time.Time
+	// Disks are directories of the old nodes, and Database is the URL of their PostgreSQL.
+	Disks    []string
+	Database string
+	// Revoked has credentials that the bucket may have forgotten.
+	Revoked []string
+	// GiveUp has the shards that may start empty if nothing is left of them.
+	GiveUp []ids.Shard
+	// EvenIfRunning skips the check that the old cluster is off.
+	EvenIfRunning bool
+
+	// Progress is told of each step, and Report of each loss. Both may be called from any goroutine.
+	Progress, Report func(string)
 }
 
-// A search has what is known of a log so far. Its lists are in the order of the names.
-type search struct {
-	Log
-	head            *bucketlog.Head // nil unless it can be used
-	bases, segments []s3.Object
-	damage          []error
+// A Plan has the rows with which each shard would start.
+type Plan struct {
+	Options
+	dir   string
+	lock  *os.File
+	space *scratch.Space
+
+	backups    []string
+	replicas   map[ids.Shard]replica
+	diskDamage map[ids.Shard][]error
+	shards     []*shard
 }
 
-// Find returns the latest rows that a log gives. Unless before is zero, it uses only what was stored before that time.
-func Find(ctx context.Context, log Log, before time.Time) (*Rows, error) {
-	s := &search{Log: log}
-	if err := s.survey(ctx, before); err != nil {
-		return nil, fmt.Errorf("shard %d: %w", log.Shard, err)
+// Prepare reads all that a salvage needs. The caller closes the plan.
+func Prepare(ctx context.Context, o Options) (*Plan, error) {
+	p := &Plan{Options: o, replicas: map[ids.Shard]replica{}, diskDamage: map[ids.Shard][]error{}}
+	if o.To.After(o.Store.Time().Add(time.Minute)) {
+		return nil, fmt.Errorf("%w: %s is in the future", ErrOptions, backup.ID(o.To))
 	}
-	var best *Rows
-	tried := 0
-	for _, object := range slices.Backward(s.bases) {
-		rows, whole, err := s.from(ctx, object)
-		if s.isDamage(err) {
-			continue
-		}
-		if err != nil {
-			return nil, fmt.Errorf("shard %d: %w", log.Shard, err)
-		}
-		if best == nil || best.base.Lineage == rows.base.Lineage && best.At.Before(rows.At) {
-			best = rows
-		}
-		tried++
-		if whole || tried == basesToTry {
-			break
-		}
+	if err := p.openSpace(); err != nil {
+		return nil, fmt.Errorf("making room for the rows: %w", err)
 	}
-	if best == nil {
-		return nil, errors.Join(fmt.Errorf("shard %d: %w", log.Shard, ErrNothing), errors.Join(s.damage...))
+	if err := p.read(ctx); err != nil {
+		p.Close()
+		return nil, err
 	}
-	best.Damage = s.damage
-	return best, nil
+	return p, nil
 }
 
-// isDamage also remembers the damage, once.
-func (s *search) isDamage(err error) bool {
-	_, damaged := errors.AsType[*bucketlog.DamageError](err)
-	if damaged && !slices.ContainsFunc(s.damage, func(known error) bool { return known.Error() == err.Error() }) {
-		s.damage = append(s.damage, err)
-	}
-	return damaged
-}
-
-func (s *search) survey(ctx context.Context, before time.Time) error {
-	head, _, err := s.ReadHead(ctx)
-	switch {
-	case !before.IsZero():
-	case err == nil:
-		s.head = &head
-	case errors.Is(err, bucketlog.ErrNoHead):
-		s.damage = append(s.damage, &bucketlog.DamageError{Key: s.Bucket.Key(bucketlog.HeadName), Cause: bucketlog.ErrMissing})
-	case !s.isDamage(err):
+func (p *Plan) openSpace() (err error) {
+	p.dir = filepath.Join(cmp.Or(p.Work, p.Node.Dir), "tidemark-salvage")
+	p.lock, err = dirs.LockSoon(p.dir, "another salvage")
+	if err != nil {
 		return err
 	}
-	for after, more := "", true; more; {
-		var objects []s3.Object
-		objects, more, err = s.List(ctx, after)
+	rows := filepath.Join(p.dir, "rows")
+	err = errors.Join(os.RemoveAll(rows), os.RemoveAll(filepath.Join(p.dir, "disk"))) // a run that was killed leaves them
+	if err == nil {
+		p.space, err = scratch.Open(rows, func(err error) { p.Progress(fmt.Sprintf("waiting for the disk of %s: %v", p.dir, err)) })
+	}
+	if err != nil {
+		p.lock.Close()
+	}
+	return err
+}
+
+// Close deletes the plan's files.
+func (p *Plan) Close() {
+	if err := errors.Join(p.space.Close(), os.RemoveAll(p.dir), p.lock.Close()); err != nil {
+		p.Progress(fmt.Sprintf("%s is no longer needed, but could not be deleted: %v", p.dir, err))
+	}
+}
+
+func (p *Plan) read(ctx context.Context) (err error) {
+	if p.backups, err = backup.List(ctx, p.Store); err != nil {
+		return err
+	}
+	if err := p.readDisks(ctx); err != nil {
+		return err
+	}
+	first, err := p.survey(ctx, 0)
+	if err != nil {
+		return err
+	}
+	p.shards = []*shard{first}
+	if err := p.choose(ctx, first); err != nil {
+		return err
+	}
+	if err := p.findOtherShards(ctx); err != nil {
+		return err
+	}
+	if p.Node.Shards < len(p.shards) {
+		return fmt.Errorf("%w: the repository has had %d shards; set shards to at least %[2]d in every node's file", ErrOptions, len(p.shards))
+	}
+	return onEach(ctx, p.shards[1:], p.choose)
+}
+
+// findOtherShards takes any sign of a shard for enough. Nobody would ever report or delete the objects of one that was left out.
+func (p *Plan) findOtherShards(ctx context.Context) error {
+	known := max(p.shards[0].chosen.state().Shards, p.shards[0].latest().state().Shards)
+	for id := range p.replicas {
+		known = max(known, int(id)+1)
+	}
+	known, err := p.Store.CountLogs(ctx, max(known, 1))
+	if err != nil {
+		return err
+	}
+	for id := ids.Shard(1); id < ids.MaxShards; id++ {
+		s, err := p.survey(ctx, id)
 		if err != nil {
 			return err
 		}
-		for _, object := range objects {
-			after = object.Key
-			if before.IsZero() || object.Written < before.UnixMilli() {
-				s.add(object)
-			}
+		if int(id) >= known && !s.hasRecord() {
+			break
 		}
+		p.shards = append(p.shards, s)
 	}
 	return nil
 }
 
-func (s *search) add(object s3.Object) {
-	lineage, ours := bucketlog.LineageOf(object.Key)
-	switch {
-	case !ours:
-	case s.head != nil && lineage > s.head.Lineage: // no head has ever named it
-	case bucketlog.IsBase(object.Key):
-		s.bases = append(s.bases, object)
-	case bucketlog.IsSegment(object.Key):
-		s.segments = append(s.segments, object)
+// Account returns what an operator must read before the plan is carried out, in lines.
+func (p *Plan) Account() (lines []string) {
+	if p.Store.UnfinishedSalvage() != "" {
+		lines = append(lines, "This takes the place of a salvage that was not finished.")
 	}
+	for _, s := range p.shards {
+		lines = append(lines, s.account...)
+	}
+	if first := p.shards[0]; !first.latest().Whole {
+		lines = append(lines, "Shard 0 may lack its last writes, so deletion may not wait for the newest hosts. Check `tidemark holders` against your own list.")
+	}
+	return lines
 }
 
-// from returns the rows that one base leads to, and whether it got there without meeting damage.
-func (s *search) from(ctx context.Context, object s3.Object) (_ *Rows, whole bool, _ error) {
-	base, err := s.DescribeBase(ctx, object.Key)
-	if err != nil {
-		return nil, false, err
-	}
-	start, err := newRows(ctx, s.Archive, base, time.UnixMilli(object.Written))
-	if err != nil {
-		return nil, false, err
-	}
-	// A log can end in the head, or in any segment that comes before all the damage so far.
-	var damaged *bucketlog.DamageError
-	if s.head != nil && s.head.Lineage == base.Lineage {
-		if base.At.Index > s.head.End.Index || base.At.Index < s.head.Start.Index {
-			return start, false, nil // Its writer was deposed before a head had named it.
-		}
-		rows, err := start.replay(ctx, *s.head, time.Time{})
-		if !s.isDamage(err) {
-			return rows, true, err
-		}
-		damaged, _ = errors.AsType[*bucketlog.DamageError](err)
-	}
-	for _, last := range slices.Backward(s.segments) {
-		if !s.mayEndIn(last, base, damaged) {
-			continue
-		}
-		rows, err := s.upTo(ctx, start, last)
-		if !s.isDamage(err) {
-			return rows, damaged == nil, err
-		}
-		damaged, _ = errors.AsType[*bucketlog.DamageError](err)
-	}
-	return start, damaged == nil, nil
+// CanBeUndone reports whether the logs have all that the old cluster had, so that another salvage can go back to it.
+func (p *Plan) CanBeUndone() bool {
+	return !slices.ContainsFunc(p.shards, func(s *shard) bool { return !s.latest().Whole })
 }
 
-func (s *search) mayEndIn(segment s3.Object, base bucketlog.Base, damaged *bucketlog.DamageError) bool {
-	if segment.Key < bucketlog.Boundary(base.Lineage, base.At.Index+1) || segment.Key >= bucketlog.Boundary(base.Lineage+1, 0) {
-		return false
+func onEach(ctx context.Context, shards []*shard, do func(context.Context, *shard) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(shardsAtOnce)
+	for _, s := range shards {
+		group.Go(func() error { return do(ctx, s) })
 	}
-	if damaged == nil || damaged.Key == s.Bucket.Key(bucketlog.HeadName) {
-		return true
-	}
-	return s.Bucket.Key(segment.Key) < damaged.Key
+	return group.Wait()
 }
 
-func (s *search) upTo(ctx context.Context, start *Rows, last s3.Object) (*Rows, error) {
-	segment, err := s.DescribeSegment(ctx, last.Key)
-	if err != nil {
-		return nil, err
-	}
-	return start.replay(ctx, bucketlog.Head{Start: start.At, Segment: segment, End: segment.End}, time.UnixMilli(last.Written))
+// patiently repeats some requests to the store that may fail or hang.
+func patiently(ctx context.Context, try func(context.Context) error) error {
+	return store.Patiently(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		return try(ctx)
+	})
 }

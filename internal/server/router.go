@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
-	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/config"
@@ -47,11 +46,9 @@ type Local struct {
 	Scrubber   *collector.Scrubber
 	Owner      *ownership.Owner
 	Recoverer  *recoverer.Shard
-	Backup     *backup.Shard
 	Accountant *quota.Accountant
 	Retention  *retention.Worker
-	Detector   *hosts.Detector  // only on shard 0
-	Schedule   *backup.Schedule // only on shard 0, and if backups are scheduled
+	Detector   *hosts.Detector // only on shard 0
 }
 
 // A Router knows where each shard is.

@@ -266,10 +266,6 @@ func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*
 	if l.Detector != nil {
 		status.Problems = append(status.Problems, l.Detector.Problems()...)
 	}
-	if l.Schedule != nil {
-		status.BackupEveryMs = l.Schedule.Every.Milliseconds()
-		status.BackupUnixMs = l.Schedule.Newest()
-	}
 	return status, nil
 }
 

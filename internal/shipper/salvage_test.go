@@ -1,7 +1,6 @@
 package shipper
 
 import (
-	"errors"
 	"maps"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 	"github.com/tidemark/tidemark/internal/engine/enginetest"
 	"github.com/tidemark/tidemark/internal/salvage"
+	"github.com/tidemark/tidemark/internal/salvage/scratch"
 )
 
 // Package salvage is tested here, on logs that a real shipper has written.
@@ -18,11 +18,14 @@ import (
 type chronicle struct {
 	*world
 	rows  map[engine.Position]map[string]string
-	times map[engine.Position]time.Time
+	space *scratch.Space
 }
 
 func newChronicle(t *testing.T) chronicle {
-	c := chronicle{newWorld(t), map[engine.Position]map[string]string{}, map[engine.Position]time.Time{}}
+	space, err := scratch.Open(t.TempDir(), func(err error) { t.Error(err) })
+	c := chronicle{newWorld(t), map[engine.Position]map[string]string{}, space}
+	c.check(err)
+	t.Cleanup(func() { c.check(space.Close()) })
 	l := c.elect()
 	for i := range 122 {
 		if i == 70 {
@@ -33,18 +36,18 @@ func newChronicle(t *testing.T) chronicle {
 		l.run(1, 1)
 		now, err := enginetest.CopyOf(c.shard)
 		c.check(err)
-		c.rows[now.At], c.times[now.At] = now.Rows, c.now
+		c.rows[now.At] = now.Rows
 	}
 	return c
 }
 
 // salvage fails the test unless the result is the shard's rows as they once were.
-func (c chronicle) salvage(before time.Time) *salvage.Rows {
+func (c chronicle) salvage() *salvage.Version {
 	c.Helper()
-	found, err := salvage.Find(c.Context(), salvage.Log{Archive: c.archive(), List: c.List}, before)
+	found, err := salvage.Find(c.Context(), salvage.Log{Archive: c.archive(), List: c.List}, c.space, salvage.Query{})
 	c.check(err)
 	rows, last := map[string]string{}, ""
-	c.check(found.Each(c.Context(), func(key, value []byte) error {
+	c.check(found.Rows.Each(func(key, value []byte) error {
 		if string(key) <= last {
 			c.Fatalf("%q follows %q", key, last)
 		}
@@ -74,26 +77,12 @@ func TestASalvageGetsAsFarAsTheDamageAllows(t *testing.T) {
 		whole, _ := c.Read(t.Context(), name)
 		for _, data := range [][]byte{nil, whole[:len(whole)/2]} {
 			c.Set(name, data)
-			found := c.salvage(time.Time{})
+			found := c.salvage()
 			lost := want < head.End.Index
-			if found.At.Index != want || lost && (len(found.Damage) == 0 || found.Stored.IsZero()) {
-				t.Errorf("without %s it gets to %v as of %v, want index %d; it reports %v", name, found.At, found.Stored, want, found.Damage)
+			if found.At.Index != want || lost && (len(found.Damage) == 0 || found.Whole) {
+				t.Errorf("without %s it gets to %v (whole: %v), want index %d; it reports %v", name, found.At, found.Whole, want, found.Damage)
 			}
 		}
 		c.Set(name, whole)
-	}
-}
-
-func TestASalvageGoesBackToATime(t *testing.T) {
-	c := newChronicle(t)
-	for _, ago := range []time.Duration{20 * time.Minute, 90 * time.Minute} {
-		before := c.now.Add(-ago)
-		if early := before.Sub(c.times[c.salvage(before).At]); early <= 0 || early > 10*time.Minute {
-			t.Errorf("its rows are from %v before the time", early)
-		}
-	}
-	_, err := salvage.Find(t.Context(), salvage.Log{Archive: c.archive(), List: c.List}, c.now.Add(-day))
-	if !errors.Is(err, salvage.ErrNothing) {
-		t.Errorf("before the first base: %v", err)
 	}
 }

@@ -42,7 +42,7 @@ func TestAFullBucketCanBeEmptied(t *testing.T) {
 				n.wantProblems("bucket_full")
 				n.wantUsable(true)
 				wantError(t, "an upload", n.allowUpload(1), s3.ErrFull)
-				wantError(t, "a backup", n.CreateOwn(t.Context(), BackupPrefix+"x", []byte("x")), s3.ErrFull)
+				wantError(t, "a base", n.Log(0).Create(t.Context(), "x", []byte("x"), false), s3.ErrFull)
 				wantError(t, "a record", n.advance(), nil)
 			}
 			time.Sleep(time.Minute)

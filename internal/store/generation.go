@@ -1,10 +1,7 @@
 package store
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,23 +15,21 @@ import (
 )
 
 // A Restore hands the repository to a new cluster. Each begins a generation, and only the cluster
-// of the last generation may run. The first cluster has generation 0.
+// of the last generation may run. The first cluster has generation 0. A salvage writes two of them.
 type Restore struct {
-	Backup   string   `json:"backup"`
+	// Unfinished is set in a salvage's first, in whose generation no node runs. It is the salvage's name.
+	Unfinished string `json:"unfinished,omitempty"`
+	// Founders and At, which is in Unix milliseconds, are set in its second.
 	Founders []string `json:"founders"`
-	// Records are each shard's ownership records, as the operator saw them. The new
-	// cluster may take over exactly these (I15).
-	Records [][]string `json:"records"`
-	// Attempt is from ClaimAttempt. Earlier versions left it out.
+	At       int64    `json:"at,omitempty"`
+	// Attempt is random. It tells apart the clusters that have had one generation, as after a rollback of the bucket.
 	Attempt int `json:"attempt,omitempty"`
+	// Records are set only by row formats up to 10. They are each shard's ownership records, as the old cluster had left them.
+	Records [][]string `json:"records,omitempty"`
 }
 
 // Generation returns how many restores came before this cluster.
 func (l *Layers) Generation() int { return l.generation }
-
-// Attempt tells apart the clusters that have had this generation. It rises with each restore that
-// follows one which was undone. It is 0 if there was no restore, and may be after one by an earlier version.
-func (l *Layers) Attempt() int { return l.attempt }
 
 // Cluster returns the name by which nodes and disks know that they belong together. It is the
 // repository's ID, followed by the generation and the attempt unless they are 0.
@@ -78,6 +73,7 @@ func Find(ctx context.Context, buckets []s3.Bucket) (*Layers, []string, error) {
 		}
 		founders = next.Founders
 		l.attempt = next.Attempt
+		l.unfinished = next.Unfinished
 	}
 	if err := l.confirmLastGeneration(ctx); err != nil {
 		return nil, nil, err
@@ -116,56 +112,6 @@ func (l *Layers) readRestore(ctx context.Context, generation int) (r Restore, er
 	return r, json.Unmarshal(text, &r)
 }
 
-// RestoredFrom returns the restore that began this generation.
-func (l *Layers) RestoredFrom(ctx context.Context) (Restore, error) {
-	return l.readRestore(ctx, l.generation)
-}
-
-// ClaimAttempt returns an attempt at the next generation that no other restore has had. That is never 0,
-// which earlier versions took with no claim. If such a restore was undone, it may have left no trace.
-func (l *Layers) ClaimAttempt(ctx context.Context) (int, error) {
-	claim := []byte(rand.Text())
-	for attempt := 1; ; attempt++ {
-		name := fmt.Sprintf("attempts/%d.%d", l.generation+1, attempt)
-		err := Patiently(ctx, func() error { return l.createAgain(ctx, name, claim) })
-		if !errors.Is(err, s3.ErrExists) {
-			return attempt, err
-		}
-	}
-}
-
-// WasUndone reports whether the restore that began some cluster was undone.
-func (l *Layers) WasUndone(ctx context.Context, generation, attempt int) (bool, error) {
-	if generation == 0 || generation > l.generation {
-		return generation > 0, nil
-	}
-	r, err := l.readRestore(ctx, generation)
-	return err == nil && r.Attempt != attempt, err
-}
-
-// Supersede begins the next generation, which ends this one. It can be repeated after a lost reply.
-func (l *Layers) Supersede(ctx context.Context, r Restore) error {
-	if err := l.markServed(ctx, r.Records); err != nil {
-		return err
-	}
-	r.Founders = slices.Sorted(slices.Values(r.Founders))
-	text, _ := json.Marshal(r)
-	return l.createAgain(ctx, restoreName(l.generation+1), text)
-}
-
-// createAgain is CreateOwn, but succeeds if the object is there with the same text, as after a lost reply.
-func (l *Layers) createAgain(ctx context.Context, name string, text []byte) error {
-	err := l.CreateOwn(ctx, name, text)
-	if !errors.Is(err, s3.ErrExists) {
-		return err
-	}
-	stored, readErr := l.ReadOwn(ctx, name)
-	if readErr == nil && bytes.Equal(stored, text) {
-		return nil
-	}
-	return cmp.Or(readErr, err)
-}
-
 // CheckGeneration returns ErrForeign if a later generation has begun, or another attempt at this one.
 func (l *Layers) CheckGeneration(ctx context.Context) error {
 	r, err := l.readRestore(ctx, l.generation+1)
@@ -180,8 +126,7 @@ func (l *Layers) CheckGeneration(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: backup %s was restored into a new cluster, founded by %s; this node's dir is of the old one, and must stay off",
-		ErrForeign, r.Backup, strings.Join(r.Founders, ", "))
+	return fmt.Errorf("%w: a salvage has handed the repository to a new cluster; this node's dir is of the old one, and must stay off", ErrForeign)
 }
 
 // ownKey returns the key of one of the repository's own objects. Those are in the first bucket,
@@ -208,28 +153,4 @@ func (l *Layers) ReadOwn(ctx context.Context, name string) ([]byte, error) {
 // are the names without that prefix.
 func (l *Layers) ListOwn(ctx context.Context, prefix string) ([]s3.Object, error) {
 	return s3.ObjectsUnder(ctx, l.buckets[0], l.ownKey(prefix))
-}
-
-// BackupPrefix begins the names of the objects that belong to backups.
-const BackupPrefix = "backups/"
-
-// DeleteBackups deletes objects by what follows BackupPrefix in their names,
-// unless the repository has passed to another cluster.
-func (l *Layers) DeleteBackups(ctx context.Context, names []string) error {
-	for some := range slices.Chunk(names, 1000) {
-		if err := l.CheckGeneration(ctx); err != nil {
-			return err
-		}
-		if err := l.confirmLastGeneration(ctx); err != nil {
-			return err
-		}
-		var keys []string
-		for _, name := range some {
-			keys = append(keys, l.ownKey(BackupPrefix+name))
-		}
-		if err := cmp.Or(l.buckets[0].Delete(ctx, keys)...); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -32,7 +32,7 @@ var errUnchecked = errors.New("its marker and its conditional writes have not be
 //     allows no write but revocations, and no other use of layers than download URLs.
 //   - While the bucket is unfit, it refuses deletions and every write that relies
 //     on its condition.
-//   - While the bucket is full, it refuses uploads and backups, and deletes
+//   - While the bucket is full, it refuses uploads, and deletes
 //     ballast to make room for the small writes without which nothing is deleted.
 type guard struct {
 	s3.Bucket
@@ -188,20 +188,8 @@ func (g *guard) notice(err error) error {
 
 func (g *guard) Create(ctx context.Context, key string, data []byte) error {
 	create := func() error { return g.notice(g.Bucket.Create(ctx, key, data)) }
-	// It does no harm if a backup or a revocation is written twice, so they are still allowed in a
-	// bucket that is unfit. Nor does the claim of a forced start, whose node may have no peer left with
-	// which to compare its buckets.
-	switch {
-	case strings.HasPrefix(key, g.layers.ownKey(BackupPrefix)):
-		if err := g.mayUpload(); err != nil {
-			return err
-		}
-		err := ignoreVersioning(g.ballast.notice(create()))
-		if err != nil && !errors.Is(err, s3.ErrExists) {
-			return err
-		}
-		return cmp.Or(g.layers.witnesses.confirm(ctx, Sought{Keys: []string{key}}), err)
-	case strings.HasPrefix(key, credentials.RevokedPrefix):
+	// It does no harm if a revocation is written twice, so that is still allowed in a bucket that is unfit.
+	if strings.HasPrefix(key, credentials.RevokedPrefix) {
 		if err := cmp.Or(g.layers.Checked(), g.layers.otherBuckets()); err != nil {
 			return err
 		}

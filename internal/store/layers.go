@@ -28,6 +28,7 @@ type Layers struct {
 	repository ids.Repository
 	generation int
 	attempt    int
+	unfinished string // see Restore.Unfinished; only Find sets it
 	readings   readings
 	stale      staleRecords
 	unshared   fault       // why the buckets are not known to be those of the other nodes

@@ -60,6 +60,9 @@ func Claim(ctx context.Context, buckets []s3.Bucket, founders []string) (*Layers
 			if err != nil {
 				return nil, err
 			}
+			if err := layers.CheckNoSalvage(); err != nil {
+				return nil, err
+			}
 			if !slices.Equal(founders, m.Founders) {
 				return nil, fmt.Errorf("%w: it belongs to repository %s, founded by %s; to join or recover that one, use the same founders, "+
 					"even if they are gone, and list the new nodes under join; or else use an empty bucket",

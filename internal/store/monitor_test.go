@@ -145,7 +145,7 @@ func (n *testNode) wantNoLayerTouched() {
 	layer := layerOfSize(1)
 	errs := map[string]error{
 		"an upload": n.allowUpload(1), "a deletion": n.deleteFrom(len(n.buckets) - 1),
-		"a backup": n.CreateOwn(ctx, BackupPrefix+"x", []byte("x")), "a revocation": n.Credentials().Revoke(ctx, "x", "y"),
+		"a revocation": n.Credentials().Revoke(ctx, "x", "y"),
 	}
 	_, errs["a verification"] = n.Verify(ctx, []schema.Layer{layer})
 	_, errs["a look"] = n.Present(ctx, []schema.Layer{layer})
@@ -230,7 +230,7 @@ func TestVersioningIsNoticedFromTheFirstReply(t *testing.T) {
 				t.Error("a deletion was sent, which only hides the object")
 			}
 		})
-		wantError(t, "what needs no condition", errors.Join(n.allowUpload(0), n.Credentials().Revoke(t.Context(), "x", "y"), n.CreateOwn(t.Context(), BackupPrefix+"x", []byte("x"))), nil)
+		wantError(t, "what needs no condition", errors.Join(n.allowUpload(0), n.Credentials().Revoke(t.Context(), "x", "y")), nil)
 		b.with(func() { b.versioned = false })
 		time.Sleep(faultGrace)
 		n.wantWorking()

@@ -114,27 +114,6 @@ func (l *Layers) createServedMark(ctx context.Context, origin origin, shard ids.
 	return err
 }
 
-// markServed keeps what the ownership records show of this cluster's shards, before a restored
-// cluster replaces them. Founded needs that if the restore is undone.
-func (l *Layers) markServed(ctx context.Context, records [][]string) error {
-	origin, err := l.origin(ctx)
-	if err != nil {
-		return err
-	}
-	for i, values := range records {
-		shard := ids.Shard(i)
-		// A record that is damaged or gone may have been this cluster's.
-		if own, err := origin.wrote(shard, values[0]); !own && err == nil {
-			continue
-		}
-		err := Patiently(ctx, func() error { return l.createServedMark(ctx, origin, shard) })
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // WroteRecord reports whether this cluster wrote an ownership record, and not one from before or after a restore.
 func (l *Layers) WroteRecord(ctx context.Context, shard ids.Shard, value string) (bool, error) {
 	origin, err := l.origin(ctx)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -34,7 +33,7 @@ func (b *restoreDenier) Open(ctx context.Context, key string) (io.ReadCloser, er
 func TestAFalse404BindsNoNewNodeToAnEarlierGeneration(t *testing.T) {
 	bucket := newMemoryBucket()
 	old := NewLayers(found(t, bucket), []s3.Bucket{bucket})
-	restore, _ := json.Marshal(Restore{Backup: "backup", Founders: founders}) // these fields cannot fail
+	restore, _ := json.Marshal(Restore{Founders: founders}) // these fields cannot fail
 	bucket.objects[old.ownKey(restoreName(1))] = restore
 	denier := []s3.Bucket{&restoreDenier{Bucket: bucket}}
 	joined, err := Claim(t.Context(), denier, founders)
@@ -49,23 +48,7 @@ func TestAFalse404BindsNoNewNodeToAnEarlierGeneration(t *testing.T) {
 	}
 }
 
-// The new cluster may still be loading a backup that the old one's schedule would prune.
-func TestAFalse404LetsNoEarlierGenerationDeleteABackup(t *testing.T) {
-	bucket := newMemoryBucket()
-	old := NewLayers(found(t, bucket), []s3.Bucket{&restoreDenier{Bucket: bucket, always: true}})
-	if err := old.Check(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	bucket.objects[old.ownKey(restoreName(1))] = []byte("{}")
-	backup := old.ownKey(BackupPrefix + "backup")
-	bucket.objects[backup] = []byte("rows")
-	err := old.DeleteBackups(t.Context(), []string{"backup"})
-	if err == nil || bucket.objects[backup] == nil {
-		t.Errorf("the old cluster has deleted the backup, and got %v", err)
-	}
-}
-
-// After an undo, a shard of the old cluster must not start empty, and one of the new cluster must not be waited for.
+// Row formats up to 10 could undo a restore by deleting its object. A shard of the old cluster must not start empty, and one of the new cluster must not be waited for.
 func TestAShardIsFoundedOnlyInTheClustersInWhichItHasServed(t *testing.T) {
 	bucket := newMemoryBucket()
 	old := NewLayers(found(t, bucket), []s3.Bucket{bucket})
@@ -78,8 +61,9 @@ func TestAShardIsFoundedOnlyInTheClustersInWhichItHasServed(t *testing.T) {
 		return records
 	}
 	restore := func(records [][]string) *Layers {
-		if err := cmp.Or(old.Check(t.Context()), old.Supersede(t.Context(), Restore{Founders: founders, Records: records})); err != nil {
-			t.Fatal(err)
+		bucket.objects[old.ownKey(restoreName(1))], _ = json.Marshal(Restore{Founders: founders, Records: records})
+		for shard := range ids.Shard(2) {
+			bucket.objects[old.ownKey(origin{}.servedMark(shard))] = []byte("served\n")
 		}
 		return NewLayers(old.Cluster()+".1", []s3.Bucket{bucket})
 	}
@@ -107,9 +91,7 @@ func TestAShardIsFoundedOnlyInTheClustersInWhichItHasServed(t *testing.T) {
 func TestAClusterThatAnEarlierVersionRestoredKeepsItsName(t *testing.T) {
 	bucket := newMemoryBucket()
 	old := NewLayers(found(t, bucket), []s3.Bucket{bucket})
-	if err := cmp.Or(old.Check(t.Context()), old.Supersede(t.Context(), Restore{Founders: founders})); err != nil {
-		t.Fatal(err)
-	}
+	bucket.objects[old.ownKey(restoreName(1))], _ = json.Marshal(Restore{Founders: founders})
 	restored, _, err := Find(t.Context(), []s3.Bucket{bucket})
 	if err != nil {
 		t.Fatal(err)
@@ -128,8 +110,7 @@ func TestARestoreAfterAnUndoneOneIsAnotherCluster(t *testing.T) {
 			t.Fatal(err)
 		}
 		restore := func(records ...[]string) *Layers {
-			attempt, err := old.ClaimAttempt(t.Context())
-			if err := cmp.Or(err, old.Supersede(t.Context(), Restore{Founders: founders, Records: records, Attempt: attempt})); err != nil {
+			if _, err := old.Supersede(t.Context(), Restore{Founders: founders, Records: records}); err != nil {
 				t.Fatal(err)
 			}
 			restored, _, err := Find(t.Context(), []s3.Bucket{bucket})

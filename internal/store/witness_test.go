@@ -99,7 +99,6 @@ func TestWitnesses(t *testing.T) {
 				t.Error("the node confirms what is only in the copy")
 			}
 			for range 2 { // The second time, the object exists.
-				wantError(t, "write a backup", a.CreateOwn(t.Context(), BackupPrefix+"part", []byte("rows")), errUnwitnessed)
 			}
 			time.Sleep(2 * pollEvery)
 			c.wantWriting("bc")

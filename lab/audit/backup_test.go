@@ -2,12 +2,13 @@ package audit
 
 import (
 	"math/rand/v2"
-	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/config"
+
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 // TestRestoredBackup takes backups under load and faults, loses every disk of
@@ -33,7 +34,7 @@ func TestRestoredBackup(t *testing.T) {
 		t.Fatal("no backup was taken")
 	}
 	backup := taken[len(taken)/2]
-	a.loseCatalog(backup)
+	a.loseCatalog(t, backup)
 	a.command(nil, "fsck") // it exits with 5 if layers are missing
 	a.mustRun("gc", "accept-loss", "--yes")
 	a.mustRun("fsck")
@@ -74,20 +75,9 @@ func (a *audit) fork(holder string) {
 	})
 }
 
-func (a *audit) loseCatalog(backup event) {
-	nodes := a.cluster.Nodes()
-	for _, node := range nodes {
-		node.Kill()
-		a.local(os.RemoveAll(node.Dir))
-	}
-	a.mustRun("backup", "restore", backup.Got, "--config", nodes[0].Config, "--yes", "--discard-logs")
+func (a *audit) loseCatalog(t *testing.T, backup event) {
+	localtest.Salvage(t, a.cluster, "--to", backup.Got)
 	a.end(event{Op: "restored", Start: backup.Start, Got: backup.Got})
-	for _, node := range nodes {
-		a.local(node.Start())
-	}
-	for _, node := range nodes {
-		a.local(node.Ready(a.ctx))
-	}
 }
 
 // takeStock notes what there is, and reads all of it.

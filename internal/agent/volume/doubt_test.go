@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 // newRestorableHost returns the only host of a new repository. It registers again when it is asked to, as an agent does.
@@ -34,12 +35,7 @@ func (r *repository) takeBackup(t *testing.T) string { return r.wordsOf(t, "back
 
 // restore takes the only node back to a backup, and leaves deletion paused.
 func (r *repository) restore(t *testing.T, backup string) {
-	node := r.Nodes()[0]
-	node.Kill()
-	must(t, os.RemoveAll(node.Dir))
-	must(t, r.command(t, "backup", "restore", backup, "--config", node.Config, "--yes", "--discard-logs"))
-	must(t, node.Start())
-	must(t, node.Ready(t.Context()))
+	localtest.Salvage(t, r.Cluster, "--to", backup)
 	must(t, r.command(t, "fsck"))
 }
 
@@ -210,10 +206,7 @@ func TestAMissedCheckOfTheHoldsIsMadeUpFor(t *testing.T) {
 				h.CheckHolds()
 				time.Sleep(7 * time.Second) // The check gives up meanwhile.
 			}
-			must(t, os.RemoveAll(node.Dir))
-			must(t, h.repository.command(t, "backup", "restore", backup, "--config", node.Config, "--yes", "--discard-logs"))
-			must(t, node.Start())
-			must(t, node.Ready(t.Context()))
+			localtest.Salvage(t, h.repository.Cluster, "--to", backup)
 			_ = h.repository.command(t, "fsck") // It fails, because the layer is missing.
 			if fault == "Restart" {
 				h.restart()

@@ -101,6 +101,12 @@ func put(tx *catalog.Tx, name string, to ids.Snapshot) {
 	tx.Tenants().Charge(tenants.OwnerOfName(name), policy.OneName)
 }
 
+// Repoint moves a name that this decision has just read. The caller must prepare the snapshot (I11).
+func Repoint(tx *catalog.Tx, n schema.Name, to ids.Snapshot) {
+	Remove(tx, n)
+	put(tx, n.Name, to)
+}
+
 // Remove removes a name that this decision has just read.
 func Remove(tx *catalog.Tx, n schema.Name) {
 	tx.DeleteRow(schema.NameKey(n.Name))

@@ -16,6 +16,8 @@ type Shipping struct {
 	Name, Policy uint64
 	// Restored is the stamp of the last hold that a receipt has brought back.
 	Restored uint64
+	// WrittenAt is the Date of the last write but for housekeeping. It lets a salvage replay the log up to a time.
+	WrittenAt int64
 }
 
 func (s *Shipping) fields(c *codec) {
@@ -23,6 +25,7 @@ func (s *Shipping) fields(c *codec) {
 	for _, stamp := range []*uint64{&s.Watermark, &s.Early, &s.Hold, &s.Name, &s.Policy, &s.Restored} {
 		number(c, stamp)
 	}
+	number(c, &s.WrittenAt)
 }
 
 // Shipped reports whether the bucket has the decision with this stamp or serial.
@@ -89,8 +92,20 @@ func (tx *Tx) RestsOnItself() { tx.RestsOn(tx.State.NextSerial()) }
 // the decision's answer waits for it whatever its exemption.
 func (tx *Tx) Stamp() uint64 {
 	tx.State.Shipping.Watermark = tx.State.NextSerial()
+	tx.State.Shipping.WrittenAt = tx.Date()
 	tx.RestsOnItself()
 	return tx.State.Shipping.Watermark
+}
+
+// Date returns the node's time, or the store's if they clearly differ. So all shards' dates can be compared.
+func (tx *Tx) Date() int64 {
+	const margin = 3000 // the store's time is coarse, and may be cached
+	env := tx.Env
+	differs := env.Now < env.StoreTime-margin || env.Now > env.StoreTime+env.StoreLag+margin
+	if env.StoreTime != 0 && differs {
+		return env.StoreTime
+	}
+	return env.Now
 }
 
 // LastWrite returns the stamp of the latest write so far, this decision's included, but for housekeeping.
@@ -114,6 +129,7 @@ func (tx *Tx) NoteWrites(before *State) (awaited uint64) {
 	case early:
 		if tx.wrote {
 			s.Shipping.Early = s.NextSerial()
+			s.Shipping.WrittenAt = tx.Date()
 		}
 	}
 	return tx.restsOn

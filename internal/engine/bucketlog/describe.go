@@ -40,3 +40,21 @@ func (a Archive) DescribeSegment(ctx context.Context, name string) (Segment, err
 	}
 	return Segment{Ref: ref, After: header.After, End: header.End}, nil
 }
+
+// IsSavedHead reports whether an object is the copy of a head that a salvage has replaced.
+func IsSavedHead(name string) bool { return strings.HasSuffix(name, ".head") }
+
+// SaveHead makes a copy of a head, which is the only object that has the last entries of its lineage.
+// The copy is trimmed with that lineage.
+func (a Archive) SaveHead(h Head, unique string) (Object, error) {
+	return a.object(objectName(h.Lineage, h.End.Index, unique, "head"), encodeRun(h, h.TailStart(), h.Tail))
+}
+
+// ReadSavedHead returns the head that SaveHead was given, without its record.
+func (a Archive) ReadSavedHead(ctx context.Context, name string) (Head, error) {
+	_, contents, err := a.readByName(ctx, name)
+	if err != nil {
+		return Head{}, err
+	}
+	return a.decodeHead(name, "", contents)
+}

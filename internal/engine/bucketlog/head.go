@@ -102,6 +102,10 @@ func (a Archive) OpenHead(data []byte) (Head, error) {
 	if err != nil {
 		return Head{}, err
 	}
+	return a.decodeHead(HeadName, record, contents)
+}
+
+func (a Archive) decodeHead(name, record string, contents []byte) (Head, error) {
 	h := Head{Record: record}
 	encoded, err := decodeHeader(contents, &h)
 	if err == nil {
@@ -111,7 +115,7 @@ func (a Archive) OpenHead(data []byte) (Head, error) {
 		err = h.check()
 	}
 	if err != nil {
-		return Head{}, a.corrupt(HeadName, "%v", err)
+		return Head{}, a.corrupt(name, "%v", err)
 	}
 	return h, nil
 }

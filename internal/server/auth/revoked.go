@@ -94,6 +94,9 @@ func openRevocations(bucket Bucket, peers func() ([]Peer, error), dir string) *r
 	return r
 }
 
+// RevokedIn returns the revoked credentials that a node has noted in its directory.
+func RevokedIn(dir string) []string { return openRevocations(nil, nil, dir).list() }
+
 func isRootID(id string) bool { return strings.HasPrefix(id, "root-") }
 
 func fileOf(credentials []string) string {

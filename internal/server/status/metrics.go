@@ -77,10 +77,6 @@ func (m metrics) shard(ctx context.Context, s sink, id ids.Shard) {
 	s.send(prometheus.CounterValue, "reclaimed_bytes_total", "The size of the layers that the store has deleted.", float64(c.DeletedBytes))
 	s.send(prometheus.CounterValue, "expired_snapshots_total", "Snapshots that retention has deleted.", float64(c.ExpiredSnapshots))
 	s.log(c.Ownership.GetLog())
-	if c.BackupEveryMs > 0 {
-		s.gauge("backup_every_seconds", "The period of the backup schedule.", float64(c.BackupEveryMs)/1000)
-		s.gauge("backup_timestamp_seconds", "When the newest complete backup began; 0 if none is known.", float64(c.BackupUnixMs)/1000)
-	}
 }
 
 // A sink takes metrics that have the same labels.

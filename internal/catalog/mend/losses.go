@@ -1,0 +1,77 @@
+package mend
+
+import (
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// markLosses records as missing each layer that the bucket lacks, and each link's parent whose chain is
+// not whole. It reports what depends on them.
+func (m *mender) markLosses() {
+	for _, tx := range m.shards {
+		if rows := m.Shards[tx.Shard].Absent; rows != nil {
+			m.markAbsent(tx, schema.NewView(tx.Shard, rows))
+		}
+		for k := range keysUnder(&tx.View, schema.Table(schema.TableLinkTo)) {
+			if parent := (ids.Layer{Shard: k.ShardAt(1), Serial: k.LastSerial()}); !m.isSealed(parent) {
+				m.markLink(tx, parent, parent)
+			}
+		}
+	}
+}
+
+func (m *mender) markAbsent(tx *catalog.Tx, absent *schema.View) {
+	for k := range keysUnder(absent, schema.Table(schema.TableLayer)) {
+		if layer, err := tx.SealedLayer(tx.LayerID(k.LastSerial())); err == nil {
+			recovery.NoteMissingAtSalvage(tx, layer.ID, layer.Spec.Size)
+			m.followLoss(tx, layer.ID.Serial, layer.ID)
+		}
+	}
+	tx.Fail(absent.Err())
+}
+
+func (m *mender) isSealed(id ids.Layer) bool {
+	tx, exists := m.shard(id.Shard)
+	if !exists {
+		return false
+	}
+	_, err := tx.SealedLayer(id)
+	return err == nil
+}
+
+func (m *mender) markLink(tx *catalog.Tx, parent, lost ids.Layer) {
+	if link, found := tx.LinkTo(parent); found {
+		recovery.NoteMissingAtSalvage(tx, parent, 0)
+		m.followLoss(tx, link.ID.Serial, lost)
+	}
+}
+
+// followLoss visits, once, all that stands on a layer or link whose chain has a lost layer. The depth of chains bounds its own.
+func (m *mender) followLoss(tx *catalog.Tx, serial uint64, lost ids.Layer) {
+	mark := schema.MissingKey(tx.LayerID(serial))
+	_, visited, err := m.Scratch.Get(mark)
+	tx.Fail(err)
+	if visited {
+		return
+	}
+	m.Scratch.Put(mark, nil)
+	references := schema.Table(schema.TableReference).Serial(serial)
+	for k := range keysUnder(&tx.View, references) {
+		switch k[len(references)] {
+		case schema.ByHead:
+			m.report("snapshot %v is not whole: it lacks %v", ids.Snapshot{Shard: tx.Shard, Serial: k.LastSerial()}, lost)
+		case schema.BySandbox:
+			box, _ := tx.Sandbox(k.LastSerial())
+			m.report("sandbox %q is not whole: it lacks %v", box.Name, lost)
+		case schema.ByChild:
+			m.followLoss(tx, k.LastSerial(), lost)
+		}
+	}
+	for k := range keysUnder(&tx.View, schema.Table(schema.TableHeld).Serial(serial)) {
+		if hold, ofLink := linkHold(tx, k.LastSerial()); ofLink { // relink has left only those whose shards exist
+			m.markLink(m.shards[hold.Token.Shard()], hold.Layer, lost)
+		}
+	}
+}

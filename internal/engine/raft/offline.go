@@ -1,0 +1,105 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
+	"github.com/tidemark/tidemark/internal/engine/raft/rows"
+	"github.com/tidemark/tidemark/internal/engine/raft/wal"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A VisitReplica function is given the rows of one replica, as of the end of its log.
+type VisitReplica func(shard ids.Shard, at engine.Position, rows engine.Reader) error
+
+// ReadReplicas visits the replicas in a directory that no engine has open. It returns the failure of each
+// that could not be read or visited. It writes to the directory, so give it a copy.
+//
+// The rows include entries that the replica did not know to be committed, since those may have been acknowledged.
+func ReadReplicas(dir string, visit VisitReplica) (failures map[ids.Shard]error, _ error) {
+	shards, err := numbered(dir, shardDir)
+	if err != nil {
+		return nil, err
+	}
+	replicas := map[ids.Shard]storedReplica{}
+	var streams []string
+	for _, shard := range shards {
+		parent := filepath.Join(dir, fmt.Sprintf(shardDir, shard))
+		found, err := numbered(parent, replicaDir)
+		if err != nil {
+			return nil, err
+		}
+		if len(found) > 0 {
+			r := storedReplica{id: slices.Max(found)}
+			r.dir = filepath.Join(parent, fmt.Sprintf(replicaDir, r.id))
+			replicas[ids.Shard(shard)] = r
+			streams = append(streams, raftlog.StreamDir(r.dir))
+		}
+	}
+	quiet := slog.New(slog.DiscardHandler)
+	ahead, err := wal.Open(wal.Options{Dir: filepath.Join(dir, walDir), LastSync: filepath.Join(dir, lastSyncFile), Streams: streams, Log: quiet})
+	if err != nil {
+		return nil, err
+	}
+	defer ahead.Close()
+	failures = map[ids.Shard]error{}
+	for _, shard := range slices.Sorted(maps.Keys(replicas)) {
+		d := &disk{breaker: breaker.New()}
+		err := replicas[shard].open(d, ahead, quiet)
+		if err == nil {
+			err = d.breaker.Finish(func() error { return d.replayAndVisit(shard, visit) })
+		}
+		if err := errors.Join(err, d.close()); err != nil {
+			failures[shard] = err
+		}
+	}
+	return failures, nil
+}
+
+type storedReplica struct {
+	id  uint64
+	dir string
+}
+
+func (r storedReplica) open(d *disk, ahead *wal.WAL, log *slog.Logger) (err error) {
+	const buffer = 16 << 20
+	d.rows, err = breaker.Get(d.breaker, func() (*rows.Rows, error) {
+		return rows.Open(rows.Options{Dir: r.dir, Buffer: buffer, Breaker: d.breaker, Log: log})
+	})
+	if err != nil {
+		return err
+	}
+	d.log, err = raftlog.Open(raftlog.Options{
+		Dir: r.dir, ID: r.id, WAL: ahead, Applied: d.rows.Applied(), Segment: raftlog.Size{Bytes: buffer, Entries: buffer},
+		Breaker: d.breaker, Log: log, Learn: func(cluster.Members) {},
+	})
+	if err == nil && d.rows.Applied() < d.log.NeedsRows() {
+		err = fmt.Errorf("the rows are at entry %d, but the log begins after %d", d.rows.Applied(), d.log.NeedsRows())
+	}
+	return err
+}
+
+func (d *disk) replayAndVisit(shard ids.Shard, visit VisitReplica) error {
+	for _, entry := range d.log.Recent() {
+		var data []byte
+		if entry.GetType() == pb.EntryNormal {
+			data = entry.GetData()
+		}
+		if _, err := d.rows.Apply(engine.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}, data); err != nil {
+			return err
+		}
+	}
+	at := d.rows.AppliedAt()
+	at.Term = max(at.Term, d.log.Status().Log.Term) // Rows of formats up to 10 have no term.
+	return visit(shard, at, d.rows)
+}

@@ -1,0 +1,190 @@
+package salvage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/backup"
+	"github.com/tidemark/tidemark/internal/catalog/mend"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/bucketlog"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/salvage/scratch"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// A shard is one shard's part of a plan.
+type shard struct {
+	id ids.Shard
+	// seen has its ownership records from before its log was read.
+	seen []store.Record
+	// newest is nil unless it is later than chosen. It may have only the rows that outlast a salvage.
+	chosen, newest *Version
+	account        []string
+
+	// Carry sets these.
+	oldBases    []bucketlog.Base
+	absent      *scratch.Table
+	firstSerial uint64
+}
+
+func (s *shard) latest() *Version { return cmp.Or(s.newest, s.chosen) }
+
+func (s *shard) hasRecord() bool {
+	return slices.ContainsFunc(s.seen, func(r store.Record) bool { return r.Data != nil })
+}
+
+func (s *shard) say(format string, args ...any) {
+	s.account = append(s.account, fmt.Sprint("Shard ", s.id, fmt.Sprintf(format, args...), "."))
+}
+
+func (s *shard) sayDamage(damage []error) {
+	for _, err := range damage {
+		s.say(": %v", err)
+	}
+}
+
+func (p *Plan) survey(ctx context.Context, id ids.Shard) (*shard, error) {
+	records, err := p.Store.ReadRecords(ctx, id)
+	return &shard{id: id, seen: records}, err
+}
+
+func logOf(layers *store.Layers, keys bucketlog.Keys, id ids.Shard) Log {
+	return Log{Archive: layers.Archive(id, keys), List: layers.Log(id).List}
+}
+
+func (p *Plan) find(ctx context.Context, id ids.Shard, q Query) (*Version, error) {
+	q.Unfinished = p.Store.UnfinishedSalvage()
+	return Find(ctx, logOf(p.Store, p.Keys, id), p.space, q)
+}
+
+// choose reads the rows with which a shard is to start.
+func (p *Plan) choose(ctx context.Context, s *shard) (err error) {
+	p.Progress(fmt.Sprintf("reading shard %d", s.id))
+	s.chosen, s.newest, s.account = nil, nil, nil
+	s.sayDamage(p.diskDamage[s.id])
+	if p.To.IsZero() {
+		err = p.chooseLatest(ctx, s)
+	} else {
+		err = p.chooseEarlier(ctx, s)
+	}
+	if !errors.Is(err, ErrNothing) {
+		return err
+	}
+	s.chosen = &Version{Rows: p.space.NewTable()}
+	switch {
+	case p.isYoungerThanChosenTime(s.id):
+		s.say(" starts empty, because it was added after that time")
+	case slices.Contains(p.GiveUp, s.id):
+		s.say(" starts EMPTY, because nothing of it can be read")
+	default:
+		return errors.Join(err, errors.Join(p.diskDamage[s.id]...))
+	}
+	return nil
+}
+
+func (p *Plan) isYoungerThanChosenTime(id ids.Shard) bool {
+	if p.To.IsZero() {
+		return false
+	}
+	first := p.shards[0].chosen.state()
+	return first.Ready && int(id) >= first.Shards
+}
+
+// chooseLatest takes the later of the log and the disks. A disk of another cluster is taken in any
+// case, because that is how a salvage is undone if the log does not reach back before it.
+func (p *Plan) chooseLatest(ctx context.Context, s *shard) error {
+	logged, err := p.find(ctx, s.id, Query{})
+	disk, onDisk := p.replicas[s.id]
+	if err != nil && !(onDisk && errors.Is(err, ErrNothing)) {
+		return err
+	}
+	if logged != nil {
+		s.sayDamage(logged.Damage)
+	}
+	switch {
+	case !onDisk:
+		s.takeLog(logged)
+	case logged == nil, isLater(disk.Version, logged):
+		s.chosen = disk.Version
+		s.say(" goes on from %s, as of %s, and LOSES whatever that lacks", disk.where, lastWrite(s.chosen))
+	case !ofOneCluster(disk.Version, logged):
+		s.chosen, s.newest = disk.Version, logged
+		s.say(" goes BACK to %s, because %s is from before the last salvage", lastWrite(s.chosen), disk.where)
+	default:
+		s.takeLog(logged)
+	}
+	return nil
+}
+
+func (s *shard) takeLog(logged *Version) {
+	s.chosen = logged
+	if logged.Whole {
+		s.say(" keeps all that its log has")
+	} else {
+		s.say(" goes BACK to %s", lastWrite(logged))
+	}
+}
+
+func lastWrite(v *Version) string {
+	at := v.state().Shipping.WrittenAt
+	if at == 0 {
+		return "a time that its version did not record"
+	}
+	return backup.ID(time.UnixMilli(at))
+}
+
+func (p *Plan) chooseEarlier(ctx context.Context, s *shard) (err error) {
+	if s.newest, err = p.findNewest(ctx, s.id); err != nil {
+		return err
+	}
+	id := backup.ID(p.To)
+	if slices.Contains(p.backups, id) {
+		s.chosen, err = p.readBackup(ctx, id, s.id, nil)
+		if err == nil {
+			s.say(" goes BACK to backup %s", id)
+		}
+		return err
+	}
+	if s.chosen, err = p.find(ctx, s.id, Query{Before: p.To}); err != nil {
+		return err
+	}
+	s.sayDamage(s.chosen.Damage)
+	if s.chosen.Whole {
+		s.say(" goes BACK to %s", id)
+	} else {
+		s.say(" goes BACK to %s, because its log cannot be read any further", lastWrite(s.chosen))
+	}
+	return nil
+}
+
+// findNewest returns the latest of the rows that outlast a salvage, or nil.
+func (p *Plan) findNewest(ctx context.Context, id ids.Shard) (*Version, error) {
+	newest, err := p.find(ctx, id, Query{Wanted: mend.Outlasts})
+	if !errors.Is(err, ErrNothing) {
+		return newest, err
+	}
+	for _, later := range slices.Backward(p.backups) {
+		if later == backup.ID(p.To) {
+			break
+		}
+		newest, err := p.readBackup(ctx, later, id, mend.Outlasts)
+		if !errors.Is(err, ErrNothing) {
+			return newest, err
+		}
+	}
+	return nil, nil
+}
+
+func (p *Plan) readBackup(ctx context.Context, id string, shard ids.Shard, wanted func([]byte) bool) (*Version, error) {
+	v := &Version{Rows: p.space.NewTable()}
+	err := backup.Read(ctx, p.Store, id, shard, func(rows *engine.Batch) error { return v.Rows.Apply(rows, wanted) })
+	if errors.Is(err, backup.ErrDamaged) {
+		return nil, fmt.Errorf("shard %d: %w: %w", shard, ErrNothing, err)
+	}
+	return v, err
+}

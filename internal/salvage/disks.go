@@ -1,0 +1,122 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/postgres"
+	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// A replica is the latest version of a shard on the old cluster's disks.
+type replica struct {
+	*Version
+	where string
+}
+
+// readDisks reads the old nodes' directories, or their database. It changes neither.
+func (p *Plan) readDisks(ctx context.Context) error {
+	for _, dir := range p.Disks {
+		p.Progress("reading " + dir)
+		if err := p.readDisk(ctx, dir); err != nil {
+			return fmt.Errorf("%s: %w", dir, err)
+		}
+	}
+	if p.Database == "" {
+		return nil
+	}
+	err := postgres.ReadShards(ctx, p.Database, func(s postgres.StoredShard) error {
+		if err := p.checkCluster(s.Cluster); err != nil {
+			return err
+		}
+		return p.offer(ctx, s.ID, s.At, "the database", s.Each)
+	})
+	if err != nil {
+		return fmt.Errorf("reading the old database: %w", err)
+	}
+	return nil
+}
+
+func (p *Plan) checkCluster(cluster ids.Repository) error {
+	if found := store.NewLayers(cluster, nil).Repository(); found != p.Store.Repository() {
+		return fmt.Errorf("%w: it belongs to repository %.40q, and the bucket to %s", ErrOptions, found, p.Store.Repository())
+	}
+	return nil
+}
+
+func (p *Plan) readDisk(ctx context.Context, dir string) error {
+	text, err := os.ReadFile(filepath.Join(dir, "repository"))
+	if err != nil {
+		return fmt.Errorf("%w: name the dir of an old node: %w", ErrOptions, err)
+	}
+	cluster, _, _ := strings.Cut(string(text), " ")
+	if err := p.checkCluster(ids.Repository(cluster)); err != nil {
+		return err
+	}
+	lock, err := dirs.LockSoon(dir, "a node")
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	copied := filepath.Join(p.dir, "disk")
+	defer os.RemoveAll(copied)
+	if err := os.CopyFS(copied, os.DirFS(filepath.Join(dir, "catalog"))); err != nil {
+		return err
+	}
+	failures, err := raft.ReadReplicas(copied, func(shard ids.Shard, at engine.Position, rows engine.Reader) error {
+		return p.offer(ctx, shard, at, dir, func(visit func(key, value []byte) error) (failure error) {
+			err := rows.Scan([]byte(" "), []byte("\x7f"), func(key, value []byte) bool {
+				failure = visit(key, value)
+				return failure == nil
+			})
+			return errors.Join(err, failure)
+		})
+	})
+	for shard, failure := range failures {
+		p.diskDamage[shard] = append(p.diskDamage[shard], fmt.Errorf("its replica in %s cannot be read: %w", dir, failure))
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+// offer copies the rows of a replica, unless a later one has been found.
+func (p *Plan) offer(ctx context.Context, shard ids.Shard, at engine.Position, where string, each func(func(key, value []byte) error) error) error {
+	best, found := p.replicas[shard]
+	v := &Version{Rows: p.space.NewTable(), At: at}
+	err := each(func(key, value []byte) error {
+		v.Rows.Put(key, value)
+		return ctx.Err()
+	})
+	if err == nil {
+		_, err = schema.Load(v.Rows)
+	}
+	superseded := found && !isLater(v, best.Version)
+	if err != nil || superseded || !v.state().Ready {
+		v.Rows.Clear()
+		return err
+	}
+	if found {
+		best.Rows.Clear()
+	}
+	p.replicas[shard] = replica{v, where}
+	return nil
+}
+
+// ofOneCluster reports whether no salvage lies between two versions. Each salvage changes the secret.
+func ofOneCluster(a, b *Version) bool { return a.state().Secret == b.state().Secret }
+
+// isLater goes by the time only between clusters, whose positions cannot be compared.
+func isLater(a, b *Version) bool {
+	if ofOneCluster(a, b) {
+		return b.At.Before(a.At)
+	}
+	return a.state().Shipping.WrittenAt > b.state().Shipping.WrittenAt
+}
