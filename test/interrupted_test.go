@@ -60,12 +60,15 @@ func TestAChangeThatARestoreInterruptsCanBeAskedForAgain(t *testing.T) {
 	second := w.pushText(first, "2").Id
 	w.cli(0, "name", "set", "app:main", first)
 	backup := w.cli(0, "backup", "take")
+	restored := make(chan struct{})
 	restore := func() {
+		defer close(restored)
 		w.restoreFrom(backup)
 		time.Sleep(time.Second) // The SDK sends a change again by itself only if it is refused at once.
 	}
 	beforeSetting.Store(&restore)
 	w.wantText(w.cli(1, "name", "set", "app:main", second), "run it again")
+	<-restored
 	w.cli(0, "name", "set", "app:main", second)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -174,7 +175,8 @@ func (r *run) saveHead(ctx context.Context, s *shard, stored []byte) error {
 	if strings.HasPrefix(head.Writer, r.name) {
 		return nil
 	}
-	saved, err := archive.SaveHead(head, rand.Text())
+	hash := sha256.Sum256(stored) // so that a second try finds the first one's copy
+	saved, err := archive.SaveHead(head, fmt.Sprintf("%x", hash[:12]))
 	if err != nil {
 		return err
 	}
