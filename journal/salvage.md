@@ -26,4 +26,6 @@ Holders, tickets, fences and sandboxes' writers come from the newest rows that c
 
 - The first date was the leader's clock, clamped to the interval that the store's `Date` header allows. In a test with right clocks, a snapshot from just after the chosen time survived.
   The leader's clock now counts unless it is more than 3 s outside that interval.
+- A disk first counted as later than the log if its position was. But an old database that has been started goes on in a later term, so it would have displaced a whole log.
+  A disk must now have every commit that the log's ownership records name.
 - The first plan freed every sandbox's place. Its VM may still run, and a second one could then have opened it without a takeover.

@@ -109,7 +109,7 @@ func (p *Plan) chooseLatest(ctx context.Context, s *shard) error {
 	switch {
 	case !onDisk:
 		s.takeLog(logged)
-	case logged == nil, isLater(disk.Version, logged):
+	case logged == nil, supersedesLog(disk.Version, logged):
 		s.chosen = disk.Version
 		s.say(" goes on from %s, as of %s, and LOSES whatever that lacks", disk.where, lastWrite(s.chosen))
 	case !ofOneCluster(disk.Version, logged):

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -119,4 +120,31 @@ func isLater(a, b *Version) bool {
 		return b.At.Before(a.At)
 	}
 	return a.state().Shipping.WrittenAt > b.state().Shipping.WrittenAt
+}
+
+// supersedesLog reports whether a disk has more than the log. Its position does not show that, since an
+// old database that was started has gone on in a later term, although it could acknowledge nothing.
+func supersedesLog(disk, logged *Version) bool {
+	if !isLater(disk, logged) {
+		return false
+	}
+	if !ofOneCluster(disk, logged) || hasRecordsOf(disk, logged) {
+		return true
+	}
+	// What is left of a damaged log may end in a history that was given up.
+	return !logged.Whole && disk.state().Ownership.Written > logged.state().Ownership.Written
+}
+
+// hasRecordsOf reports whether one version has every commit in which another has prepared an ownership record (I15).
+func hasRecordsOf(v, other *Version) bool {
+	own, others := schema.NewView(0, v.Rows), schema.NewView(0, other.Rows)
+	epochs := schema.EpochKey("")[:1]
+	hasAll := true
+	others.Scan(epochs, epochs.End(), math.MaxInt, func(k schema.Key, value []byte) {
+		var reached, needed schema.Pointer
+		own.Get(k, &reached)
+		others.DecodeRow(k, value, &needed)
+		hasAll = hasAll && reached.To >= needed.To
+	})
+	return hasAll && others.Err() == nil
 }

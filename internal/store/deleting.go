@@ -53,12 +53,6 @@ func datedFor(ctx context.Context, bucket int) context.Context {
 	return s3.WithSigningDate(ctx, dates[bucket])
 }
 
-// SinceLastRecord returns how long ago a shard's ownership record was written, by the first store's clock.
-func (l *Layers) SinceLastRecord(ctx context.Context, shard ids.Shard) (time.Duration, error) {
-	head, err := l.buckets[0].Head(ctx, l.recordKey(shard))
-	return time.Since(time.UnixMilli(head.Written)) - l.ClockOffset(), err
-}
-
 // RemoveDeleteLists deletes the lists in which formats 9 and 10 announced a shard's DELETEs.
 func (l *Layers) RemoveDeleteLists(ctx context.Context, shard ids.Shard) error {
 	prefix := l.ownKey(fmt.Sprintf("deleted/%d/", shard))

@@ -32,4 +32,4 @@ All cases of the three tests were seen to fail without the fix. The rule for a m
 ## Limits
 
 A recovery that begins after the catalog's last answer can still lose the snapshot, as it can lose any that was confirmed a moment earlier. The volume then has the hold's proof, and must take
-a checkpoint [before deletion resumes](../../docs/how-to/operations.md#restoring). If the repeat of a lost checkpoint fails too, the status names the lost snapshot until the next one, beside the error and the unsaved bytes.
+a checkpoint [before deletion resumes](../../docs/how-to/salvage.md#the-steps). If the repeat of a lost checkpoint fails too, the status names the lost snapshot until the next one, beside the error and the unsaved bytes.
