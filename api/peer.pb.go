@@ -346,6 +346,7 @@ func (x *LookUpHoldRequest) GetLayer() string {
 
 type LookUpHoldResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Restorable    bool                   `protobuf:"varint,150,opt,name=restorable,proto3" json:"restorable,omitempty"` // it is not live, but a receipt may yet bring it back
 	Live          bool                   `protobuf:"varint,1,opt,name=live,proto3" json:"live,omitempty"`
 	Terms         *Terms                 `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
 	HasLayer      bool                   `protobuf:"varint,3,opt,name=has_layer,json=hasLayer,proto3" json:"has_layer,omitempty"` // the layer is in the hold's chain
@@ -381,6 +382,13 @@ func (x *LookUpHoldResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LookUpHoldResponse.ProtoReflect.Descriptor instead.
 func (*LookUpHoldResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LookUpHoldResponse) GetRestorable() bool {
+	if x != nil {
+		return x.Restorable
+	}
+	return false
 }
 
 func (x *LookUpHoldResponse) GetLive() bool {
@@ -1341,13 +1349,11 @@ func (x *ListHostsResponse) GetMore() bool {
 // One step of a shard's recovery. Admins cannot call it, because finishing too soon lets a layer be
 // deleted early. A request with no step set only asks for the shard's state.
 type RecoverShardRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Repair   bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`                     // repair one page of rows
-	From     []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                          // the last page's `next`
-	FinishAt uint64                 `protobuf:"varint,5,opt,name=finish_at,json=finishAt,proto3" json:"finish_at,omitempty"` // finish recovery and let the shard grant, if this is still its `version`
-	// Every shard's `version`, once all have recovered. Shard 0 then has the agents check their holds.
-	RollCallAfter []uint64 `protobuf:"varint,7,rep,packed,name=roll_call_after,json=rollCallAfter,proto3" json:"roll_call_after,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Repair        bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`                     // repair one page of rows
+	From          []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                          // the last page's `next`
+	FinishAt      uint64                 `protobuf:"varint,5,opt,name=finish_at,json=finishAt,proto3" json:"finish_at,omitempty"` // finish recovery and let the shard grant, if this is still its `version`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,26 +1416,17 @@ func (x *RecoverShardRequest) GetFinishAt() uint64 {
 	return 0
 }
 
-func (x *RecoverShardRequest) GetRollCallAfter() []uint64 {
-	if x != nil {
-		return x.RollCallAfter
-	}
-	return nil
-}
-
 type RecoverShardResponse struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Recovering     bool                   `protobuf:"varint,1,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	Shards         uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"` // exact on shard 0
-	Dropped        *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	Next           []byte                 `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                                            // empty at the end of a pass
-	UnderWay       bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`                   // an operator has not yet resumed the collector
-	Missing        int64                  `protobuf:"varint,9,opt,name=missing,proto3" json:"missing,omitempty"`                                     // layers and parents that recovery has found missing
-	Version        uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                     // changes with every repair, and is not 0 after a complete pass
-	VolumesAtRisk  string                 `protobuf:"bytes,10,opt,name=volumes_at_risk,json=volumesAtRisk,proto3" json:"volumes_at_risk,omitempty"`  // only on shard 0: names the hosts whose agents report such volumes, if any do
-	UncheckedHosts string                 `protobuf:"bytes,11,opt,name=unchecked_hosts,json=uncheckedHosts,proto3" json:"unchecked_hosts,omitempty"` // after `roll_call_after`: names the hosts whose agents have yet to find their volumes safe
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recovering    bool                   `protobuf:"varint,1,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"` // exact on shard 0
+	Dropped       *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Next          []byte                 `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                          // empty at the end of a pass
+	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"` // an operator has not yet resumed the collector
+	Missing       int64                  `protobuf:"varint,9,opt,name=missing,proto3" json:"missing,omitempty"`                   // layers and parents that recovery has found missing
+	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                   // changes with every repair, and is not 0 after a complete pass
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverShardResponse) Reset() {
@@ -1509,20 +1506,6 @@ func (x *RecoverShardResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
-}
-
-func (x *RecoverShardResponse) GetVolumesAtRisk() string {
-	if x != nil {
-		return x.VolumesAtRisk
-	}
-	return ""
-}
-
-func (x *RecoverShardResponse) GetUncheckedHosts() string {
-	if x != nil {
-		return x.UncheckedHosts
-	}
-	return ""
 }
 
 // Identifies the pin by which a link holds its parent.
@@ -4637,8 +4620,11 @@ const file_peer_proto_rawDesc = "" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"=\n" +
 	"\x11LookUpHoldRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x14\n" +
-	"\x05layer\x18\x02 \x01(\tR\x05layer\"o\n" +
-	"\x12LookUpHoldResponse\x12\x12\n" +
+	"\x05layer\x18\x02 \x01(\tR\x05layer\"\x90\x01\n" +
+	"\x12LookUpHoldResponse\x12\x1f\n" +
+	"\n" +
+	"restorable\x18\x96\x01 \x01(\bR\n" +
+	"restorable\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12(\n" +
 	"\x05terms\x18\x02 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x12\x1b\n" +
 	"\thas_layer\x18\x03 \x01(\bR\bhasLayer\"E\n" +
@@ -4700,13 +4686,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x11ListHostsResponse\x12%\n" +
 	"\x0eforeign_number\x18C \x01(\bR\rforeignNumber\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xa2\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x80\x01\n" +
 	"\x13RecoverShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06repair\x18\x03 \x01(\bR\x06repair\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1b\n" +
-	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAt\x12&\n" +
-	"\x0froll_call_after\x18\a \x03(\x04R\rrollCallAfterJ\x04\b\x06\x10\a\"\xba\x02\n" +
+	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAtJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xf5\x01\n" +
 	"\x14RecoverShardResponse\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x01 \x01(\bR\n" +
@@ -4716,10 +4701,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x1b\n" +
 	"\tunder_way\x18\x06 \x01(\bR\bunderWay\x12\x18\n" +
 	"\amissing\x18\t \x01(\x03R\amissing\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversion\x12&\n" +
-	"\x0fvolumes_at_risk\x18\n" +
-	" \x01(\tR\rvolumesAtRisk\x12'\n" +
-	"\x0funchecked_hosts\x18\v \x01(\tR\x0euncheckedHostsJ\x04\b3\x104\"d\n" +
+	"\aversion\x18\b \x01(\x04R\aversionJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\fJ\x04\b3\x104\"d\n" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
 	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +

@@ -156,10 +156,12 @@ func (x *Progress) GetAwaits() uint64 {
 // early, and no operator is needed after a crash. A ticket that does not answer holds up deletion, until it is
 // returned or its holder is fenced. A holder has at most 64. Journal the token before you send this.
 type TakeTicketRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"` // names this enrolment; never use it again once the ticket is returned
-	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	Journal       string                 `protobuf:"bytes,3,opt,name=journal,proto3" json:"journal,omitempty"` // up to 256 bytes that tell an operator whose ticket it is, such as the journal's path
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Token   string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"` // names this enrolment; never use it again once the ticket is returned
+	Holder  string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Journal string                 `protobuf:"bytes,3,opt,name=journal,proto3" json:"journal,omitempty"` // up to 256 bytes that tell an operator whose ticket it is, such as the journal's path
+	// The holder will set `durable` in all its calls. It can then lose a hold only in a salvage, and no other roll call waits for it.
+	Durable       bool `protobuf:"varint,150,opt,name=durable,proto3" json:"durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *TakeTicketRequest) GetJournal() string {
 	return ""
 }
 
+func (x *TakeTicketRequest) GetDurable() bool {
+	if x != nil {
+		return x.Durable
+	}
+	return false
+}
+
 type TakeTicketResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ticket        []byte                 `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -268,13 +277,13 @@ func (x *TakeTicketResponse) GetGroups() []*Progress {
 }
 
 // Send this every few seconds for as long as you have a ticket. It needs no bucket, unless there is a call to answer.
-// `not_found` means that the ticket was returned, or was lost in a restore.
+// `not_found` means that the ticket was returned or lost. A ticket outlasts a salvage, although its holder's ID does not.
 type AnswerRollCallRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	Ticket []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// A `roll_call` from an earlier reply, or 0. Before you give it, journal that reply's groups, and then settle
-	// every grant on every shard: a pin with GetHold and an add with AddLayers, each with `hold`, `durable` and any `receipt`.
+	// A `roll_call` from an earlier reply, or 0. Before you give it, journal that reply's groups, and then settle every grant that
+	// awaits an earlier group of any shard: a pin with GetHold and an add with AddLayers, each with `hold`, `durable` and any `receipt`.
 	Answers       uint64 `protobuf:"varint,3,opt,name=answers,proto3" json:"answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -332,9 +341,12 @@ func (x *AnswerRollCallRequest) GetAnswers() uint64 {
 }
 
 type AnswerRollCallResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RollCall      uint64                 `protobuf:"varint,1,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"` // 0 unless there is one to answer; it may be one that you have answered before
-	Groups        []*Progress            `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`                      // only with a roll call; as in TakeTicketResponse
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RollCall uint64                 `protobuf:"varint,1,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"` // 0 unless there is one to answer; it may be one that you have answered before
+	Groups   []*Progress            `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`                      // only with a roll call; as in TakeTicketResponse
+	// The catalog has gone back in time. Answer only once all your holds are confirmed, replaced or no longer needed.
+	CheckHolds    bool   `protobuf:"varint,150,opt,name=check_holds,json=checkHolds,proto3" json:"check_holds,omitempty"`
+	Ticket        []byte `protobuf:"bytes,151,opt,name=ticket,proto3" json:"ticket,omitempty"` // if set, it takes the place of yours, which was signed before a salvage
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +391,20 @@ func (x *AnswerRollCallResponse) GetRollCall() uint64 {
 func (x *AnswerRollCallResponse) GetGroups() []*Progress {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *AnswerRollCallResponse) GetCheckHolds() bool {
+	if x != nil {
+		return x.CheckHolds
+	}
+	return false
+}
+
+func (x *AnswerRollCallResponse) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
 	}
 	return nil
 }
@@ -485,21 +511,25 @@ const file_ticket_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12#\n" +
 	"\rshipped_below\x18\x03 \x01(\x04R\fshippedBelow\x12\x16\n" +
-	"\x06awaits\x18\x04 \x01(\x04R\x06awaits\"[\n" +
+	"\x06awaits\x18\x04 \x01(\x04R\x06awaits\"v\n" +
 	"\x11TakeTicketRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
-	"\ajournal\x18\x03 \x01(\tR\ajournal\"[\n" +
+	"\ajournal\x18\x03 \x01(\tR\ajournal\x12\x19\n" +
+	"\adurable\x18\x96\x01 \x01(\bR\adurable\"[\n" +
 	"\x12TakeTicketResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12-\n" +
 	"\x06groups\x18\x02 \x03(\v2\x15.tidemark.v1.ProgressR\x06groups\"a\n" +
 	"\x15AnswerRollCallRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x18\n" +
-	"\aanswers\x18\x03 \x01(\x04R\aanswers\"d\n" +
+	"\aanswers\x18\x03 \x01(\x04R\aanswers\"\x9f\x01\n" +
 	"\x16AnswerRollCallResponse\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12-\n" +
-	"\x06groups\x18\x02 \x03(\v2\x15.tidemark.v1.ProgressR\x06groups\"K\n" +
+	"\x06groups\x18\x02 \x03(\v2\x15.tidemark.v1.ProgressR\x06groups\x12 \n" +
+	"\vcheck_holds\x18\x96\x01 \x01(\bR\n" +
+	"checkHolds\x12\x17\n" +
+	"\x06ticket\x18\x97\x01 \x01(\fR\x06ticket\"K\n" +
 	"\x13ReturnTicketRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1c\n" +
 	"\tenrolment\x18\x02 \x01(\tR\tenrolment\"\x16\n" +

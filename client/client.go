@@ -59,6 +59,8 @@ type Client struct {
 	refused     refusedRequests
 	// registrations has the RegisterHostRequest of each holder that Register has returned.
 	registrations sync.Map
+	// reading has each Hold that is being renewed, by its *held.
+	reading sync.Map
 	// ledger serves the Hosts that have no journal. ledgers is the set of that one and those of the open journals.
 	ledger  *ledger
 	ledgers sync.Map

@@ -51,6 +51,15 @@ func (d *Draft) Head() string { return d.latest().held.Head() }
 // carries on in the background, so there is no need to call it again.
 func (d *Draft) Release(ctx context.Context) error { return d.latest().held.Release(ctx) }
 
+// Settle waits until the bucket has a Draft that was granted early on a ticket. Its ID no longer changes then.
+func (d *Draft) Settle(ctx context.Context) error {
+	l := d.c.ledgerOf(d.note)
+	if a := l.answerTo(d.req.Token); a != nil && !a.Released {
+		return l.settle(ctx, a)
+	}
+	return nil
+}
+
 // outlastLoss takes a step, and takes it again with new layers if the first ones were lost. Those are settled, so it happens only once.
 func (d *Draft) outlastLoss(ctx context.Context, step func(*Draft) error) error {
 	tried := d.latest()
@@ -58,13 +67,10 @@ func (d *Draft) outlastLoss(ctx context.Context, step func(*Draft) error) error 
 	if tried != d || !suggestsLoss(refusal) {
 		return refusal
 	}
-	l := d.c.ledgerOf(d.note)
-	if a := l.answerTo(d.req.Token); a != nil && !a.Released {
-		if err := l.settle(ctx, a); err != nil {
-			return err
-		}
+	if err := d.Settle(ctx); err != nil {
+		return err
 	}
-	a := l.answerTo(d.req.Token)
+	a := d.c.ledgerOf(d.note).answerTo(d.req.Token)
 	if a == nil || a.Successor == "" || a.Successor == d.held.ID() {
 		return refusal
 	}

@@ -35,6 +35,10 @@ type held struct {
 	renewedEarly    time.Time
 	renewalsStopped bool               // set once no more renewals should be scheduled
 	cancelReplacing context.CancelFunc // set while a hold that may be lost is being replaced
+	replaced        chan struct{}      // closed when that ends
+	standing        Standing
+	// former has the journal's entry of a hold that was replaced, if that must stay until this one is released.
+	former *held
 
 	// Only the caller that set asking may use these two fields.
 	renewed    time.Time
@@ -69,8 +73,14 @@ func (h *held) EncryptionKey() []byte { return h.key }
 func (h *held) Release(ctx context.Context) error {
 	h.released.Store(true)
 	h.stopRenewing()
-	hold, n := h.current()
-	if err := h.c.release(ctx, n, hold.Id); err != nil {
+	h.signing.Lock()
+	hold, n, former := h.hold, h.note, h.former
+	h.signing.Unlock()
+	err := h.c.release(ctx, n, hold.Id)
+	if former != nil {
+		err = cmp.Or(err, former.Release(ctx))
+	}
+	if err != nil {
 		return fmt.Errorf("releasing hold %s: %w", hold.Id, err)
 	}
 	return nil
@@ -88,8 +98,8 @@ func (h *held) HandOver() error {
 	return n.j.file.Sync()
 }
 
-// A Hold keeps every byte of a chain in the store until it is released. If a forced start or a
-// restore loses it, the Hold pins the chain again within five minutes, and registers again if it must.
+// A Hold keeps every byte of a chain in the store until it is released. If the catalog loses it, and no
+// receipt brings it back, the Hold pins the chain again at a roll call or within five minutes. It registers again if it must.
 // Where hosts need grants, the new hold is only for reading.
 type Hold struct {
 	held
@@ -113,7 +123,7 @@ func (c *Client) newHold(n *note, req *api.PinRequest, resp *api.PinResponse) *H
 	h.holder = req.GetHolder()
 	h.urls = urls{layers: h.layers, packed: resp.GetPackedUrls(), renewal: resp.GetRenewal()}
 	n.proved(h.hold.GetId(), h.urls.renewal.GetProof())
-	h.scheduleRenewal(confirmEvery)
+	h.startRenewing()
 	return h
 }
 
@@ -153,8 +163,8 @@ func (c *Client) openHold(ctx context.Context, n *note, id string) (*Hold, error
 }
 
 // PinAgain repeats the pin under its original token. Call it when a read has found that the hold is
-// gone. If the hold was released, it returns ErrReleased. If the catalog lost the hold in a forced
-// start or a restore, it returns a new hold on the same chain. The new hold replaces h in the
+// gone. If the hold was released, it returns ErrReleased. If the catalog lost the hold, and an operator
+// resumed deletion without waiting for it, it returns a new hold on the same chain. The new hold replaces h in the
 // journal, and the caller must release it.
 func (h *Hold) PinAgain(ctx context.Context) (*Hold, error) {
 	h.signing.Lock()

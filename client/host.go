@@ -145,9 +145,8 @@ func (h *Host) Holds(ctx context.Context) iter.Seq2[*api.Hold, error] {
 // Once a holder has sent one, silence makes it a suspect, and a fence agent
 // may then power its host off.
 func (h *Host) KeepAlive(ctx context.Context) error {
-	sender := rand.Uint64() | 1
 	for {
-		resp, err := h.c.rpc.Heartbeat(ctx, &api.HeartbeatRequest{Holder: h.id, Sender: sender})
+		resp, err := h.c.rpc.Heartbeat(ctx, &api.HeartbeatRequest{Holder: h.id})
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -99,6 +100,24 @@ func JournalOwners(path string) ([]string, error) {
 		}
 	}
 	return owners, nil
+}
+
+// JournalHasTickets reports whether a journal has a ticket that is not handed back. Like JournalOwners, it takes no lock.
+func JournalHasTickets(path string) bool {
+	lines, _ := kvfile.Read(path) // a journal that cannot be read counts as empty
+	return slices.ContainsFunc(slices.Collect(maps.Keys(lines)), func(key string) bool { return strings.HasPrefix(key, ticketPrefix) })
+}
+
+// JournalHasHold reports whether a journal has any of these holds. Like JournalOwners, it takes no lock.
+func JournalHasHold(path string, holds ...string) bool {
+	lines, _ := kvfile.Read(path) // a journal that cannot be read counts as empty
+	for _, line := range requestsIn(lines) {
+		var e entry
+		if json.Unmarshal(line, &e) == nil && slices.Contains(holds, e.Hold) {
+			return true
+		}
+	}
+	return false
 }
 
 // JournalHasToken reports whether a journal has a request with this token. Like JournalOwners, it takes no lock.
@@ -201,6 +220,7 @@ func (j *Journal) Recover(ctx context.Context, running func(owner string) bool) 
 	if i := slices.IndexFunc(failures, func(err error) bool { return err != nil }); i >= 0 {
 		return kept, fmt.Errorf("requests in the journal (%d) have no final answer yet: %w", len(j.inherited), failures[i])
 	}
+	j.ledger.noteRecovered()
 	return kept, nil
 }
 
@@ -252,6 +272,16 @@ func (n *note) neverGranted() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return !n.entry.Granted
+}
+
+// mayRepeatPublish reports whether the entry has a Publish that the journal's owner may need even without its hold.
+func (n *note) mayRepeatPublish() bool {
+	if n == nil || n.j.isPublishing == nil {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.entry.Publish != nil
 }
 
 func (n *note) isEnded() bool {

@@ -25,14 +25,17 @@ type ledger struct {
 	stop     context.CancelFunc
 	sweeping sync.Once
 
-	mu        sync.Mutex
-	noTickets bool               // set if no more are to be taken
-	tickets   map[uint32]*ticket // by the holder's number
-	answers   map[string]*answer // by key
-	keyOf     map[string]string  // the key in answers of each hold and successor, and of the place that a token has taken
-	groups    map[uint32]uint64  // the latest of each shard
-	shipped   map[uint32]uint64  // how far each shard's latest group has shipped
-	foreign   map[string]ledgerEntry
+	mu          sync.Mutex
+	noTickets   bool // set if no more are to be taken
+	durable     bool // for new tickets
+	unrecovered bool // set until Recover has found the holds of the journal's last process
+	keeper      Keeper
+	tickets     map[uint32]*ticket // by the holder's number
+	answers     map[string]*answer // by key
+	keyOf       map[string]string  // the key in answers of each hold and successor, and of the place that a token has taken
+	groups      map[uint32]uint64  // the latest of each shard
+	shipped     map[uint32]uint64  // how far each shard's latest group has shipped
+	foreign     map[string]ledgerEntry
 }
 
 // These begin the keys of a ledger's entries in the journal, where all other keys are tokens.
@@ -84,6 +87,7 @@ func (l *ledger) load() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for key, line := range l.file.Entries() {
+		l.unrecovered = true
 		if !strings.HasPrefix(key, ledgerPrefix) {
 			continue
 		}

@@ -11,23 +11,20 @@ import (
 	"github.com/tidemark/tidemark/internal/base/kvfile"
 )
 
-// A forced start or a restore can lose a hold. Until an operator resumes deletion, its shard then
+// A salvage can lose any hold, and a recovery one that is not settled. Until deletion resumes, its shard then
 // calls it neither live nor released, and nodes renew its URLs on its proof. That is the time in
 // which to pin the chain again, or to save its data.
 
 // confirmEvery bounds the time between a hold's renewals, which are how it learns that it is
-// lost. The runbook gives hosts five minutes before deletion resumes.
+// lost. The runbook gives callers with no ticket five minutes before deletion resumes.
 const confirmEvery = 4 * time.Minute
 
 // reconfirmEvery takes its place after a renewal that the hold's shard has not confirmed, since the next
 // regular one would be too late.
 const reconfirmEvery = 20 * time.Second
 
-// replacesItself reports whether it is up to the Hold to replace a hold that is lost. The caller must hold
-// the lock signing.
-func (h *Hold) replacesItself() bool {
-	return h.note == nil || h.note.j.chainOf == nil && !h.note.foreign()
-}
+// replacesItself is false for a hold that another machine may be using. The caller must hold the lock signing.
+func (h *Hold) replacesItself() bool { return !h.note.foreign() }
 
 // replaceInBackground has a lost hold replaced, unless that is under way. One that is merely
 // unconfirmed must stay, because it may be alive, and another process may be reading through its ID.
@@ -39,18 +36,22 @@ func (h *Hold) replaceInBackground() {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	h.cancelReplacing = cancel
+	h.replaced = make(chan struct{})
 	go func() {
 		defer cancel()
-		h.replace(ctx)
+		if err := h.replace(ctx); err != nil && !api.ReasonOf(err).Retryable() {
+			h.noteRefusal(err)
+		}
 		h.signing.Lock()
 		defer h.signing.Unlock()
 		h.cancelReplacing = nil
+		close(h.replaced)
 	}()
 }
 
 // replace pins the head again. After any refusal the hold stays as it is, and its next renewal tries
 // again.
-func (h *Hold) replace(ctx context.Context) {
+func (h *Hold) replace(ctx context.Context) error {
 	h.signing.Lock()
 	holder := h.holder
 	h.signing.Unlock()
@@ -61,17 +62,19 @@ func (h *Hold) replace(ctx context.Context) {
 	}
 	if holder == "" || errors.Is(err, api.NotFound) { // the catalog may have lost the holder too
 		var host *Host
-		host, err = h.c.registerAgain(ctx, holder)
+		host, err = h.registerAgain(ctx, holder)
 		if err == nil {
 			other, err = h.pinAs(ctx, host)
 		}
 	}
 	if err != nil {
-		return
+		return err
 	}
 	other.stopRenewing()
-	h.exchange(ctx, other)
-	_ = other.Release(context.WithoutCancel(ctx)) // it ends when the Client is closed
+	if kept := h.exchange(ctx, other); !kept {
+		_ = other.Release(context.WithoutCancel(ctx)) // it ends when the Client is closed
+	}
+	return nil
 }
 
 // pinAs pins the head under a new token. If the pin were abandoned under the old one, the journal's
@@ -104,7 +107,11 @@ func (h *Hold) LostItsTerms() bool {
 
 // registerAgain returns the successor of a holder. If this Client did not register that holder, the successor
 // is below the machine's name, so that a fence of the machine reaches it.
-func (c *Client) registerAgain(ctx context.Context, holder string) (*Host, error) {
+func (h *Hold) registerAgain(ctx context.Context, holder string) (*Host, error) {
+	if register := h.keeper().Register; register != nil {
+		return register(ctx)
+	}
+	c := h.c
 	if earlier, known := c.registrations.Load(holder); known {
 		req := earlier.(*api.RegisterHostRequest)
 		return c.Register(ctx, req.Host, req.BootId)
@@ -125,8 +132,8 @@ func (c *Client) registerAgain(ctx context.Context, holder string) (*Host, error
 	return register(who.Caller.GetName())
 }
 
-// exchange swaps the holds of h and other, unless this process has finished with h.
-func (h *Hold) exchange(ctx context.Context, other *Hold) {
+// exchange swaps the holds of h and other, unless this process has finished with h. It reports whether h will release other.
+func (h *Hold) exchange(ctx context.Context, other *Hold) (kept bool) {
 	h.signing.Lock()
 	defer h.signing.Unlock()
 	// A renewal that is under way would store the old hold's answer.
@@ -140,7 +147,7 @@ func (h *Hold) exchange(ctx context.Context, other *Hold) {
 		h.signing.Lock()
 	}
 	if h.renewalsStopped || h.released.Load() {
-		return
+		return false
 	}
 	other.signing.Lock()
 	defer other.signing.Unlock()
@@ -149,26 +156,30 @@ func (h *Hold) exchange(ctx context.Context, other *Hold) {
 	h.holder, other.holder = other.holder, h.holder
 	h.req, other.req = other.req, h.req
 	h.urls, other.urls = other.urls, h.urls
+	h.standing = Standing{Missing: h.standing.Missing}
+	if kept = other.note.mayRepeatPublish(); kept {
+		h.former = &other.held
+	}
+	return kept
 }
 
 // KeepDoubtful makes Recover return a hold that the catalog may have lost as Doubtful instead of
 // Lost. The catalog can no longer describe its chain, so chainOf must return the layers and the key
 // that the owner has recorded, or no layers if it has none. Call it before Recover.
-//
-// The caller must then watch the journal's holds and replace the lost ones, which no longer do that themselves.
 func (j *Journal) KeepDoubtful(chainOf func(owner string) (layers []*api.Layer, key []byte)) {
 	j.chainOf = chainOf
 }
 
 // OnRelease has f called with the ID of each of the journal's holds, before that hold is released. A
-// restore or a forced start can undo a release, and then only its sender knows that the hold is
+// salvage can undo a release, and then only its sender knows that the hold is
 // unused. Call it before the journal is used.
 func (j *Journal) OnRelease(f func(hold string)) { j.onRelease = f }
 
-// OpenOnProof stands in for Open if the catalog has gone back in time since Recover returned the Draft. It makes
-// no request, and returns a Hold like a Doubtful one, or nil if the journal has no proof. See Journal.KeepDoubtful.
+// OpenOnProof stands in for Open if the catalog has gone back in time since Recover returned the Draft. It waits
+// for no request, and returns a Hold like a Doubtful one, or nil if the journal has no proof. See Journal.KeepDoubtful.
 func (d *Draft) OpenOnProof() *Hold {
 	if kept := d.note.doubtful(); kept != nil {
+		kept.Hold.noteLost()
 		return kept.Hold
 	}
 	return nil
@@ -189,6 +200,6 @@ func (n *note) doubtful() *Kept {
 	hold := &api.Hold{Id: e.Hold, Layer: layers[len(layers)-1].Id}
 	h := &Hold{held: held{c: n.j.c, note: n, hold: hold, layers: layers, key: key}}
 	h.urls.renewal = &api.Renewal{Proof: e.Proof, AfterMs: confirmEvery.Milliseconds()}
-	h.scheduleRenewal(confirmEvery)
+	h.startRenewing()
 	return &Kept{Owner: e.Owner, Hold: h, Doubtful: true}
 }

@@ -181,14 +181,13 @@ func requestGrant[Resp granted](ctx context.Context, l *ledger, req grantRequest
 
 // sendGrant sends a request with its holder's ticket, and records the answer unless that contradicts the first one.
 func sendGrant[Resp granted](l *ledger, req grantRequest, send sender[Resp], first *answer) (Resp, error) {
-	t, done := l.use(holderNumber(req.GetHolder()))
-	if t == nil {
+	ticket, done := l.use(holderNumber(req.GetHolder()))
+	if ticket == nil {
 		return send(nil, l.waitsWithoutTicket())
 	}
 	defer done()
-	resp, err := send(t.Signed, false)
-	if api.InvalidTicket.In(err) { // It is from before a restore.
-		l.drop(t, err)
+	resp, err := send(ticket, false)
+	if api.InvalidTicket.In(err) { // It is from before a salvage, and the roll call has yet to renew it.
 		return send(nil, true)
 	}
 	hold := resp.GetHold()
@@ -218,10 +217,10 @@ func sendGrant[Resp granted](l *ledger, req grantRequest, send sender[Resp], fir
 // release ends a hold, and whatever has taken its place.
 func (l *ledger) release(ctx context.Context, hold string) error {
 	durable := l.waitsWithoutTicket()
-	if t, done := l.use(holderOfHold(hold)); t != nil {
+	if ticket, done := l.use(holderOfHold(hold)); ticket != nil {
 		defer done()
 		a := l.releaseOf(hold)
-		reply, err := l.sendRelease(ctx, a, t.Signed, false)
+		reply, err := l.sendRelease(ctx, a, ticket, false)
 		if err != nil {
 			return err
 		}

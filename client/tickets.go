@@ -29,17 +29,20 @@ const (
 	ledgerCalls = 16
 )
 
-// A ticket is one enrolment of a holder. The ledger's lock guards all but Holder and Token.
+// A ticket is one enrolment of a holder. The ledger's lock guards all but Holder, Token and Durable.
 type ticket struct {
 	Holder string `json:"holder"`
 	Token  string `json:"token"`
 	Signed []byte `json:"signed,omitempty"` // nil until shard 0 has answered
+	// Durable is set if the ticket is used in no request. See Journal.WithoutEarlyAnswers.
+	Durable bool `json:"durable,omitempty"`
 	// Returning is set before the ticket is handed back. No roll call may wait for it afterwards, so it is never used again.
 	Returning bool `json:"returning,omitempty"`
 
 	calls   map[chan struct{}]bool // those in flight; each is closed when its answer is in the ledger
 	decided chan struct{}          // closed once the ticket is signed or dropped
 	refusal error
+	lastID  string // the holder's ID in its latest request, which differs from Holder after a salvage
 
 	handingBack *semaphore.Weighted
 }
@@ -83,9 +86,25 @@ func (j *Journal) WithoutTickets() {
 	j.ledger.noTickets = true
 }
 
+// WithoutEarlyAnswers is for a process that makes few requests, and may be killed with nobody to start it again. Its requests wait
+// until the bucket has them, so deletion waits for its ticket only after a salvage. Call it before the journal is used.
+func (j *Journal) WithoutEarlyAnswers() {
+	j.ledger.mu.Lock()
+	defer j.ledger.mu.Unlock()
+	j.ledger.durable = true
+}
+
 // ReturnTickets waits until the bucket has all of the journal's grants and releases, and then hands its tickets back, so that
 // no roll call waits for a journal that is closed. The holds stay. Client.Close does this for the journals that are still open.
-func (j *Journal) ReturnTickets(ctx context.Context) error { return j.ledger.returnTickets(ctx) }
+// The tickets of a journal that is a copy, or is from an earlier boot, are handed back only after TakeOver.
+func (j *Journal) ReturnTickets(ctx context.Context) error {
+	j.recovering.Lock()
+	if j.takenOver {
+		j.ledger.resolveForeign(true)
+	}
+	j.recovering.Unlock()
+	return j.ledger.returnTickets(ctx)
+}
 
 // enrol returns a holder's ticket, which may not be signed yet, or nil if it is to have none.
 func (l *ledger) enrol(holder string) *ticket {
@@ -99,10 +118,11 @@ func (l *ledger) enrol(holder string) *ticket {
 	}
 	t := l.tickets[holderNumber(holder)]
 	if t == nil {
-		t = &ticket{Holder: holder, Token: ids.NewToken().String()}
+		t = &ticket{Holder: holder, Token: ids.NewToken().String(), Durable: l.durable}
 		l.writeTicket(t)
 		l.startTicket(t)
 	}
+	t.lastID = holder
 	return t
 }
 
@@ -111,6 +131,7 @@ func (l *ledger) writeTicket(t *ticket) { l.write(ticketPrefix+t.Token, ledgerEn
 // startTicket needs the lock mu.
 func (l *ledger) startTicket(t *ticket) {
 	t.calls = map[chan struct{}]bool{}
+	t.lastID = t.Holder
 	t.decided = make(chan struct{})
 	t.handingBack = semaphore.NewWeighted(1)
 	l.tickets[holderNumber(t.Holder)] = t
@@ -155,10 +176,28 @@ func (l *ledger) keep(t *ticket) {
 		cancel()
 		if isFinal(err) { // as when the holder is fenced
 			l.drop(t, err)
+			l.enrolAgain(t, err)
 		}
 		if !clock.Sleep(l.life, rollCallEvery-rand.N(rollCallEvery/5)) {
 			return
 		}
+	}
+}
+
+// enrolAgain replaces a ticket that a salvage has lost, so that deletion waits until the holder has checked its holds.
+func (l *ledger) enrolAgain(dropped *ticket, refusal error) {
+	l.mu.Lock()
+	holder := dropped.lastID
+	wasInUse := dropped.Signed != nil && !dropped.Returning
+	l.mu.Unlock()
+	isUnknown := wasInUse && api.UnknownTicket.In(refusal)
+	switch {
+	case isUnknown, holder != dropped.Holder:
+		l.enrol(holder)
+	case wasInUse && errors.Is(refusal, api.NotFound): // The holder must register again, as it does to replace a hold.
+		ctx, cancel := context.WithTimeout(l.life, roundTimeout)
+		defer cancel()
+		_ = l.checkHolds(ctx, dropped) // The holds go on trying by themselves.
 	}
 }
 
@@ -188,7 +227,7 @@ func (l *ledger) take(ctx context.Context, t *ticket) error {
 	}
 	const longestName = 256
 	name := strings.ToValidUTF8(l.name[max(0, len(l.name)-longestName):], "")
-	reply, err := l.c.rpc.TakeTicket(ctx, &api.TakeTicketRequest{Token: t.Token, Holder: t.Holder, Journal: name})
+	reply, err := l.c.rpc.TakeTicket(ctx, &api.TakeTicketRequest{Token: t.Token, Holder: t.Holder, Journal: name, Durable: t.Durable})
 	if err != nil {
 		return err
 	}
@@ -210,14 +249,23 @@ func (l *ledger) take(ctx context.Context, t *ticket) error {
 func (l *ledger) answerRollCalls(ctx context.Context, t *ticket) error {
 	for answers := uint64(0); ; {
 		called, err := l.c.rpc.AnswerRollCall(ctx, &api.AnswerRollCallRequest{Holder: t.Holder, Ticket: t.Signed, Answers: answers})
+		if len(called.GetTicket()) > 0 {
+			l.renewTicket(t, called.Ticket)
+		}
 		if called.GetRollCall() == 0 {
 			return err
 		}
 		l.mu.Lock()
 		l.learn(called.Groups)
 		l.mu.Unlock()
-		if err := l.settleHolder(ctx, t); err != nil {
+		holder := holderNumber(t.Holder)
+		if err := l.settleEach(ctx, func(a *answer) bool { return a.holder == holder && l.mayBeLost(a) }); err != nil {
 			return err
+		}
+		if called.CheckHolds {
+			if err := l.checkHolds(ctx, t); err != nil {
+				return fmt.Errorf("a hold is not safe yet: %v", err) // Its reason says nothing about the ticket.
+			}
 		}
 		if err := l.sync(); err != nil {
 			return err
@@ -226,7 +274,25 @@ func (l *ledger) answerRollCalls(ctx context.Context, t *ticket) error {
 	}
 }
 
-// settleHolder settles all that a ticket has been answered so far, and all that its calls in flight will be (H3).
+func (l *ledger) renewTicket(t *ticket, signed []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.has(t) {
+		t.Signed = signed
+		l.writeTicket(t)
+		l.c.rpc.RenewWithTicket(holderNumber(t.Holder), signed)
+	}
+}
+
+// mayBeLost reports whether an answer awaits a group that has ended, on its own shard or on its link's (H3). So a shard
+// that is down holds up no other's roll call. Nor does a call in flight, since such a reply counts as none (B10). It needs the lock mu.
+func (l *ledger) mayBeLost(a *answer) bool {
+	return len(a.Progress) == 0 || slices.ContainsFunc(a.Progress, func(p *api.Progress) bool {
+		return p.Awaits != 0 && p.Group != l.groups[p.Shard]
+	})
+}
+
+// settleHolder settles all that a ticket has been answered so far, and all that its calls in flight will be.
 func (l *ledger) settleHolder(ctx context.Context, t *ticket) error {
 	l.mu.Lock()
 	inFlight := maps.Clone(t.calls)
@@ -243,16 +309,17 @@ func (l *ledger) settleHolder(ctx context.Context, t *ticket) error {
 }
 
 // use begins a call with a holder's ticket, and returns nil if it has none. Call done once the answer is in the ledger.
-func (l *ledger) use(holder uint32) (t *ticket, done func()) {
+func (l *ledger) use(holder uint32) (signed []byte, done func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	t = l.tickets[holder]
-	if t == nil || t.Signed == nil || t.Returning {
+	t := l.tickets[holder]
+	switch {
+	case t == nil, t.Signed == nil, t.Returning, t.Durable:
 		return nil, nil
 	}
 	ended := make(chan struct{})
 	t.calls[ended] = true
-	return t, func() {
+	return t.Signed, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		delete(t.calls, ended)

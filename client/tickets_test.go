@@ -16,7 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A doubter is a node that issues tickets, and ships nothing unless a call is durable. Its holds are on shard 1.
+// A doubter is a node that issues tickets, and ships nothing unless a call is durable. Its holds are on shard 1, and rest on a link to shard 2.
 type doubter struct {
 	api.UnimplementedRepositoryServiceHandler
 	t    *testing.T
@@ -114,7 +114,10 @@ func (d *doubter) callRoll(shard uint32) {
 }
 
 func unshipped() *api.Settlement {
-	return &api.Settlement{Progress: []*api.Progress{{Shard: 1, Group: 1, ShippedBelow: 1, Awaits: 100}}, Receipt: []byte("receipt")}
+	return &api.Settlement{Progress: []*api.Progress{
+		{Shard: 1, Group: 1, ShippedBelow: 1, Awaits: 100},
+		{Shard: 2, Group: 1, ShippedBelow: 1, Awaits: 100},
+	}, Receipt: []byte("receipt")}
 }
 
 func (*doubter) GetTopology(context.Context, *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
@@ -175,6 +178,11 @@ func (d *doubter) Pin(_ context.Context, req *api.PinRequest) (*api.PinResponse,
 }
 
 func (d *doubter) GetHold(_ context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
+	var down bool
+	d.with(func() { down = d.down })
+	if down && req.Durable {
+		return nil, api.Errorf(api.Unavailable, "the bucket is down")
+	}
 	if req.Durable {
 		d.note(string(req.Receipt))
 		d.with(func() { d.restored = req.Hold })
@@ -193,24 +201,37 @@ func (d *doubter) Release(_ context.Context, req *api.ReleaseRequest) (*api.Rele
 	return &api.ReleaseResponse{Settlement: unshipped()}, nil
 }
 
-func TestGrantsOnAllShardsAreSettledBeforeTheAnswer(t *testing.T) {
-	d := startDoubter(t)
-	d.pin(d.enrol())
-	d.callRoll(2)
-	d.await("answer")
-	d.want("take", "pin with ticket", "called", "receipt", "answer")
+func TestGrantsThatAwaitAnEndedGroupAreSettledBeforeTheAnswer(t *testing.T) {
+	t.Parallel()
+	for name, shard := range map[string]uint32{"OfTheirShard": 1, "OfTheirLink": 2} {
+		t.Run(name, func(t *testing.T) {
+			d := startDoubter(t)
+			d.pin(d.enrol())
+			d.callRoll(shard)
+			d.await("answer")
+			d.want("take", "pin with ticket", "called", "receipt", "answer")
+		})
+	}
 }
 
-func TestTheAnswerWaitsForCallsInFlight(t *testing.T) {
+// Their shards may be down.
+func TestOtherGrantsDoNotHoldUpTheAnswer(t *testing.T) {
+	d := startDoubter(t)
+	d.down = true
+	d.pin(d.enrol())
+	d.callRoll(3)
+	d.await("answer")
+	d.want("take", "pin with ticket", "called", "answer")
+}
+
+func TestAReplyThatComesAfterTheAnswerIsNone(t *testing.T) {
 	d := startDoubter(t)
 	d.beforePin = sync.OnceFunc(func() {
 		d.callRoll(2)
-		d.await("called")
-		time.Sleep(500 * time.Millisecond) // A hasty answer would come now.
+		d.await("answer")
 	})
 	d.pin(d.enrol())
-	d.await("answer")
-	if seen := d.seen(); !slices.Equal(seen[len(seen)-2:], []string{"receipt", "answer"}) {
+	if seen := d.seen(); !slices.Contains(seen, "durable pin") { // The first pin may have been sent more than once.
 		t.Fatalf("the node has seen %q", seen)
 	}
 }
@@ -293,4 +314,15 @@ func TestAJournalWithoutTicketsWaitsForTheBucket(t *testing.T) {
 	check(t, d.pin(p).Release(patient(t)))
 	check(t, p.Client().Close(patient(t)))
 	d.want("durable pin", "durable release with ")
+}
+
+func TestAJournalWithoutEarlyAnswersUsesItsTicketInNoRequest(t *testing.T) {
+	d := startDoubter(t)
+	p := d.open(d.path)
+	p.journal.WithoutEarlyAnswers()
+	check(t, p.TakeTicket(patient(t)))
+	d.pin(p)
+	p.die()
+	d.pin(d.open(d.path))
+	d.want("take", "durable pin", "durable pin")
 }

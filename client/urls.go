@@ -125,6 +125,7 @@ func (h *held) renew(ctx context.Context, sign signer) ([]*api.Layer, error) {
 	switch {
 	case hold.GetReleased():
 		h.released.Store(true)
+		h.c.reading.Delete(h)
 		return nil, ErrReleased
 	case err != nil:
 		return nil, err
@@ -150,10 +151,15 @@ func (h *Hold) sign(ctx context.Context) (*api.Hold, *urls, error) {
 	proof := h.urls.renewal.GetProof()
 	h.signing.Unlock()
 	resp, err := h.c.rpc.GetHold(ctx, &api.GetHoldRequest{Hold: id, Proof: proof})
-	if resp.GetLost() {
-		h.replaceInBackground()
-	}
+	h.noteStanding(resp, err)
 	return resp.GetHold(), &urls{layers: resp.GetChain(), renewal: resp.GetRenewal(), unconfirmed: resp.GetUnconfirmed()}, err
+}
+
+func (h *Hold) startRenewing() {
+	if h.urls.renewal != nil {
+		h.c.reading.Store(&h.held, h)
+	}
+	h.scheduleRenewal(confirmEvery)
 }
 
 // scheduleRenewal arranges for the URLs to be renewed long before they expire, whether or not
@@ -188,9 +194,7 @@ func (h *Hold) renewAhead() {
 		if errors.Is(err, ErrClosed) {
 			return
 		}
-		if err == nil && !h.unconfirmed() {
-			next = confirmEvery
-		}
+		next = h.nextConfirmation(err)
 		_, n := h.current()
 		n.compact()
 	}
@@ -220,6 +224,7 @@ func (h *held) stopRenewing() {
 	h.signing.Lock()
 	defer h.signing.Unlock()
 	h.renewalsStopped = true
+	h.c.reading.Delete(h)
 	if h.cancelReplacing != nil {
 		h.cancelReplacing()
 	}

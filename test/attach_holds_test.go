@@ -265,13 +265,17 @@ func TestAttachOutlastsARecoveryThatLosesItsHold(t *testing.T) {
 	lost := w.holds(w.host)[0]
 	w.goBackToOldDisks()
 	w.cli(0, "fsck")
+	var holds []string
+	eventually(w, "attach has pinned again, with no read", func() bool {
+		holds = w.holds(w.host)
+		return len(holds) > 0
+	})
+	w.expect(len(holds) == 1 && holds[0] != lost, holds)
 	w.cli(0, "gc", "resume")
-	w.wantHolds(w.host)
 
 	urls.now()
 	w.run(a.compare(), identical)
-	holds := w.holds(w.host)
-	w.expect(len(holds) == 1 && holds[0] != lost, holds)
+	w.wantHolds(w.host, holds...)
 	a.interrupt()
 }
 

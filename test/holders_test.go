@@ -102,7 +102,8 @@ func TestOnlyAGroupThatShipsSaysDurablyThatAHoldHasEnded(t *testing.T) {
 }
 
 // The pushes show too that commands make no operator necessary.
-func TestDeletionWaitsForAnAttachThatHasCrashed(t *testing.T) {
+// Its hold was durable, so nothing needs to wait for it.
+func TestAnAttachThatHasCrashedKeepsItsHoldAndHoldsUpNoDoubt(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("qemu-img"); err != nil {
 		testreport.CannotRun(t, err)
@@ -115,10 +116,10 @@ func TestDeletionWaitsForAnAttachThatHasCrashed(t *testing.T) {
 	w.check(w.sdk.DeleteSnapshot(w.ctx, a.snapshot))
 	lose(a.crash)
 	w.delete(garbage)
-	w.waitForStatus(1, ".journal")
+	w.waitUntilGone(garbage.layers...)
+	w.wantHolds(w.host, hold)
 
 	a.start("--socket", socket)
-	w.waitUntilGone(garbage.layers...)
 	w.run(a.compare(), identical)
 	w.wantHolds(w.host, hold)
 }

@@ -90,9 +90,6 @@ type agent struct {
 	captures *vmm.Allowance
 	kinds    atomic.Pointer[[]string] // the kinds of the present problems, for heartbeats
 
-	riskInherited atomic.Bool   // the last server reported a volume at risk, and this one has yet to ask the catalog
-	assessedFor   atomic.Uint64 // the last roll call since which it has asked the catalog about every volume
-
 	// ready is closed once the fields below it are set.
 	ready      chan struct{}
 	life       *life.Life
@@ -183,7 +180,6 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 
 // start adopts the volumes of the last server, and begins to serve them.
 func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *fusedev.Pusher) error {
-	a.inheritRisk(ctx)
 	var err error
 	a.life, err = life.Begin(ctx, life.Options{
 		Path: filepath.Join(a.State, "life.json"), Client: a.Client, Host: a.Host, Health: &a.health, Log: a.Log,
@@ -195,7 +191,6 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	// Work goes on after ctx has ended, for the requests that are being finished.
 	background := context.WithoutCancel(ctx)
 	go a.noteKinds(background)
-	go a.assessOnRollCall(ctx)
 	go a.life.KeepAlive(background)
 	go a.life.FenceEarlier(background)
 

@@ -20,7 +20,6 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (w *world) backUp() string {
@@ -171,7 +170,7 @@ func (w *world) wantResumeRefused(flags ...string) {
 		if err == nil || !wasCutOff && !strings.Contains(output, "could destroy volumes") {
 			w.Fatalf("gc resume did not wait for the volume: %v\n%s", err, output)
 		}
-		return strings.Contains(output, "volumes that are in use") // the roll call's refusal says nothing of the report
+		return !wasCutOff
 	})
 }
 
@@ -218,11 +217,15 @@ func (h host) freeze() (thaw func()) {
 	return thaw
 }
 
-// The agent's first heartbeat after its silence reports no risk, because it has not looked yet.
+// The agent reports no risk just after its silence, because it has not looked yet.
 func TestDeletionWaitsForAnAgentThatIsSilentThroughARestore(t *testing.T) {
 	w := newWorld(t, 1)
-	h := w.startHost()
-	backup := w.backUp()
+	h := w.startEnrolledHost("web")
+	h.staySilentThroughARestore(w.backUp())
+}
+
+func (h host) staySilentThroughARestore(backup string) {
+	w := h.w
 	content := files{"disk": noise(mib)}
 	snapshot := w.push(content)
 	lost := w.chainOf(snapshot)
@@ -235,14 +238,16 @@ func TestDeletionWaitsForAnAgentThatIsSilentThroughARestore(t *testing.T) {
 		w.eventually("gc resume says: "+reason, func() bool {
 			output, err := w.tidemark("gc", "resume", "--restored", "--yes", "--timeout", "5s")
 			if err == nil {
-				t.Fatal("deletion has resumed while the volume is at risk")
+				w.Fatal("deletion has resumed while the volume is at risk")
 			}
 			return strings.Contains(output, reason)
 		})
 	}
-	awaitRefusal("have not checked")
+	awaitRefusal(`host "web"`)
 	thaw()
-	awaitRefusal("save those")
+	awaitRefusal(`host "web"`)
+	h.awaitAtRisk("vm")
+	awaitRefusal(`host "web"`)
 	h.checkpoint("vm")
 	w.run("gc", "resume", "--restored", "--yes")
 	w.eventually("the lost layers are deleted", func() bool { return !slices.ContainsFunc(lost, w.isStored) })
@@ -251,16 +256,9 @@ func TestDeletionWaitsForAnAgentThatIsSilentThroughARestore(t *testing.T) {
 }
 
 func TestDeletionWaitsForASilentAgentThatIsYoungerThanTheBackup(t *testing.T) {
-	bug := knownbug.Open(t, "unknown-silent-agent")
 	w := newWorld(t, 1)
 	backup := w.backUp()
-	h := w.startHost()
-	h.open("vm", w.push(files{"disk": noise(mib)}))
-	h.freeze()
-	w.restore(backup)
-	if _, err := w.tidemark("gc", "resume", "--restored", "--yes", "--timeout", "5s"); err == nil {
-		bug.Errorf("deletion has resumed although a volume reads layers that the catalog has lost")
-	}
+	w.startEnrolledHost("web").staySilentThroughARestore(backup)
 }
 
 // Two agents with one name on one machine have one holder, and only one of them knows of the risk.

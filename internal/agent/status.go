@@ -121,7 +121,7 @@ func (a *agent) problems() []*api.Problem {
 		}
 		if status.AtRisk {
 			problems = append(problems, &api.Problem{
-				Kind: atRiskKind,
+				Kind: "agent_volume_at_risk",
 				What: fmt.Sprintf("volume %s: its hold is lost or a layer of its chain is missing, so deletion could destroy it", v.Name()),
 				Advice: "Take a checkpoint before `tidemark gc resume`. If layers are missing, first put them back or run `tidemark gc accept-loss`. " +
 					"If this stays after a checkpoint, resume the VM from that checkpoint in a new volume, and close this one.",
@@ -144,11 +144,8 @@ func (a *agent) problems() []*api.Problem {
 // fenced.
 func (a *agent) noteKinds(ctx context.Context) {
 	for clock.Sleep(ctx, noteInterval) {
-		rollCall := a.assessedFor.Load() // This is read first, so that the kinds are those after its check.
 		kinds := a.kindsToReport()
-		a.rememberRisk(slices.Contains(kinds, atRiskKind))
 		a.kinds.Store(&kinds)
-		a.life.Answer(rollCall)
 	}
 }
 
@@ -163,9 +160,6 @@ func (a *agent) lastKinds() []string {
 // kindsToReport returns the kinds of problem that the catalog should hear of.
 func (a *agent) kindsToReport() []string {
 	var kinds []string
-	if a.riskInherited.Load() { // This is read first, so that the problems are those after the assessment.
-		kinds = append(kinds, atRiskKind)
-	}
 	for _, p := range a.problems() {
 		// If the report reaches the catalog, this problem is over, so we leave it out.
 		if p.Kind != "agent_catalog_unreachable" {

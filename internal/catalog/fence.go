@@ -52,9 +52,6 @@ func (tx *Tx) RecordFence(id ids.Holder, reason string) {
 		tx.PutKey(schema.Table(schema.TableDriving).Holder(id.Number))
 		tx.Unwatch(id.Number)
 		tx.DeleteTickets(id.Number)
-		if tx.Has(schema.AgentKey(id.Number)) {
-			tx.DeleteRow(schema.AgentKey(id.Number))
-		}
 		tx.Refuse(id.Number)
 		policy.UncountHolder(&tx.Tx, h)
 	}

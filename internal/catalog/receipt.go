@@ -59,6 +59,13 @@ func restorable(v *schema.View, s *schema.State, id ids.Hold) bool {
 	return !fenced && !v.Has(schema.BarredHoldKey(id))
 }
 
+// MayRestore reports whether a hold that has no row may come back with this layer in its chain. A lost layer never comes back (L3).
+func (c Committed) MayRestore(id ids.Hold, layer ids.Layer) bool {
+	state := c.State()
+	layerIsLost := layer.Shard == id.Shard && lostInThisDoubt(c.View, &state, layer.Serial)
+	return !layerIsLost && restorable(c.View, &state, id)
+}
+
 // bar keeps a late copy of its receipt from bringing back a hold that has ended (H4).
 func (tx *Tx) bar(id ids.Hold) {
 	if restorable(&tx.View, tx.State, id) {

@@ -121,13 +121,10 @@ func (a *attachment) run(starting, serving context.Context, target string, names
 	if err != nil {
 		return errors.Join(err, hold.Release(starting))
 	}
-	source := &lastingHold{serving: serving}
-	source.current.Store(hold)
-	chain, err := layers.OpenChainWith(starting, source, layer.OpenOptions{Required: true})
+	chain, err := layers.OpenChainWith(starting, hold, layer.OpenOptions{Required: true})
 	if err == nil {
 		err = a.serve(serving, chain, names)
 	}
-	hold = source.last()
 	if hold.ID() == target { // it was given to us, and we have not had to replace it
 		return err
 	}

@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -52,6 +50,7 @@ func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, err
 	if err != nil {
 		return nil, err
 	}
+	a.returnTicketsOfEarlierBoots(ctx, dir) // Recover would forget them.
 	earlier, err := a.earlierAt(ctx, dir, address, target)
 	if err != nil {
 		return nil, err
@@ -59,6 +58,7 @@ func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, err
 	if earlier != nil && !earlier.Foreign {
 		fmt.Fprintf(os.Stderr, "tidemark: serving again from hold %s, which an earlier attach left\n", earlier.Hold.ID())
 		a.awaited.Store(true)
+		go a.takeTicket(context.WithoutCancel(ctx), earlier.Hold)
 		return earlier.Hold, nil
 	}
 	owner := "attach " + target + " " + address
@@ -87,6 +87,11 @@ func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, err
 		}
 	}
 	return hold, err
+}
+
+// takeTicket is for a run that makes no request. The earlier run may have handed its ticket back.
+func (a *attachment) takeTicket(ctx context.Context, hold *client.Hold) {
+	_ = a.Host(hold.Request().GetHolder()).Journalled(a.journal, "").TakeTicket(ctx) // The hold works without one.
 }
 
 // pinName pins what a name points to now. The hold of an earlier boot says nothing about that, and its VM has ended.
@@ -121,6 +126,7 @@ func (a *attachment) earlierAt(ctx context.Context, dir, address, target string)
 		if err != nil {
 			return nil, err
 		}
+		journal.WithoutEarlyAnswers()
 		kept, err := journal.Recover(ctx, isVM)
 		found := holdOf(kept, target)
 		if err == nil && found != nil && !found.Foreign {
@@ -182,54 +188,4 @@ func holdOf(kept []client.Kept, target string) *client.Kept {
 		}
 	}
 	return nil
-}
-
-// A lastingHold is a layer.Source that pins its chain again if a read finds that the catalog has
-// lost the hold. That is the last resort, for when deletion has resumed before the Hold replaced
-// itself. A hold that somebody has released or fenced stays ended.
-type lastingHold struct {
-	// serving is the context for pinning again. A read's own context would not do, because if that
-	// read gave up, the new hold would be released.
-	serving context.Context
-	current atomic.Pointer[client.Hold]
-	pinning sync.Mutex
-}
-
-func (l *lastingHold) Chain() []*api.Layer { return l.current.Load().Chain() }
-
-func (l *lastingHold) EncryptionKey() []byte { return l.current.Load().EncryptionKey() }
-
-func (l *lastingHold) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
-	for {
-		hold := l.current.Load()
-		err := hold.ReadRange(ctx, i, p, offset)
-		if !errors.Is(err, client.ErrReleased) {
-			return err
-		}
-		if failure := l.replace(hold); failure != nil {
-			return failure
-		}
-	}
-}
-
-func (l *lastingHold) replace(gone *client.Hold) error {
-	l.pinning.Lock()
-	defer l.pinning.Unlock()
-	if l.current.Load() != gone {
-		return nil
-	}
-	hold, err := gone.PinAgain(l.serving)
-	if err != nil {
-		return err
-	}
-	fmt.Fprintf(os.Stderr, "tidemark: the catalog has lost hold %s, and hold %s takes its place\n", gone.ID(), hold.ID())
-	l.current.Store(hold)
-	return nil
-}
-
-// last returns the hold to release, once no pin is under way.
-func (l *lastingHold) last() *client.Hold {
-	l.pinning.Lock()
-	defer l.pinning.Unlock()
-	return l.current.Load()
 }

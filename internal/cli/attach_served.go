@@ -115,11 +115,7 @@ func (s served) forget() {
 
 // forgetServed removes the files of the given holds. A user who releases a hold is taken to say
 // that its VM is gone. After an error the files stay, which is safe.
-func (r *remote) forgetServed(ctx context.Context, holds []string) {
-	dir, err := r.journalDir(ctx)
-	if err != nil {
-		return
-	}
+func forgetServed(dir string, holds []string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "*"+servedSuffix))
 	for _, path := range paths {
 		s, err := readServed(path)

@@ -83,7 +83,9 @@ func (r *remote) startJournal(ctx context.Context, dir string) (err error) {
 		// Retry if the new journal is in use. Another run may mistake it for a dead run's journal
 		// and lock it before we do.
 		r.journal, err = r.OpenJournal(ctx, filepath.Join(dir, newJournalName()))
-		if err == nil && !r.takesTickets {
+		if err == nil && r.takesTickets {
+			r.journal.WithoutEarlyAnswers()
+		} else if err == nil {
 			r.journal.WithoutTickets()
 		}
 		if !errors.Is(err, client.ErrJournalInUse) {
@@ -218,6 +220,7 @@ func isVM(owner string) bool { return owner != "" }
 func (r *remote) releaseLeftovers(ctx context.Context, dir string) error {
 	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 	defer cancel()
+	r.returnTicketsOfEarlierBoots(ctx, dir)
 	paths, failed := journalsIn(dir, func(owner string) bool { return !isVM(owner) })
 	for _, path := range paths {
 		_, err := r.recoverJournal(ctx, path, isVM)

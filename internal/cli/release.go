@@ -43,7 +43,10 @@ A hold of another holder than yours is refused while that holder sends heartbeat
 				return err
 			}
 		}
-		r.forgetServed(ctx, args)
+		if dir, err := r.journalDir(ctx); err == nil { // Otherwise its files stay, which is safe.
+			forgetServed(dir, args)
+			r.endJournalsOf(ctx, dir, args)
+		}
 		return nil
 	})
 	root.AddCommand(cmd)

@@ -51,7 +51,6 @@ type Detector struct {
 
 	// problems has the kinds that each holder gave in its last heartbeat, if it gave any.
 	problems map[uint32][]string
-	roll     rollCall
 
 	// The machine of each holder that was watched at the last check. The map is replaced, never
 	// changed.
@@ -68,22 +67,19 @@ func New(a arbiter.Arbiter, c clock.Clock, hosts config.Hosts, log *slog.Logger)
 	}
 }
 
-// Heartbeat records a heartbeat. In the usual case, when the holder is already watched, is not a
-// suspect and has no volume at risk, it commits nothing.
+// Heartbeat records a heartbeat. In the usual case, when the holder is already watched and is not a
+// suspect, it commits nothing.
 func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
 	holder, err := ids.ParseHolder(req.Holder)
 	if err != nil {
 		return nil, api.Errorf(api.InvalidArgument, "holder: %v", err)
 	}
 	reply := &api.HeartbeatResponse{IntervalMs: w.interval.Milliseconds()}
-	atRisk := slices.Contains(req.Problems, atRiskKind)
 	view := w.arbiter.Committed()
 	if row, watched := view.Watched(holder.Number); watched && view.KnowsAs([]byte(view.State().Secret), holder) {
 		// A node that may no longer be the leader must not accept heartbeats that the real leader
 		// needs. So it goes through the arbiter, which will tell it if it has been replaced.
-		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 && !row.AtRisk && !atRisk &&
-			(!req.Agent || slices.Contains(view.Agents(holder.Number), req.Sender)) {
-			reply.RollCall = w.takeRollCall(holder.Number, req)
+		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 {
 			return reply, nil
 		}
 	}
@@ -91,12 +87,7 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 		tx.AllowEarly()
 		err := registry.Heard(tx, holder)
 		if err == nil {
-			registry.NoteRisk(tx, holder.Number, schema.Beat{Sender: req.Sender, Sequence: req.Sequence}, atRisk)
-			if req.Agent {
-				registry.NoteAgent(tx, holder.Number, req.Sender)
-			}
 			w.hear(holder.Number, req.Problems)
-			reply.RollCall = w.takeRollCall(holder.Number, req)
 		}
 		return reply, err
 	})

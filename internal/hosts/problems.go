@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
 // agentKinds are the kinds of problem that an agent can report. Any other counts as otherKind,
@@ -18,12 +17,11 @@ import (
 var agentKinds = []string{
 	"agent_cache_unwritable", "agent_cannot_start", "agent_disk_low",
 	"agent_earlier_life_unfenced", "agent_fuse_timeout", "agent_grant_lapsing", "agent_volume_failed",
-	"agent_indexes_full", "agent_writes_unchecked", atRiskKind,
+	"agent_indexes_full", "agent_writes_unchecked", "agent_volume_at_risk",
 }
 
 const (
-	otherKind  = "agent_other"
-	atRiskKind = "agent_volume_at_risk"
+	otherKind = "agent_other"
 	// namedHosts is how many hosts a problem names.
 	namedHosts = 5
 )
@@ -59,10 +57,6 @@ func (w *Detector) forgetOldProblems(now time.Duration) {
 // Problems returns one problem for each kind that any host's agent reports.
 func (w *Detector) Problems() []*api.Problem {
 	hostsOf := w.hostsByKind()
-	delete(hostsOf, atRiskKind)
-	if hosts, _ := w.hostsAtRisk(); len(hosts) > 0 { // A failed read is reported as the shard's own problem.
-		hostsOf[atRiskKind] = hosts
-	}
 	var problems []*api.Problem
 	for _, kind := range slices.Sorted(maps.Keys(hostsOf)) {
 		problems = append(problems, &api.Problem{
@@ -72,22 +66,6 @@ func (w *Detector) Problems() []*api.Problem {
 		})
 	}
 	return problems
-}
-
-// VolumesAtRisk names the hosts whose agents report volumes that deletion could destroy. It returns "" if there is none.
-// Unlike the other reports, those are stored, so that neither a failover nor an agent's silence lets deletion resume.
-func (w *Detector) VolumesAtRisk() (string, error) {
-	hosts, err := w.hostsAtRisk()
-	return nameSome(hosts), err
-}
-
-func (w *Detector) hostsAtRisk() (hosts []string, _ error) {
-	view := w.arbiter.Committed()
-	atRisk := slices.DeleteFunc(view.AllWatched(), func(h schema.Watched) bool { return !h.AtRisk })
-	for _, machine := range w.machinesOf(view, atRisk) {
-		hosts = append(hosts, strconv.Quote(cmp.Or(machine, "a forgotten host")))
-	}
-	return hosts, view.Err()
 }
 
 func nameSome(hosts []string) string {

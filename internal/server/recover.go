@@ -49,16 +49,9 @@ func (c calls) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (
 	return via((*Local).RecoverShard, (*peer).RecoverShard).on(ctx, c, req.Shard, req)
 }
 
-// RecoverShard adds to the shard's answer what the agents report, which only the failure detector knows.
+// RecoverShard takes one step of the shard's recovery.
 func (l *Local) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (*api.RecoverShardResponse, error) {
-	reply, err := l.Recoverer.RecoverShard(ctx, req)
-	if err == nil && l.Detector != nil {
-		reply.VolumesAtRisk, err = l.Detector.VolumesAtRisk()
-	}
-	if err == nil && l.Detector != nil && len(req.RollCallAfter) > 0 {
-		reply.UncheckedHosts, err = l.Detector.UncheckedHosts(req.RollCallAfter)
-	}
-	return reply, err
+	return l.Recoverer.RecoverShard(ctx, req)
 }
 
 func (c calls) Resync(ctx context.Context, req *api.ResyncRequest) (*api.ResyncResponse, error) {

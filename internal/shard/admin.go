@@ -79,12 +79,9 @@ func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 // allWhole returns an error while any shard is recovering, or has layers that its recovery found
 // missing. A link whose parent is gone or unsealed has no hold on that parent. So if a shard
 // resumed deletion meanwhile, it could delete the rest of a chain that no operator has given up
-// (I13). It also waits for the volumes that still read lost layers to be saved, and for every agent
-// to say that it has none, unless they are abandoned.
+// (I13). It also waits until every ticket has found its holds safe, unless the volumes are abandoned.
 func (s *Shard) allWhole(ctx context.Context, req *api.ResumeCollectorRequest) error {
 	shards := uint32(1)
-	var atRisk string
-	var versions []uint64
 	for shard := uint32(0); shard < shards; shard++ {
 		other, err := s.Peers.RecoverShard(ctx, &api.RecoverShardRequest{Shard: shard})
 		switch {
@@ -96,29 +93,11 @@ func (s *Shard) allWhole(ctx context.Context, req *api.ResumeCollectorRequest) e
 			return api.Errorf(api.InvalidArgument, "shard %d has missing layers; put them back, or give them up with tidemark gc accept-loss", shard)
 		}
 		shards = max(shards, other.Shards)
-		atRisk = cmp.Or(atRisk, other.VolumesAtRisk)
-		versions = append(versions, other.Version)
 	}
-	if req.GetAbandonVolumes() {
+	if req.GetAbandonVolumes() || req.GetUncleanStop() {
 		return nil
 	}
-	if atRisk != "" {
-		// This is worth repeating, because only the agent's next heartbeat says that a volume was saved.
-		return api.Errorf(api.Unavailable, "deletion could destroy volumes that are in use on %s; save those that tidemark agent status names there, "+
-			"or give them up with gc resume --abandon-volumes", atRisk)
-	}
-	if req.GetUncleanStop() { // with that, the operator says that nothing was lost
-		return nil
-	}
-	roll, err := s.Peers.RecoverShard(ctx, &api.RecoverShardRequest{RollCallAfter: versions})
-	if err != nil {
-		return err
-	}
-	if roll.UncheckedHosts != "" {
-		return api.Errorf(api.Unavailable, "deletion could destroy volumes on %s, whose agents have not checked them since the recovery; "+
-			"bring those agents back, upgraded, and run this again, or fence those holders that can run no VM any more, or give their volumes up with gc resume --abandon-volumes", roll.UncheckedHosts)
-	}
-	return nil
+	return s.allHoldsChecked(ctx)
 }
 
 // LoadFiller adds layers that have no objects.

@@ -148,7 +148,8 @@ func readCited(view catalog.Committed, req *api.LookUpHoldRequest) (*api.LookUpH
 	}
 	hold, live := view.LiveHold(id)
 	if !live {
-		return &api.LookUpHoldResponse{}, view.Err()
+		layer, _ := ids.ParseLayer(req.Layer) // The request need name none.
+		return &api.LookUpHoldResponse{Restorable: view.MayRestore(id, layer)}, view.Err()
 	}
 	reply := &api.LookUpHoldResponse{Live: true, Terms: stored[api.Terms](hold.Terms)}
 	if layer, err := ids.ParseLayer(req.Layer); err == nil {

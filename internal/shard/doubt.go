@@ -32,28 +32,45 @@ func (s *Shard) endDoubt(ctx context.Context, batch int) (time.Duration, error) 
 	state := view.State()
 	switch {
 	case view.Err() != nil, state.Serving() != nil:
-	case state.InDoubt():
-		return doubtInterval, s.callRoll(ctx)
+	case state.InDoubt(), state.Recovery.NotResumed():
+		_, err := s.callRoll(ctx)
+		return doubtInterval, err
 	case state.Doubt.Unvoided != 0:
 		return 0, s.voidLostLinks(ctx, batch)
 	}
 	return doubtInterval, view.Err()
 }
 
-func (s *Shard) callRoll(ctx context.Context) error {
-	group, err := decideInBackground(ctx, s, early(func(tx *catalog.Tx) (uint64, error) { return tx.State.Doubt.Group, nil }))
+// callRoll asks shard 0 who has yet to answer for this shard's group, and ends any doubt if nobody has.
+func (s *Shard) callRoll(ctx context.Context) (*api.ReportDoubtResponse, error) {
+	report, err := decideInBackground(ctx, s, early(func(tx *catalog.Tx) (*api.ReportDoubtRequest, error) {
+		if tx.State.Serials.Inherited { // The rows still name the last group, for which all may have answered.
+			return nil, schema.ErrNoBlock
+		}
+		return &api.ReportDoubtRequest{Shard: uint32(s.ID), Group: tx.State.Doubt.Group, WentBack: tx.State.Recovery.NotResumed()}, nil
+	}))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	verdict, err := s.Peers.ReportDoubt(ctx, &api.ReportDoubtRequest{Shard: uint32(s.ID), Group: group})
+	verdict, err := s.Peers.ReportDoubt(ctx, report)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s.rollCall.Store(verdict)
 	if !verdict.AllAnswered {
-		return nil
+		return verdict, nil
 	}
-	return s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { doubt.End(tx, group) })
+	return verdict, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { doubt.End(tx, report.Group) })
+}
+
+// allHoldsChecked returns a retryable error until every ticket has answered for a shard that has gone back in time.
+func (s *Shard) allHoldsChecked(ctx context.Context) error {
+	verdict, err := s.callRoll(ctx)
+	if err != nil || verdict.AllAnswered {
+		return err
+	}
+	return api.Errorf(api.Unavailable, "deletion could destroy volumes, and waits at least for %s; save the volumes that tidemark agent status names there, "+
+		"bring silent hosts back, fence the holders that can run no VM any more, or give their volumes up with gc resume --abandon-volumes", strings.Join(verdict.Silent, ", "))
 }
 
 // voidLostLinks tells every shard of the next gaps. That message waits until the end of the doubt is shipped (L4).

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -39,7 +40,8 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	pin.SameMachine = s.sameMachineAs(pin.Holder, req.Grant)
 	s.Arbiter.Committed().PrefetchPin(pin)
 	permit, denied := authorise(ctx, s, s.Grants.Pin, req)
-	if api.ReasonOf(denied) == api.NotGranted && s.replacesLostHold(req, pin.Layer) {
+	lacksHold := api.ReasonOf(denied) == api.NotGranted || errors.Is(denied, grants.ErrCitedHoldInDoubt)
+	if lacksHold && s.replacesLostHold(req, pin.Layer) {
 		permit = grants.ForLostHold(req)
 		denied = nil
 	}

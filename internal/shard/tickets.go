@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/doubt"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/ticket"
 )
 
 // The calls in this file run on shard 0.
@@ -27,7 +29,7 @@ func (s *Shard) TakeTicket(ctx context.Context, req *api.TakeTicketRequest) (*ap
 		return nil, err
 	}
 	groups, err := decide(ctx, s, func(tx *catalog.Tx) ([]*api.Progress, error) {
-		return groupsReply(&tx.View), explainTicket(doubt.Enrol(tx, enrolment, journal))
+		return groupsReply(&tx.View), explainTicket(doubt.Enrol(tx, enrolment, journal, req.Durable))
 	})
 	if err != nil {
 		return nil, err
@@ -57,20 +59,33 @@ func (s *Shard) AnswerRollCall(ctx context.Context, req *api.AnswerRollCallReque
 	if f.err != nil {
 		return nil, f.err
 	}
-	enrolment, err := s.openTicket(holder.Number, req.Ticket)
+	signer, err := s.signer()
 	if err != nil {
 		return nil, err
 	}
+	enrolment, err := ticket.Enrolment(req.Ticket)
+	if err != nil {
+		return nil, api.InvalidTicket.Errorf(api.InvalidArgument, "ticket: %v", err)
+	}
+	var renewed []byte
+	if signed := signer.Ticket(holder.Number, enrolment); !bytes.Equal(signed, req.Ticket) {
+		renewed = signed
+	}
 	// Nearly all of these calls find nothing, and need no commit. A stale read only delays the roll call.
 	if view := s.Arbiter.Committed(); doubt.IsUpToDate(view.View, holder.Number, enrolment) {
-		return &api.AnswerRollCallResponse{}, view.Err()
+		return &api.AnswerRollCallResponse{Ticket: renewed}, view.Err()
 	}
 	return decide(ctx, s, early(func(tx *catalog.Tx) (*api.AnswerRollCallResponse, error) {
 		next, err := doubt.Answer(tx, holder, enrolment, req.Answers)
-		if next == 0 {
-			return &api.AnswerRollCallResponse{}, explainTicket(err)
+		if err != nil {
+			return nil, explainTicket(err)
 		}
-		return &api.AnswerRollCallResponse{RollCall: next, Groups: groupsReply(&tx.View)}, nil
+		reply := &api.AnswerRollCallResponse{RollCall: next, Ticket: renewed}
+		if next != 0 {
+			reply.Groups = groupsReply(&tx.View)
+			reply.CheckHolds = doubt.MustCheckHolds(&tx.View, holder.Number, enrolment)
+		}
+		return reply, nil
 	}))
 }
 
@@ -81,7 +96,7 @@ func (s *Shard) ReportDoubt(ctx context.Context, req *api.ReportDoubtRequest) (*
 		return nil, err
 	}
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.ReportDoubtResponse, error) {
-		silent, err := doubt.Report(tx, ids.Shard(req.Shard), req.Group, named)
+		silent, err := doubt.Report(tx, ids.Shard(req.Shard), req.Group, req.WentBack, named)
 		if err != nil {
 			return nil, err
 		}

@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/health"
@@ -33,7 +31,6 @@ func (l *Life) KeepAlive(ctx context.Context) {
 		}
 		select {
 		case <-time.After(wait):
-		case <-l.hasten:
 		case <-ctx.Done():
 			return
 		}
@@ -61,44 +58,15 @@ func (l *Life) Confirm(ctx context.Context) (*client.Host, error) {
 }
 
 func (l *Life) heartbeat(ctx context.Context, holder string) error {
-	req := l.nextHeartbeat(holder)
+	req := &api.HeartbeatRequest{Holder: holder, Problems: l.o.Problems()}
 	resp, err := l.o.Client.Raw().Heartbeat(ctx, req)
 	if err != nil {
 		return err
-	}
-	if resp.RollCall != 0 && resp.RollCall != req.RollCall {
-		select {
-		case l.rollCalls <- resp.RollCall:
-		default: // the next heartbeat is told again
-		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.interval = time.Duration(max(resp.IntervalMs, 100)) * time.Millisecond
 	return nil
-}
-
-// RollCalls returns a channel that gets a number when the catalog wants all holds checked. It may get one more than once.
-func (l *Life) RollCalls() <-chan uint64 { return l.rollCalls }
-
-// Answer tells the catalog that Options.Problems has the result of the check for a roll call.
-func (l *Life) Answer(rollCall uint64) {
-	if l.answered.Swap(rollCall) != rollCall {
-		select {
-		case l.hasten <- struct{}{}:
-		default:
-		}
-	}
-}
-
-// nextHeartbeat numbers a heartbeat by the time since the boot, which goes on counting when the server restarts.
-func (l *Life) nextHeartbeat(holder string) *api.HeartbeatRequest {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var uptime unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It fails only for a clock that does not exist.
-	answered := l.answered.Load()                       // This is read first, so that the problems are no older.
-	return &api.HeartbeatRequest{Holder: holder, Agent: true, Sender: l.sender, Sequence: uint64(uptime.Nano()), RollCall: answered, Problems: l.o.Problems()}
 }
 
 func (l *Life) heartbeatInterval() time.Duration {

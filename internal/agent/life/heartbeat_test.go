@@ -2,12 +2,9 @@ package life_test
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http/httptest"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -25,7 +22,6 @@ type catalog struct {
 	restores atomic.Int64
 	// restoresSoon has it restored just after the next registration.
 	restoresSoon atomic.Bool
-	lastBeat     atomic.Pointer[api.HeartbeatRequest]
 	beats        atomic.Int64
 }
 
@@ -47,7 +43,6 @@ func (c *catalog) Heartbeat(_ context.Context, req *api.HeartbeatRequest) (*api.
 	if req.Holder != c.holder() {
 		return nil, api.Errorf(api.NotFound, "this repository does not know that holder")
 	}
-	c.lastBeat.Store(req)
 	c.beats.Add(1)
 	return &api.HeartbeatResponse{IntervalMs: time.Hour.Milliseconds()}, nil
 }
@@ -92,56 +87,7 @@ func TestASecondRestoreWhileRegisteringEndsNoLife(t *testing.T) {
 	}
 }
 
-// The catalog lets only a later heartbeat of the same sender withdraw a report.
-func TestARestartedAgentIsTheSameSenderAndAnotherIsNot(t *testing.T) {
-	c := &catalog{}
-	beatOf := func(dir string) *api.HeartbeatRequest {
-		if _, err := c.begin(t, dir).Confirm(t.Context()); err != nil {
-			t.Fatal(err)
-		}
-		return c.lastBeat.Load()
-	}
-	dir := t.TempDir()
-	first, restarted, other := beatOf(dir), beatOf(dir), beatOf(t.TempDir())
-	if first.Sender == 0 || restarted.Sender != first.Sender || restarted.Sequence <= first.Sequence || other.Sender == first.Sender {
-		t.Errorf("an agent sent {%v} and then {%v}, and another sent {%v}", first, restarted, other)
-	}
-}
-
-// A roll call waits for every sender that a holder has had, so an agent must not become a new one.
-func TestAnAgentIsTheSameSenderAfterItsRecordIsRewritten(t *testing.T) {
-	for name, rewrite := range map[string]func(record map[string]any) any{
-		"ByAnEarlierVersion": func(record map[string]any) any { return map[string]any{"current": record["current"]} },
-		"ByDamage":           func(map[string]any) any { return "nonsense" },
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := &catalog{}
-			dir := t.TempDir()
-			c.begin(t, dir)
-			before := c.lastBeat.Load().Sender
-
-			path := filepath.Join(dir, "life.json")
-			var record map[string]any
-			text, err := os.ReadFile(path)
-			if err = errors.Join(err, json.Unmarshal(text, &record)); err != nil {
-				t.Fatal(err)
-			}
-			text, err = json.Marshal(rewrite(record))
-			if err = errors.Join(err, os.WriteFile(path, text, 0o600)); err != nil {
-				t.Fatal(err)
-			}
-
-			if _, err := c.begin(t, dir).Confirm(t.Context()); err != nil {
-				t.Fatal(err)
-			}
-			if after := c.lastBeat.Load().Sender; after != before {
-				t.Errorf("the agent was sender %d, and is now %d", before, after)
-			}
-		})
-	}
-}
-
-// Heartbeats carry the reports for which an operator waits five minutes, however long a host may be silent.
+// Heartbeats carry the agent's problems, however long a host may be silent.
 func TestHeartbeatsAreFrequentWhateverTheCatalogAllows(t *testing.T) {
 	c := &catalog{}
 	l := c.begin(t, t.TempDir())

@@ -10,12 +10,8 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math/rand/v2"
 	"os"
-	"path/filepath"
-	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -31,7 +27,7 @@ const (
 	callTimeout   = 5 * time.Second
 	retryInterval = time.Second
 	// longestInterval is the most time between heartbeats, whatever the catalog allows. They carry the
-	// reports of volumes at risk, for which the runbooks leave one minute after the check of the holds.
+	// agent's problems, and tell it that a salvage has ended its holder's ID.
 	longestInterval = 30 * time.Second
 )
 
@@ -73,12 +69,6 @@ type record struct {
 type Life struct {
 	o       Options
 	renewed chan struct{}
-	// sender tells this agent's heartbeats from those of other programs with the same holder.
-	sender uint64
-
-	rollCalls chan uint64
-	answered  atomic.Uint64 // the last roll call whose result Options.Problems includes
-	hasten    chan struct{} // asks for a heartbeat at once
 
 	mu       sync.Mutex
 	current  identity
@@ -95,9 +85,8 @@ func Begin(ctx context.Context, o Options) (*Life, error) {
 	if boot == "" {
 		return nil, errors.New("the agent needs /proc/sys/kernel/random/boot_id to tell a restart from a reboot")
 	}
-	l := &Life{o: o, renewed: make(chan struct{}, 1), rollCalls: make(chan uint64, 1), hasten: make(chan struct{}, 1)}
+	l := &Life{o: o, renewed: make(chan struct{}, 1)}
 	l.load()
-	l.nameSender()
 	if l.record.Current != nil && l.record.Current.Boot == boot {
 		l.current = *l.record.Current
 		return l, nil
@@ -126,22 +115,6 @@ func (l *Life) load() {
 		l.record = record{}
 		l.o.Log.Error("cannot read the record of this host's lives, so no earlier one will be fenced", "path", l.o.Path, "error", err)
 	}
-}
-
-// nameSender reads the sender from its file, or makes one. It uses none that it could not save, because
-// the next server could then never withdraw this one's reports.
-func (l *Life) nameSender() {
-	path := filepath.Join(filepath.Dir(l.o.Path), "sender")
-	sender, err := strconv.ParseUint(readWord(path), 10, 64)
-	if err != nil {
-		sender = rand.Uint64() | 1
-		err = dirs.WriteFile(path, fmt.Appendln(nil, sender))
-	}
-	if err != nil {
-		l.o.Log.Warn("cannot record the sender of this agent's heartbeats", "error", err)
-		return
-	}
-	l.sender = sender
 }
 
 func (l *Life) save() error {

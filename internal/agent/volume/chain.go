@@ -35,15 +35,8 @@ type chain struct {
 	draftOpened bool
 	draftHold   *client.Hold          // that hold, if it was replaced while isNext was set
 	unheld      atomic.Pointer[error] // why the chain has no hold, or nil
-	// holdLost is set from the news that the hold has ended or is lost, until there is one again. Unlike
-	// unheld, it does not wait for a refusal, which a chain with a missing layer gets only from an operator.
-	holdLost atomic.Bool
-	// missing is set if the hold's shard last said that a layer of the chain is missing.
-	missing atomic.Bool
-	// confirmed is the last assessment since which a shard that was not recovering has confirmed the hold, so that missing can be believed.
-	confirmed atomic.Uint64
-	watched   atomic.Bool // a call of checkHold is checking the hold again and again
-	overdue   atomic.Bool // checkSoon is waiting for the hold's shard to answer
+	// pinning is set while a chain that has lost its hold waits for another. One with a missing layer is refused only by an operator.
+	pinning atomic.Bool
 	// foreignHold is the ID of the hold that the chain had before its directory was copied or
 	// moved. If hosts need grants, the chain cites that hold to get one of its own. It is set
 	// before inherited is closed.
@@ -117,7 +110,8 @@ func (c *chain) endHold(ctx context.Context) error {
 // retire takes a hold that is being replaced out of the journal, unless Volume.finish may still have to
 // repeat its publish. The caller must hold the lock holding.
 func (c *chain) retire(ctx context.Context, hold *client.Hold) {
-	if c.isNext.Load() && c.draft != nil && hold.ID() == c.draft.ID() {
+	isTheDrafts := c.draftOpened && c.draftHold == nil
+	if isTheDrafts && c.isNext.Load() {
 		c.draftHold = hold
 		return
 	}
@@ -125,7 +119,7 @@ func (c *chain) retire(ctx context.Context, hold *client.Hold) {
 }
 
 // connect gets a hold to read from, in the background, before any read needs one. That replaces a
-// hold which has been lost, and lets reads continue through a later outage of the catalog.
+// hold which has ended, and lets reads continue through a later outage of the catalog.
 func (c *chain) connect() {
 	c.holds.tasks.start(func() {
 		_, _ = c.reader(c.holds.tasks.ctx, nil) // a read will try again, and report the error
@@ -147,18 +141,21 @@ func (c *chain) awaitProof(ctx context.Context) error {
 		}
 		var err error
 		hold, err = c.reader(ctx, hold)
-		if err != nil || !c.holdLost.Load() {
+		if err != nil || !hold.Standing().Lost {
 			return err
 		}
 	}
 }
 
 // reader returns a hold to read from. If the caller has found that a hold has ended, it passes that
-// one as ended. A hold that an operator or a forced start has taken away is replaced, which works
+// one as ended. A hold that an operator has taken away is replaced, which works
 // as long as the layers are there and the host is not fenced.
 func (c *chain) reader(ctx context.Context, ended *client.Hold) (*client.Hold, error) {
 	if hold := c.hold.Load(); hold != nil && hold != ended {
-		return hold, nil
+		if !hold.Standing().Ended {
+			return hold, nil
+		}
+		ended = hold
 	}
 	if err := await(ctx, c.inherited); err != nil {
 		return nil, err
@@ -187,17 +184,14 @@ func (c *chain) reader(ctx context.Context, ended *client.Hold) (*client.Hold, e
 
 func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
 	if c.draft == nil || c.draftOpened {
-		c.holdLost.Store(true)
 		return c.pinAgain(ctx)
 	}
 	hold, ended := c.draft.Open(ctx)
-	// After a restore, a node with credentials may not find the hold's holder.
+	// After a salvage, a node with credentials may not find the hold's holder.
 	lost := api.HoldInDoubt.In(ended) || errors.Is(ended, api.NotFound)
 	if lost || errors.Is(ended, api.LayerNotSealed) {
 		if doubtful := c.draft.OpenOnProof(); doubtful != nil {
 			c.draftOpened = true
-			c.holdLost.Store(true)
-			c.holds.tasks.start(func() { c.checkHold(c.holds.tasks.ctx) })
 			return doubtful, nil
 		}
 	}
@@ -206,21 +200,22 @@ func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
 		return hold, ended
 	}
 	// The draft is not released yet, because Volume.finish may still have to repeat its publish.
-	c.holdLost.Store(true)
 	return c.pinAgain(ctx)
 }
 
-// pinAgain takes another hold on the chain, and notes a refusal for Status.
+// pinAgain takes a hold on a chain that has none, and notes a refusal for Status.
 func (c *chain) pinAgain(ctx context.Context) (*client.Hold, error) {
+	c.pinning.Store(true)
 	hold, err := outlastRecovery(ctx, c.holds, func() (*client.Hold, error) { return c.pin(ctx) })
 	if err != nil && !api.ReasonOf(err).Retryable() {
-		err = explain(fmt.Errorf("%w, and layer %s cannot be pinned again: %w", client.ErrReleased, c.head(), err))
+		err = c.explainRefusal(err)
 		c.unheld.Store(&err)
 		c.holds.rescue.Notify()
 	}
 	if err == nil {
-		c.noteHeld()
-		c.holds.log.Warn("a hold had ended or was in doubt while it was in use, and has been replaced", "layer", c.head())
+		c.unheld.Store(nil)
+		c.pinning.Store(false)
+		c.holds.log.Warn("a hold had ended while it was in use, and has been replaced", "layer", c.head())
 	}
 	return hold, err
 }
@@ -230,9 +225,6 @@ func (c *chain) pin(ctx context.Context) (*client.Hold, error) {
 	if err != nil {
 		return nil, err
 	}
-	if doubtful := c.hold.Load(); doubtful != nil {
-		return host.PinInPlaceOf(ctx, doubtful)
-	}
 	cited, err := holdsOf(ctx, c) // the old hold may still be in force
 	if err != nil {
 		return nil, err
@@ -240,23 +232,32 @@ func (c *chain) pin(ctx context.Context) (*client.Hold, error) {
 	return host.Citing(cited...).PinLayerWithKey(ctx, c.head(), c.record.Key)
 }
 
+func (c *chain) explainRefusal(refusal error) error {
+	return explain(fmt.Errorf("%w, and layer %s cannot be pinned again: %w", client.ErrReleased, c.head(), refusal))
+}
+
+func (c *chain) standing() client.Standing {
+	if hold := c.hold.Load(); hold != nil {
+		return hold.Standing()
+	}
+	return client.Standing{Lost: c.pinning.Load()}
+}
+
 // problem returns the reason if the chain is known to have lost its hold for good.
 func (c *chain) problem() error {
 	if err := c.unheld.Load(); err != nil {
 		return *err
 	}
+	if refusal := c.standing().Refusal; refusal != nil {
+		return c.explainRefusal(refusal)
+	}
 	return nil
-}
-
-func (c *chain) noteHeld() {
-	c.unheld.Store(nil)
-	c.holdLost.Store(false)
 }
 
 // atRisk reports whether deletion could take some of the chain's layers. A fenced host has been given up already.
 func (c *chain) atRisk() bool {
-	problem := c.problem()
-	return (c.holdLost.Load() || c.missing.Load() || problem != nil) && !errors.Is(problem, ErrFenced)
+	s := c.standing()
+	return (s.Lost || s.Missing) && !errors.Is(c.problem(), ErrFenced)
 }
 
 // Chain implements layer.Source.

@@ -189,8 +189,6 @@ func TestAMissedCheckOfTheHoldsIsMadeUpFor(t *testing.T) {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
 			h := newRestorableHost(t)
-			h.options = volume.WithCheckEvery(h.options, time.Hour)
-			h.restart()
 			v := create(t, h, "vm", map[string]int64{"disk": 0})
 			write(t, v, "disk", noise(4*block), 0)
 			head := publish(t, h, v).Head

@@ -2,12 +2,6 @@ package volume
 
 import "time"
 
-// WithCheckEvery sets how often holds are checked.
-func WithCheckEvery(o Options, period time.Duration) Options {
-	o.checkEvery = period
-	return o
-}
-
 // WithFault has a function called before each change to the disk, which it can prevent.
 func WithFault(o Options, fault func(step string) error) Options {
 	o.fault = fault
@@ -23,8 +17,8 @@ func WithWitnessUnder(o Options, base string) Options {
 // CloseJournal stops all writes to the journal of holds, as the death of the process would.
 func (m *Manager) CloseJournal() { _ = m.holds.close() }
 
-// CheckHolds begins a regular check of the holds.
-func (m *Manager) CheckHolds() { m.checkHolds() }
+// CheckHolds has each hold ask the catalog about itself, as it does every few minutes.
+func (m *Manager) CheckHolds() { m.checkInBackground() }
 
 // WitnessPath returns where the Manager's witness is.
 func (m *Manager) WitnessPath() string { return m.disk.witness.Path() }

@@ -65,8 +65,6 @@ func TestVolumesOutliveTheLossOfAMajority(t *testing.T) {
 	t.Parallel()
 	r, refusesHeads := startReplicatedRepository(t)
 	h := newHost(t, r)
-	h.options = volume.WithCheckEvery(h.options, time.Second)
-	h.restart()
 	want := map[string]files{"idle": {"disk": noise(4 * block)}, "busy": {"disk": noise(4 * block)}}
 	snapshots := map[string]*api.Snapshot{}
 	maker := newHost(t, r)
@@ -149,8 +147,6 @@ func TestAReleaseThatARecoveryUndoesIsRepeated(t *testing.T) {
 	t.Parallel()
 	r, refusesHeads := startReplicatedRepository(t)
 	h := newHost(t, r)
-	h.options = volume.WithCheckEvery(h.options, time.Hour) // so that the test sees the hold come back
-	h.restart()
 	saved := func(name string) (*volume.Volume, string) {
 		v := create(t, h, name, map[string]int64{"disk": 0})
 		write(t, v, "disk", noise(block), 0)
@@ -164,6 +160,7 @@ func TestAReleaseThatARecoveryUndoesIsRepeated(t *testing.T) {
 	refusesHeads.Store(true)
 	must(t, closed.Close(h.ctx()))
 	h.awaitHolds(keptHead)
+	h.kill() // so that the test sees the hold come back
 	for _, node := range r.Nodes() {
 		node.Kill()
 		must(t, os.RemoveAll(node.Dir))
@@ -175,7 +172,6 @@ func TestAReleaseThatARecoveryUndoesIsRepeated(t *testing.T) {
 	eventually(t, func() error { return r.command(t, "recover", "--yes") })
 	h.awaitHolds(closedHead, keptHead)
 
-	h.options = volume.WithCheckEvery(h.options, time.Second)
-	h.restart()
+	h.start()
 	h.awaitHolds(keptHead)
 }

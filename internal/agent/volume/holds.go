@@ -33,11 +33,11 @@ type holds struct {
 	confirmHost func(context.Context) (*client.Host, error) // as in Options
 	dir         string                                      // as in Options
 	isWriting   func(client.SandboxWriter) bool             // Manager.isWriting
+	check       func(context.Context) error                 // Manager.checkHolds
 
 	released releasedHolds
 	rescue   task.Notifier // wakes Manager.rescueImages
-
-	assessments atomic.Uint64 // counts the calls of Manager.AssessRisks
+	unheld   task.Notifier // wakes Manager.keepChainsHeld
 
 	// adoptedCounted is closed once the adopted chains' indexes are in the cache's pool, or are late.
 	adoptedCounted <-chan struct{}
@@ -58,6 +58,7 @@ func newHolds(o Options, tasks *tasks, log *slog.Logger) *holds {
 		dir:           o.Dir,
 		released:      releasedHolds{dir: o.Dir, boot: o.BootID},
 		rescue:        task.NewNotifier(),
+		unheld:        task.NewNotifier(),
 		journalOpen:   make(chan struct{}),
 		releasing:     map[chan struct{}]struct{}{},
 		grantRequests: map[string]*grantRequest{},
@@ -88,7 +89,7 @@ func (h *holds) recover(path string, adopted map[string]*chain, unknown []chan s
 				delete(unclaimed, k.Owner)
 			case adopted[k.Owner] == nil && len(unknown) > 0:
 				h.tasks.start(func() { h.releaseAfter(ctx, unknown, k) })
-			case found[k.Owner] || adopted[k.Owner] == nil || headOfKept(k) != adopted[k.Owner].head():
+			case found[k.Owner] || !adopted[k.Owner].canUse(k):
 				h.releaseUseless(k)
 			case k.Foreign:
 				adopted[k.Owner].foreignHold = grantedHoldOf(k)
@@ -118,9 +119,10 @@ func (h *holds) recover(path string, adopted map[string]*chain, unknown []chan s
 			continue
 		}
 		found[k.Owner] = true
-		c := adopted[k.Owner]
-		c.inherit(k)
-		h.tasks.start(func() { c.checkHold(ctx) })
+		adopted[k.Owner].inherit(k)
+		h.tasks.start(func() {
+			_ = k.Hold.Confirm(ctx) // It goes on asking by itself.
+		})
 	}
 	for owner, c := range adopted {
 		if !found[owner] {
@@ -142,13 +144,38 @@ func (h *holds) recoverSome(ctx context.Context, path string, adopted map[string
 		journal.KeepPublishes(func(owner string) bool { return adopted[owner] != nil && adopted[owner].isNext.Load() })
 		journal.KeepWriters(h.isWriting)
 		journal.OnRelease(h.noteRelease)
+		journal.SetKeeper(client.Keeper{Register: h.presentHost, Check: h.check, Unheld: func() {
+			h.unheld.Notify()
+			h.rescue.Notify()
+		}})
 		h.journal = journal
 		close(h.journalOpen)
-		h.tasks.start(func() {
-			_ = h.host.Load().Journalled(journal, "").TakeTicket(h.tasks.ctx) // the next pin tries again
-		})
 	}
 	return h.journal.Recover(ctx, running)
+}
+
+// takeTicket enrols the host's holder, unless the journal has its ticket.
+func (h *holds) takeTicket() {
+	if host, err := h.journalled(h.tasks.ctx, ""); err == nil {
+		_ = host.TakeTicket(h.tasks.ctx) // the next pin tries again
+	}
+}
+
+func (h *holds) presentHost(ctx context.Context) (*client.Host, error) {
+	if h.confirmHost == nil {
+		return h.host.Load(), nil
+	}
+	return h.confirmHost(ctx)
+}
+
+// canUse reports whether a recovered hold serves a chain, which may be nil. An extension needs only the terms
+// of its hold, so the successor of a lost one will do, although that is on another layer.
+func (c *chain) canUse(k client.Kept) bool {
+	if c == nil {
+		return false
+	}
+	layers, _ := c.readable()
+	return layers == nil || headOfKept(k) == c.head()
 }
 
 func headOfKept(k client.Kept) string {
@@ -205,7 +232,7 @@ func (h *holds) journalled(ctx context.Context, owner string) (*client.Host, err
 	return h.host.Load().Journalled(h.journal, owner), nil
 }
 
-// outlastRecovery makes a call that needs the host's holder. After a restore or a forced start the catalog
+// outlastRecovery makes a call that needs the host's holder. After a salvage the catalog
 // may know neither that holder nor what the call has made so far, and answers api.NotFound. So that
 // answer is final only if it is about a snapshot, or if the call gets it again, under a holder that the
 // catalog has confirmed both before and after.

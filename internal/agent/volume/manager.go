@@ -60,7 +60,7 @@ type Options struct {
 	Dir   string
 	Host  *client.Host
 	Cache *cache.Cache
-	// ConfirmHost, if set, returns the host's holder, and first registers again if a restore or a forced start has
+	// ConfirmHost, if set, returns the host's holder, and first registers again if a salvage has
 	// ended that. Calls that meet the ended holder then go on under the new one. ChangeHost must still be called.
 	ConfirmHost func(context.Context) (*client.Host, error)
 	// MemoryBytes bounds what checkpoints and merges use together, by making
@@ -84,7 +84,6 @@ type Options struct {
 
 	// Tests set these.
 	fault       overlay.Fault
-	checkEvery  time.Duration
 	witnessBase string
 	indexBudget int64
 }
@@ -115,7 +114,6 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 	if o.BootID == "" {
 		return nil, errors.New("the system has no boot ID, without which a reboot would go unnoticed")
 	}
-	o.checkEvery = cmp.Or(o.checkEvery, defaultCheckEvery)
 	o.witnessBase = cmp.Or(o.witnessBase, witness.DefaultBase())
 	if o.fault == nil {
 		o.fault = func(string) error { return nil }
@@ -135,6 +133,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 	}
 	m.holds = newHolds(o, m.tasks, m.log)
 	m.holds.isWriting = m.isWriting
+	m.holds.check = m.checkHolds
 	m.holds.released.forgetEarlierBoots()
 	m.disk, err = openDisk(o.Dir, o.fault)
 	if err == nil {
@@ -147,7 +146,9 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 	for _, v := range m.Volumes() {
 		v.confirmPlace()
 	}
-	m.tasks.start(m.watchHolds)
+	m.tasks.start(m.holds.takeTicket)
+	m.tasks.start(m.keepChainsHeld)
+	m.checkInBackground()
 	m.tasks.start(m.rescueImages)
 	m.tasks.start(m.sweepClosed)
 	return m, nil
@@ -273,12 +274,13 @@ func (m *Manager) add(name string, makeVolume func() (*Volume, error)) (*Volume,
 	return v, nil
 }
 
-// ChangeHost is for a host that has registered again after a restore of the catalog.
-// The volumes go on, and the holds that the restore has lost are replaced in the background.
+// ChangeHost is for a host that has registered again after a salvage.
+// The volumes go on, and the holds that the salvage has lost are replaced in the background.
 // Those that it has brought back are released again.
 func (m *Manager) ChangeHost(host *client.Host) {
 	m.holds.host.Store(host)
-	m.checkHolds()
+	m.tasks.start(m.holds.takeTicket)
+	m.checkInBackground()
 }
 
 // Volume returns the volume of that name, or nil.

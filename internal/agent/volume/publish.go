@@ -51,6 +51,9 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if err := cmp.Or(v.checkTerms(), v.checkLabels(o.Labels)); err != nil {
 		return nil, err
 	}
+	if err := v.settleExtension(ctx); err != nil {
+		return nil, err
+	}
 	to, err := v.destinationOf(ctx, o)
 	if err != nil {
 		return nil, err

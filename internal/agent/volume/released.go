@@ -9,13 +9,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
 const (
@@ -25,11 +22,11 @@ const (
 	releasedFiles = 256
 )
 
-// releasedHolds remembers the holds that this directory's Managers have released, because a restore
-// or a forced start can bring them back. A hold that merely has no record here may not be released,
+// releasedHolds remembers the holds that this directory's Managers have released, because a
+// salvage can bring them back. A hold that merely has no record here may not be released,
 // since it can belong to another agent with the same holder.
 //
-// A backup of any age can be restored, so the IDs are kept for as long as their holder lasts, which
+// A salvage can go back to any time, so the IDs are kept for as long as their holder lasts, which
 // is one boot. They are not synced, because a machine that reboots fences its earlier holder.
 type releasedHolds struct{ dir, boot string }
 
@@ -83,55 +80,25 @@ func (h *holds) refuseReturned(kept client.Kept) error {
 
 func (h *holds) noteRelease(hold string) {
 	if err := h.released.add(hold); err != nil {
-		h.log.Warn("a hold's release was not recorded, so a restore could bring the hold back", "hold", hold, "error", err)
+		h.log.Warn("a hold's release was not recorded, so a salvage could bring the hold back", "hold", hold, "error", err)
 	}
 }
 
-// releaseReturned releases again the holds that the catalog has brought back. It saves itself the search for those that are in use.
-//
-// If the catalog has lost a volume's last checkpoints, such a hold may be all that keeps the layers that are
-// left. So the releases wait until each volume at risk is saved or closed.
-func (m *Manager) releaseReturned(ctx context.Context, inUse map[string]bool) error {
+// releaseReturned releases again the holds that the catalog has brought back. If it has lost a volume's last
+// checkpoints, such a hold may be all that keeps the layers that are left. So call this only if no volume is at risk.
+func (m *Manager) releaseReturned(ctx context.Context) error {
 	host := m.holds.host.Load()
-	var returned []string
 	for hold, err := range host.Holds(ctx) {
 		if err != nil {
 			return err
 		}
-		if inUse[hold.Id] {
-			continue
-		}
 		released, err := m.holds.released.has(hold.Id)
-		if err != nil {
-			return err
-		}
 		if released {
-			returned = append(returned, hold.Id)
+			_, err = host.Client().Raw().Release(ctx, &api.ReleaseRequest{Hold: hold.Id, Durable: true})
 		}
-	}
-	for len(returned) > 0 && !m.holdsAllVolumes(ctx) {
-		if !clock.Sleep(ctx, time.Second) {
-			return ctx.Err()
-		}
-	}
-	for _, hold := range returned {
-		if _, err := host.Client().Raw().Release(ctx, &api.ReleaseRequest{Hold: hold}); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// holdsAllVolumes reports whether the catalog confirms a hold on the last checkpoint of each volume.
-func (m *Manager) holdsAllVolumes(ctx context.Context) bool {
-	var bases []*chain
-	for _, v := range m.Volumes() {
-		v.mu.Lock()
-		if v.base != nil && v.base.depth() > 0 {
-			bases = append(bases, v.base)
-		}
-		v.mu.Unlock()
-	}
-	unconfirmed := func(c *chain) bool { return c.awaitProof(ctx) != nil }
-	return !slices.ContainsFunc(bases, (*chain).atRisk) && !slices.ContainsFunc(bases, unconfirmed)
 }

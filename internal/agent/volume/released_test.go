@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
-	"time"
-
-	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
 func TestReleasedHoldsAreRememberedThroughARestartUntilAReboot(t *testing.T) {
@@ -26,7 +23,6 @@ func TestReleasedHoldsAreRememberedThroughARestartUntilAReboot(t *testing.T) {
 	h.kill()
 	others := pin() // This stands for the hold of another agent with the same holder.
 
-	h.options = volume.WithCheckEvery(h.options, 100*time.Millisecond)
 	h.start()
 	eventually(t, func() error {
 		for hold, err := range r.sdk.Host(h.holder).Holds(t.Context()) {

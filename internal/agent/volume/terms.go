@@ -119,6 +119,17 @@ func (v *Volume) checkLabels(labels map[string]string) error {
 		api.InvalidArgument, inherited)
 }
 
+// settleExtension keeps a checkpoint from citing a lost hold whose successor has the terms. The caller must hold the lock Volume.publishing.
+func (v *Volume) settleExtension(ctx context.Context) error {
+	if v.extension == nil {
+		return nil
+	}
+	if _, err := holdsOf(ctx, v.extension); err != nil || v.extension.draft == nil {
+		return err
+	}
+	return v.extension.draft.Settle(ctx)
+}
+
 // setExtension takes over the caller's use of a chain, which may be nil, and releases the one before.
 func (v *Volume) setExtension(extension *chain) {
 	v.mu.Lock()

@@ -511,11 +511,11 @@ func aHoldThatWasTakenAwayIsReplaced(t *testing.T, h *host) {
 	takeAway()
 	h.start()
 	h.awaitHolds(snapshot.Head)
-	h.options = volume.WithCheckEvery(h.options, 20*time.Millisecond)
 	h.restart()
 	publish(t, h, create(t, h, "another", nil)) // this gives the holds time to be recovered
 	must(t, h.Volume("another").Close(h.ctx()))
 	takeAway()
+	h.CheckHolds()
 	h.awaitHolds(snapshot.Head)
 	must(t, h.repository.sdk.DeleteSnapshot(t.Context(), snapshot.Id))
 	h.restartCold()

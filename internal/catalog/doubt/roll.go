@@ -1,9 +1,11 @@
 package doubt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -14,22 +16,30 @@ import (
 // its roll call. A holder hears of a number only once it is shipped, and with it of the groups of all
 // the roll calls so far. So one number says which groups a ticket has answered for.
 
+// A salvage changes the secret, and so ends every holder's ID and every ticket's signature. So an enrolment is
+// found by its token alone, which only its holder knows. A fence deletes the holder's tickets.
+
 // MostTickets is how many tickets one holder may have.
 const MostTickets = 64
 
 // These are final answers.
 var (
-	ErrUnknownTicket  = errors.New("the ticket was returned, or was lost in a restore; take another with a new token")
+	ErrUnknownTicket  = errors.New("the ticket was returned, or was lost in a salvage; take another with a new token")
 	ErrTooManyTickets = fmt.Errorf("a holder has at most %d tickets; return those that are no longer used", MostTickets)
 )
 
-// Enrol records a ticket. It has no grant yet, so it need not answer the roll calls so far.
-func Enrol(tx *catalog.Tx, req catalog.Request, journal string) error {
+// Enrol records a ticket. It has no early grant yet, so it need not answer the roll calls so far. But after
+// a salvage its holder may have lost holds, together with an earlier ticket.
+func Enrol(tx *catalog.Tx, req catalog.Request, journal string, durable bool) error {
+	if _, enrolled := ticketOf(&tx.View, req.Holder.Number, req.Token); enrolled {
+		return nil
+	}
 	if err := tx.AdmitHolder(req.Holder); err != nil {
 		return err
 	}
-	if _, enrolled := ticketOf(&tx.View, req.Holder.Number, req.Token); enrolled {
-		return nil
+	t := schema.Ticket{Holder: req.Holder.Number, Enrolment: req.Token, Journal: journal, Durable: durable}
+	if !tx.State.Recovery.NotResumed() {
+		t.Answered = latestCall(&tx.View)
 	}
 	outcome := ErrUnknownTicket // unless the token is new
 	_, err := tx.DecideOnce(req, func() (schema.TokenRecord, error) {
@@ -37,7 +47,7 @@ func Enrol(tx *catalog.Tx, req catalog.Request, journal string) error {
 			return schema.TokenRecord{}, ErrTooManyTickets
 		}
 		outcome = nil
-		tx.PutTicket(schema.Ticket{Holder: req.Holder.Number, Enrolment: req.Token, Journal: journal, Answered: latestCall(&tx.View)})
+		tx.PutTicket(t)
 		return schema.TokenRecord{Outcome: schema.OutcomeChanged}, nil
 	})
 	if err != nil {
@@ -48,11 +58,11 @@ func Enrol(tx *catalog.Tx, req catalog.Request, journal string) error {
 
 // Return ends the enrolment that a request has asked for. It uses up the token, in case that request has yet to arrive.
 func Return(tx *catalog.Tx, enrolment catalog.Request) error {
-	if err := tx.AdmitHolder(enrolment.Holder); errors.Is(err, schema.UnknownHolder) {
-		return err
-	}
 	if t, enrolled := ticketOf(&tx.View, enrolment.Holder.Number, enrolment.Token); enrolled {
 		tx.DeleteTicket(t)
+	}
+	if errors.Is(tx.AdmitHolder(enrolment.Holder), schema.UnknownHolder) {
+		return nil // That request would be refused anyway.
 	}
 	_, err := tx.DecideOnce(enrolment, func() (schema.TokenRecord, error) {
 		return schema.TokenRecord{Outcome: schema.OutcomeChanged}, nil
@@ -75,6 +85,14 @@ func latestCall(v *schema.View) uint64 {
 	return latest.To
 }
 
+// MustCheckHolds reports whether a shard has gone back in time since a ticket's last answer.
+func MustCheckHolds(v *schema.View, holder uint32, enrolment ids.Token) bool {
+	var latest schema.Pointer
+	v.Get(schema.LatestCheckKey(), &latest)
+	t, _ := ticketOf(v, holder, enrolment)
+	return t.Answered < latest.To
+}
+
 // IsUpToDate reports whether a ticket exists, and has no roll call to answer.
 func IsUpToDate(v *schema.View, holder uint32, enrolment ids.Token) bool {
 	t, enrolled := ticketOf(v, holder, enrolment)
@@ -83,12 +101,9 @@ func IsUpToDate(v *schema.View, holder uint32, enrolment ids.Token) bool {
 
 // Answer records that a ticket has answered a roll call, unless that is 0. It returns the one that it must answer next, or 0.
 func Answer(tx *catalog.Tx, holder ids.Holder, enrolment ids.Token, answered uint64) (next uint64, _ error) {
-	if err := tx.AdmitHolder(holder); err != nil {
-		return 0, err
-	}
 	t, enrolled := ticketOf(&tx.View, holder.Number, enrolment)
 	if !enrolled {
-		return 0, ErrUnknownTicket
+		return 0, cmp.Or(tx.AdmitHolder(holder), ErrUnknownTicket)
 	}
 	latest := latestCall(&tx.View)
 	if t.Answered < answered && answered <= latest {
@@ -117,25 +132,36 @@ func RollCalls(v *schema.View) (calls []schema.RollCall) {
 var errEarlierGroup = errors.New("a later group of that shard has reported a doubt")
 
 // Report calls the roll for a shard's group, unless that has been done. It returns up to limit of the tickets that have yet to answer.
-func Report(tx *catalog.Tx, shard ids.Shard, group uint64, limit int) (silent []schema.Ticket, _ error) {
+func Report(tx *catalog.Tx, shard ids.Shard, group uint64, wentBack bool, limit int) (silent []schema.Ticket, _ error) {
 	var call schema.RollCall
 	key := schema.RollCallsKey().Shard(shard)
 	tx.Get(key, &call)
 	if group < call.Group {
 		return nil, errEarlierGroup
 	}
-	if group > call.Group {
-		call = schema.RollCall{Group: group, Number: tx.NewSerial()}
+	if group > call.Group || wentBack && !call.WentBack {
+		call = schema.RollCall{Group: group, Number: tx.NewSerial(), WentBack: wentBack}
 		tx.PutRow(key, &call)
 		tx.PutRow(schema.LatestCallKey(), &schema.Pointer{To: call.Number})
+		if wentBack {
+			tx.PutRow(schema.LatestCheckKey(), &schema.Pointer{To: call.Number})
+		}
 	}
-	const holderAt = 2 + 8
-	for _, k := range tx.Keys(schema.AnswersKey(), schema.AnswersKey().Serial(call.Number), limit) {
-		t, _ := ticketOf(&tx.View, k.HolderAt(holderAt), k.TokenAt(holderAt+4))
-		silent = append(silent, t)
+	silent = unanswered(&tx.View, schema.AnswersKey(false), call.Number, limit)
+	if wentBack && len(silent) < limit {
+		silent = append(silent, unanswered(&tx.View, schema.AnswersKey(true), call.Number, limit-len(silent))...)
 	}
 	if len(silent) == 0 {
 		tx.RestsOnItself() // The answers were early, and a group of shard 0 that has been deposed may lack some tickets.
 	}
 	return silent, nil
+}
+
+func unanswered(v *schema.View, answers schema.Key, rollCall uint64, limit int) (silent []schema.Ticket) {
+	const holderAt = 2 + 8
+	for _, k := range v.Keys(answers, slices.Clone(answers).Serial(rollCall), limit) {
+		t, _ := ticketOf(v, k.HolderAt(holderAt), k.TokenAt(holderAt+4))
+		silent = append(silent, t)
+	}
+	return silent
 }

@@ -23,6 +23,8 @@ var steps = pass{
 		{table: schema.TableSnapshot, visit: dateRelease},
 		drop('Y'), drop('y'), // had the snapshots to which a name could go back, and the last backup that had begun
 		{finish: isCleared},
+		{finish: reservesHaveEnded},
+		drop('j'), drop('D'), // named the agents, and their reports of volumes at risk
 	},
 }
 

@@ -2,7 +2,6 @@ package registry
 
 import (
 	"math"
-	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -11,7 +10,7 @@ import (
 )
 
 // Heartbeats are not stored. Shard 0 keeps only what must outlast a failover:
-// which holders send them, which have stopped, which are agents, and which have volumes at risk. None of it ends a hold (I9).
+// which holders send them, and which have stopped. None of it ends a hold (I9).
 
 // Heard records a holder's first heartbeat, or the first since it became a suspect.
 func Heard(tx *catalog.Tx, holder ids.Holder) error {
@@ -22,51 +21,14 @@ func Heard(tx *catalog.Tx, holder ids.Holder) error {
 		return err
 	}
 	tx.RecallHolder(holder)
-	before, watched := tx.Watched(holder.Number)
+	_, watched := tx.Watched(holder.Number)
 	// Only an unclean stop can have lost a registration and kept the watches. Any other recovery ends them.
 	recovery := tx.State.Recovery
 	if !watched && tx.HolderRow(holder.Number).Host == "" && (recovery.UncleanStop || !recovery.NotResumed()) {
 		unwatchNamed(tx)
 	}
-	tx.PutRow(schema.WatchedKey(holder.Number), &schema.Watched{AtRisk: before.AtRisk})
+	tx.PutRow(schema.WatchedKey(holder.Number), &schema.Watched{})
 	return nil
-}
-
-// maxSenders bounds how many senders are told apart for one holder, so that a hostile host cannot grow its rows.
-const maxSenders = 64
-
-// NoteRisk records whether a heartbeat of a watched holder reports a volume that deletion could destroy.
-// A report stands until a later heartbeat of its sender lacks it. One that has no sender, because the agent or
-// the leader was of an earlier version, stands until any heartbeat that could be that agent's lacks it.
-func NoteRisk(tx *catalog.Tx, holder uint32, beat schema.Beat, atRisk bool) {
-	w, found := tx.Watched(holder)
-	isCommand := beat.Sender != 0 && beat.Sequence == 0 // An agent that names itself also counts its heartbeats.
-	if !found || !atRisk && (!w.AtRisk || isCommand) {
-		return
-	}
-	var risks schema.Risks
-	if w.AtRisk {
-		tx.Get(schema.RisksKey(holder), &risks)
-	}
-	risks.Reports = slices.DeleteFunc(risks.Reports, func(r schema.Beat) bool { return r.Sender == beat.Sender && r.Sequence < beat.Sequence })
-	isOvertaken := slices.ContainsFunc(risks.Reports, func(r schema.Beat) bool { return r.Sender == beat.Sender })
-	if atRisk && beat.Sender != 0 && !isOvertaken && len(risks.Reports) < maxSenders {
-		risks.Reports = append(risks.Reports, beat)
-	}
-	w.AtRisk = atRisk || len(risks.Reports) > 0
-	tx.PutRow(schema.WatchedKey(holder), &w)
-	if len(risks.Reports) > 0 {
-		tx.PutRow(schema.RisksKey(holder), &risks)
-	} else {
-		tx.DeleteRow(schema.RisksKey(holder))
-	}
-}
-
-// NoteAgent records that one sender of a holder's heartbeats is an agent, which answers roll calls.
-func NoteAgent(tx *catalog.Tx, holder uint32, sender uint64) {
-	if senders := tx.Agents(holder); !slices.Contains(senders, sender) && len(senders) < maxSenders {
-		tx.PutRow(schema.AgentKey(holder), &schema.Agents{Senders: append(senders, sender)})
-	}
 }
 
 // UnwatchAll is for a shard that has lost commits. Those may have fenced a silent holder, or

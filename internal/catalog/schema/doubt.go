@@ -92,18 +92,20 @@ type Ticket struct {
 	Enrolment ids.Token
 	Journal   string
 	Answered  uint64 // the latest roll call that it has answered, or that came before it
+	Durable   bool   // it gets no early grants
 }
 
 func (t *Ticket) fields(c *codec) {
 	c.text(&t.Journal)
 	number(c, &t.Answered)
+	c.flags(&t.Durable)
 }
 
 // Key returns the key of the ticket's row.
 func (t *Ticket) Key() Key { return TicketsKey().Holder(t.Holder).Token(t.Enrolment) }
 
 func (t *Ticket) answerKey() Key {
-	return AnswersKey().Serial(t.Answered).Holder(t.Holder).Token(t.Enrolment)
+	return AnswersKey(t.Durable).Serial(t.Answered).Holder(t.Holder).Token(t.Enrolment)
 }
 
 // PutTicket stores a ticket that has no row.
@@ -137,19 +139,30 @@ type RollCall struct {
 	Shard  ids.Shard
 	Group  uint64
 	Number uint64 // a serial of shard 0
+	// WentBack says that the shard may have lost settled holds too, as in a salvage.
+	WentBack bool
 }
 
 func (r *RollCall) fields(c *codec) {
 	number(c, &r.Group)
 	number(c, &r.Number)
+	c.flags(&r.WentBack)
 }
 
 // These are the prefixes of the parts of TableRoll.
 
-func TicketsKey() Key    { return Table(TableRoll).Tag(0) } // holder, enrolment → Ticket
-func AnswersKey() Key    { return Table(TableRoll).Tag(1) } // Ticket.Answered, holder, enrolment
-func RollCallsKey() Key  { return Table(TableRoll).Tag(2) } // shard → RollCall
-func LatestCallKey() Key { return Table(TableRoll).Tag(3) } // → the highest RollCall.Number
+func TicketsKey() Key     { return Table(TableRoll).Tag(0) } // holder, enrolment → Ticket
+func RollCallsKey() Key   { return Table(TableRoll).Tag(2) } // shard → RollCall
+func LatestCallKey() Key  { return Table(TableRoll).Tag(3) } // → the highest RollCall.Number
+func LatestCheckKey() Key { return Table(TableRoll).Tag(5) } // → the same, of those with WentBack
+
+// AnswersKey is followed by Ticket.Answered, the holder and the enrolment.
+func AnswersKey(durable bool) Key {
+	if durable {
+		return Table(TableRoll).Tag(4)
+	}
+	return Table(TableRoll).Tag(1)
+}
 
 // BarredHoldKey is the key of the row that keeps a hold from being restored.
 func BarredHoldKey(id ids.Hold) Key { return Table(TableBarred).Holder(id.Holder).Serial(id.Serial) }

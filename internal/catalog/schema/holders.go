@@ -90,58 +90,18 @@ type Watched struct {
 	Number       uint32
 	SuspectSince int64  // Unix milliseconds, or 0
 	NotFenced    string // what came of the fence agent's last turn
-	AtRisk       bool   // a volume that deletion could destroy has been reported; see Risks
 }
 
 func (w *Watched) fields(c *codec) {
 	number(c, &w.SuspectSince)
 	c.text(&w.NotFenced)
-	if c.optional(w.AtRisk) {
-		c.flags(&w.AtRisk)
+	if c.optional(false) { // Format 10 has a flag here, which is no longer used.
+		c.flags(new(bool))
 	}
-}
-
-// Risks has the standing reports of a holder that is AtRisk. It is a row of its own, because earlier
-// versions would take a longer Watched for damaged. They leave it behind, so it counts only while AtRisk is set.
-type Risks struct {
-	Reports []Beat
-}
-
-// A Beat identifies a heartbeat among those of its holder. Sender is 0 if that has not named itself.
-type Beat struct {
-	Sender, Sequence uint64
-}
-
-func (r *Risks) fields(c *codec) {
-	list(c, &r.Reports, func(b *Beat, c *codec) {
-		number(c, &b.Sender)
-		number(c, &b.Sequence)
-	})
-}
-
-// Agents has the senders of a holder's heartbeats that have said that they are agents. Only a fence ends it.
-type Agents struct {
-	Senders []uint64
-}
-
-func (a *Agents) fields(c *codec) {
-	list(c, &a.Senders, func(sender *uint64, c *codec) { number(c, sender) })
-}
-
-// Agents returns the senders that are a holder's agents.
-func (v *View) Agents(holder uint32) []uint64 {
-	var a Agents
-	v.Get(AgentKey(holder), &a)
-	return a.Senders
 }
 
 // Unwatch forgets all that a holder's heartbeats have said.
-func (tx *Tx) Unwatch(holder uint32) {
-	tx.DeleteRow(WatchedKey(holder))
-	if tx.Has(RisksKey(holder)) {
-		tx.DeleteRow(RisksKey(holder))
-	}
-}
+func (tx *Tx) Unwatch(holder uint32) { tx.DeleteRow(WatchedKey(holder)) }
 
 // Watched reads a holder's row, if it has one.
 func (v *View) Watched(holder uint32) (Watched, bool) {

@@ -73,8 +73,6 @@ const (
 	TableBoot    = 'i' // host, 0, boot ID → holder
 	TableDriving = 'F' // fenced holder that some shard may not yet refuse
 	TableWatched = 'W' // holder → Watched
-	TableAgent   = 'j' // holder → Agents; unlike its watch, this outlasts a recovery
-	TableRisks   = 'D' // holder → Risks
 	TableName    = 'N' // name, 0 → Name
 	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0
 	TableIntent  = 'T' // shard and serial of a snapshot → Intent
@@ -202,10 +200,6 @@ func LabelKey(namespace string, l Label) Key {
 }
 
 func WatchedKey(holder uint32) Key { return Table(TableWatched).Holder(holder) }
-func RisksKey(holder uint32) Key   { return Table(TableRisks).Holder(holder) }
-
-// AgentKey returns the key of a holder's Agents.
-func AgentKey(holder uint32) Key   { return Table(TableAgent).Holder(holder) }
 func NameKey(name string) Key      { return Table(TableName).Text(name) }
 func NamedKey(s ids.Snapshot) Key  { return Table(TableNamed).Shard(s.Shard).Serial(s.Serial) }
 func IntentKey(s ids.Snapshot) Key { return Table(TableIntent).Shard(s.Shard).Serial(s.Serial) }

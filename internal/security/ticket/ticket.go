@@ -75,6 +75,14 @@ func (s *Signer) OpenTicket(holder uint32, ticket []byte) (enrolment ids.Token, 
 	return ids.Token(body), nil
 }
 
+// Enrolment returns the enrolment that a ticket names, and does not check its signature.
+func Enrolment(ticket []byte) (enrolment ids.Token, _ error) {
+	if len(ticket) != len(enrolment)+4+macSize {
+		return enrolment, ErrInvalid
+	}
+	return ids.Token(ticket), nil
+}
+
 // Receipt returns a receipt as its holder keeps it.
 func (s *Signer) Receipt(r schema.Receipt) []byte { return s.sign(forReceipt, schema.Encode(&r)) }
 

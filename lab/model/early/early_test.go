@@ -88,7 +88,7 @@ var cases = []struct{ model, variant, want string }{
 	{"linked", "trustsTentativeLink", "lost hold"},
 	{"linked", "settlesWithoutFirmLink", "lost hold"},
 	{"linked", "settlesOnlyThatShard", "lost hold"},
-	{"linked", "ignoresCallsInFlight", "lost hold"},
+	{"linked", "ignoresTheLinksGroup", "lost hold"},
 	{"linked", "doubtSparesNoLink", "lost hold"},
 	{"linked", "voidsDuringDoubt", "lost hold"},
 	{"linked", "noVoiding", "leak"},

@@ -7,7 +7,7 @@ import "github.com/tidemark/tidemark/lab/model"
 // all that the bucket lacks, any number of times. A power cut is a shipment followed by such a loss.
 //
 // A host believes a grant from the moment of its decision, and its answer to a roll call arrives at once. Both
-// are the worst case. Counts of cold starts are left to the model "tail".
+// are the worst case. Groups are left to the model "tail", but for that of the link in a reply (B10).
 
 const (
 	linkNone = iota
@@ -48,6 +48,7 @@ type adder struct {
 	phase   uint8 // pinning stands for an AddLayers in flight, and reading for a granted one
 	saw     uint8 // the link's token, plus one, whose pin P has answered during this call
 	settled bool
+	awaitsP bool // its reply said that the link's hold was not shipped
 }
 
 type linked struct {
@@ -168,9 +169,12 @@ func (sh linkedShape) host(s *linked, i uint8, do linkedStep) {
 	})
 	do(adding && unsure && s.p.holds[c.token] == held, "linkPinAnsweredEarly", i, false, func(n *linked) { n.hosts[i].saw = c.token + 1 })
 	usable := c.link == linkFirm || unsure && h.saw == c.token+1 || c.link == linkTentative && is("trustsTentativeLink")
+	if h.phase == reading { // It sends that with `durable`.
+		usable = c.link == linkFirm || unsure && s.pHead.holds[c.token] == held
+	}
 	do(adding && usable, "addEarly", i, false, func(n *linked) {
 		n.c.link, n.c.children[i] = max(c.link, linkTentative), childOpen
-		n.hosts[i] = adder{phase: reading}
+		n.hosts[i] = adder{phase: reading, awaitsP: s.pHead.holds[c.token] != held}
 	})
 
 	granted := h.phase == reading && child == childOpen
@@ -181,9 +185,17 @@ func (sh linkedShape) host(s *linked, i uint8, do linkedStep) {
 	do(h.phase == releasing && child == childOpen, "release", i, true, func(n *linked) { n.c.children[i] = childDropped })
 	do(h.phase == releasing && s.cHead.children[i] == childPublished, "deleteChild", i, false, func(n *linked) { n.c.children[i] = childDropped })
 
-	ready := h.phase == pinning && is("ignoresCallsInFlight") || h.phase == reading && child == noChild && is("lostAddOnlyFails")
-	do(ready || h.phase == reading && is("settlesOnlyThatShard"), "answerP", i, true, func(n *linked) { n.p.doubt &^= 1 << i })
+	ready := h.phase == reading && child == noChild && is("lostAddOnlyFails")
 	do(ready, "answerC", i, true, func(n *linked) { n.c.doubt &^= 1 << i })
+	unconcerned := h.phase == reading && (!h.awaitsP || is("settlesOnlyThatShard"))
+	do(ready || unconcerned, "answerP", i, true, func(n *linked) { n.p.doubt &^= 1 << i })
+	do(h.phase == pinning, "answerPDuringCall", i, true, func(n *linked) {
+		n.p.doubt &^= 1 << i
+		if !is("ignoresTheLinksGroup") {
+			n.hosts[i].saw = 0
+		}
+	})
+	do(h.phase == pinning, "answerCDuringCall", i, true, func(n *linked) { n.c.doubt &^= 1 << i })
 }
 
 func (s *linked) link(do linkedStep) {

@@ -17,6 +17,9 @@ import (
 // maxCited is enough for a hold with new terms, the hold on a parent, and one more.
 const maxCited = 3
 
+// ErrCitedHoldInDoubt is no refusal. That would be final, although the holder gets its hold back at the next roll call.
+var ErrCitedHoldInDoubt = api.Errorf(api.Unavailable, "a cited hold may have been lost in a crash; renew it with its proof or its receipt, and retry")
+
 // A kind says what limits a caller.
 type kind int
 
@@ -75,6 +78,9 @@ func (a authority) lookUp(ctx context.Context, hold, layer string) (*api.LookUpH
 	found, err := a.catalog.LookUpHold(ctx, &api.LookUpHoldRequest{Hold: hold, Layer: layer})
 	if api.ReasonOf(err) == api.NotFound { // the ID names a shard that does not exist
 		return &api.LookUpHoldResponse{}, nil
+	}
+	if found.GetRestorable() {
+		return nil, ErrCitedHoldInDoubt
 	}
 	return found, err
 }
