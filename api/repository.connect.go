@@ -98,6 +98,9 @@ const (
 	// RepositoryServiceReturnTicketProcedure is the fully-qualified name of the RepositoryService's
 	// ReturnTicket RPC.
 	RepositoryServiceReturnTicketProcedure = "/tidemark.v1.RepositoryService/ReturnTicket"
+	// RepositoryServiceConfirmGroupProcedure is the fully-qualified name of the RepositoryService's
+	// ConfirmGroup RPC.
+	RepositoryServiceConfirmGroupProcedure = "/tidemark.v1.RepositoryService/ConfirmGroup"
 	// RepositoryServiceAddLayersProcedure is the fully-qualified name of the RepositoryService's
 	// AddLayers RPC.
 	RepositoryServiceAddLayersProcedure = "/tidemark.v1.RepositoryService/AddLayers"
@@ -148,6 +151,7 @@ type RepositoryServiceClient interface {
 	TakeTicket(context.Context, *TakeTicketRequest) (*TakeTicketResponse, error)
 	AnswerRollCall(context.Context, *AnswerRollCallRequest) (*AnswerRollCallResponse, error)
 	ReturnTicket(context.Context, *ReturnTicketRequest) (*ReturnTicketResponse, error)
+	ConfirmGroup(context.Context, *ConfirmGroupRequest) (*ConfirmGroupResponse, error)
 	AddLayers(context.Context, *AddLayersRequest) (*AddLayersResponse, error)
 	Seal(context.Context, *SealRequest) (*SealResponse, error)
 	GetLayer(context.Context, *GetLayerRequest) (*GetLayerResponse, error)
@@ -239,6 +243,12 @@ func NewRepositoryServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(repositoryServiceMethods.ByName("ReturnTicket")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmGroup: connect.NewClient[ConfirmGroupRequest, ConfirmGroupResponse](
+			httpClient,
+			baseURL+RepositoryServiceConfirmGroupProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("ConfirmGroup")),
+			connect.WithClientOptions(opts...),
+		),
 		addLayers: connect.NewClient[AddLayersRequest, AddLayersResponse](
 			httpClient,
 			baseURL+RepositoryServiceAddLayersProcedure,
@@ -327,6 +337,7 @@ type repositoryServiceClient struct {
 	takeTicket       *connect.Client[TakeTicketRequest, TakeTicketResponse]
 	answerRollCall   *connect.Client[AnswerRollCallRequest, AnswerRollCallResponse]
 	returnTicket     *connect.Client[ReturnTicketRequest, ReturnTicketResponse]
+	confirmGroup     *connect.Client[ConfirmGroupRequest, ConfirmGroupResponse]
 	addLayers        *connect.Client[AddLayersRequest, AddLayersResponse]
 	seal             *connect.Client[SealRequest, SealResponse]
 	getLayer         *connect.Client[GetLayerRequest, GetLayerResponse]
@@ -434,6 +445,15 @@ func (c *repositoryServiceClient) AnswerRollCall(ctx context.Context, req *Answe
 // ReturnTicket calls tidemark.v1.RepositoryService.ReturnTicket.
 func (c *repositoryServiceClient) ReturnTicket(ctx context.Context, req *ReturnTicketRequest) (*ReturnTicketResponse, error) {
 	response, err := c.returnTicket.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ConfirmGroup calls tidemark.v1.RepositoryService.ConfirmGroup.
+func (c *repositoryServiceClient) ConfirmGroup(ctx context.Context, req *ConfirmGroupRequest) (*ConfirmGroupResponse, error) {
+	response, err := c.confirmGroup.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -561,6 +581,7 @@ type RepositoryServiceHandler interface {
 	TakeTicket(context.Context, *TakeTicketRequest) (*TakeTicketResponse, error)
 	AnswerRollCall(context.Context, *AnswerRollCallRequest) (*AnswerRollCallResponse, error)
 	ReturnTicket(context.Context, *ReturnTicketRequest) (*ReturnTicketResponse, error)
+	ConfirmGroup(context.Context, *ConfirmGroupRequest) (*ConfirmGroupResponse, error)
 	AddLayers(context.Context, *AddLayersRequest) (*AddLayersResponse, error)
 	Seal(context.Context, *SealRequest) (*SealResponse, error)
 	GetLayer(context.Context, *GetLayerRequest) (*GetLayerResponse, error)
@@ -646,6 +667,12 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 		RepositoryServiceReturnTicketProcedure,
 		svc.ReturnTicket,
 		connect.WithSchema(repositoryServiceMethods.ByName("ReturnTicket")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repositoryServiceConfirmGroupHandler := connect.NewUnaryHandlerSimple(
+		RepositoryServiceConfirmGroupProcedure,
+		svc.ConfirmGroup,
+		connect.WithSchema(repositoryServiceMethods.ByName("ConfirmGroup")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repositoryServiceAddLayersHandler := connect.NewUnaryHandlerSimple(
@@ -744,6 +771,8 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 			repositoryServiceAnswerRollCallHandler.ServeHTTP(w, r)
 		case RepositoryServiceReturnTicketProcedure:
 			repositoryServiceReturnTicketHandler.ServeHTTP(w, r)
+		case RepositoryServiceConfirmGroupProcedure:
+			repositoryServiceConfirmGroupHandler.ServeHTTP(w, r)
 		case RepositoryServiceAddLayersProcedure:
 			repositoryServiceAddLayersHandler.ServeHTTP(w, r)
 		case RepositoryServiceSealProcedure:
@@ -819,6 +848,10 @@ func (UnimplementedRepositoryServiceHandler) AnswerRollCall(context.Context, *An
 
 func (UnimplementedRepositoryServiceHandler) ReturnTicket(context.Context, *ReturnTicketRequest) (*ReturnTicketResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.ReturnTicket is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) ConfirmGroup(context.Context, *ConfirmGroupRequest) (*ConfirmGroupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.ConfirmGroup is not implemented"))
 }
 
 func (UnimplementedRepositoryServiceHandler) AddLayers(context.Context, *AddLayersRequest) (*AddLayersResponse, error) {

@@ -186,6 +186,7 @@ var mayCall = map[protoreflect.Name]string{
 	"SetName":        "admin user",
 	"ListNames":      "admin user",
 	"GetTopology":    "admin host other-host user other-user",
+	"ConfirmGroup":   "admin host other-host user other-user",
 
 	"GetCaller": "admin host other-host user other-user",
 

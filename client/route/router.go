@@ -28,19 +28,21 @@ var ErrClosed = errors.New("the client is closed")
 
 // A Router is a client of both services. It is safe for concurrent use.
 type Router struct {
-	tickets tickets
-	http    *http.Client
-	seeds   []string
-	life    context.Context
-	stop    context.CancelFunc
-	lanes   sync.Map // target → *semaphore.Weighted
+	tickets    tickets
+	http       *http.Client
+	seeds      []string
+	life       context.Context
+	stop       context.CancelFunc
+	lanes      sync.Map // target → *semaphore.Weighted
+	confirming sync.Map // the set of the questions that confirmGroup is asking
 
 	mu      sync.Mutex
 	known   map[string]*node // by URL
 	nodes   []*node          // the seeds and the nodes of the latest topology, by rank
 	relay   int              // which of the preferred nodes relays calls
 	leaders map[int]*node
-	waiting list.List // the attempts in progress (*attempt), oldest first
+	groups  map[uint32]uint64 // the latest of each shard
+	waiting list.List         // the attempts in progress (*attempt), oldest first
 
 	average    time.Duration // of the latest attempts that succeeded, among those that need only the catalog
 	watchTimer *time.Timer
@@ -71,6 +73,7 @@ type attempt struct {
 	unencodable bool // the request could not be encoded
 	mismatch    *mismatch
 	relayedTo   string
+	groups      string // as in api.GroupHeader
 }
 
 type attemptKey struct{}
@@ -82,8 +85,11 @@ func (a *attempt) Value(key any) any {
 	return a.Context.Value(key)
 }
 
-// RelayedTo implements mux.Listener.
-func (a *attempt) RelayedTo(leader string) { a.relayedTo = leader }
+// AnsweredBy implements mux.Listener.
+func (a *attempt) AnsweredBy(leader, groups string) {
+	a.relayedTo = leader
+	a.groups = groups
+}
 
 // observer is the HTTP client that the generated code uses. It records in each attempt what
 // happened to its request.
@@ -101,7 +107,7 @@ func (o observer) Do(req *http.Request) (*http.Response, error) {
 	}
 	resp, err := o.send(req)
 	if err == nil {
-		a.relayedTo = resp.Header.Get(api.LeaderHeader)
+		a.AnsweredBy(resp.Header.Get(api.LeaderHeader), resp.Header.Get(api.GroupHeader))
 	}
 	return resp, err
 }
@@ -115,7 +121,7 @@ func New(nodes []string, httpClient *http.Client) (*Router, error) {
 	if httpClient == nil {
 		httpClient = DefaultHTTP(nil)
 	}
-	r := &Router{http: httpClient, known: map[string]*node{}, leaders: map[int]*node{}}
+	r := &Router{http: httpClient, known: map[string]*node{}, leaders: map[int]*node{}, groups: map[uint32]uint64{}}
 	for _, text := range nodes {
 		if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf(`%q is not a node's URL; give one like "http://host:7401"`, text)
@@ -182,6 +188,10 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		}
 		a.request = any(req).(proto.Message)
 		resp, err := send(a.client, a, req)
+		if deposed := r.learnGroups(a); deposed {
+			err = fmt.Errorf("%s: %w", a.node.url, errEarlierGroup)
+			a.relayedTo = ""
+		}
 		cut := context.Cause(a)
 		refused := refusal(err, a.unencodable)
 		a.mismatch, _ = errors.AsType[*mismatch](err)

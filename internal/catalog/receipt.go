@@ -11,7 +11,8 @@ import (
 // restOnHold says what an answer that shows a live hold waits for, and sets the hold's stamp.
 func (tx *Tx) restOnHold(h *schema.Hold, caller Caller) {
 	h.Stamp = h.ID.Serial
-	if h.ID.Serial < tx.State.Doubt.Group && h.ID.Holder != schema.LinkHolder {
+	fromEarlierGroup := h.ID.Serial < tx.State.Doubt.Group && h.ID.Holder != schema.LinkHolder
+	if fromEarlierGroup && tx.mayBeRestoredUnshipped(h.ID.Serial) {
 		// It may have been restored, and is then newer than its serial.
 		h.Stamp = max(h.Stamp, tx.State.Shipping.Restored)
 	}
@@ -30,6 +31,11 @@ func (tx *Tx) restOnGrant(stamp uint64, caller Caller) {
 		tx.AdmitOthers(true)
 		tx.RestsOn(tx.State.Doubt.Others.Stamp)
 	}
+}
+
+// mayBeRestoredUnshipped is false for a hold that was never lost, so that renewing a durable one sets no flag for others.
+func (tx *Tx) mayBeRestoredUnshipped(serial uint64) bool {
+	return !tx.State.Shipped(tx.State.Shipping.Restored) && tx.InGap(serial)
 }
 
 // AdmitOthers sets or clears the flag that lets callers with no ticket have early grants.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"path"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -32,12 +33,13 @@ func newAdmitter() *admitter {
 }
 
 // An origin is the context of a call that has passed the admitter. It records where the call came
-// from, and where it was relayed to.
+// from, and who has answered it.
 type origin struct {
 	context.Context
 	class     class
 	fromPeer  bool
 	relayedTo string
+	groups    answeringGroups
 }
 
 type originKey struct{}
@@ -52,7 +54,7 @@ func (o *origin) Value(key any) any {
 func originOf(ctx context.Context) *origin { return ctx.Value(originKey{}).(*origin) }
 
 // admit is a mux.Wrapper.
-func (d *admitter) admit(ctx context.Context, procedure string, header http.Header, call func(context.Context) error) (leader string, err error) {
+func (d *admitter) admit(ctx context.Context, procedure string, header http.Header, call func(context.Context) error) (route string, err error) {
 	began := time.Now()
 	class := classOf(procedure)
 	inProgress := d.inProgress[class].Add(1)
@@ -77,12 +79,15 @@ func (d *admitter) admit(ctx context.Context, procedure string, header http.Head
 	}
 	o := &origin{Context: ctx, class: class, fromPeer: header.Get(fromHeader) != ""}
 	err = call(o)
-	return o.relayedTo, err
+	if strings.HasPrefix(procedure, "/"+api.AdminServiceName+"/") { // An operator must be able to ask any node how it is.
+		return o.relayedTo, err
+	}
+	return o.relayedTo + " " + o.groups.String(), err
 }
 
 func (d *admitter) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (reply connect.AnyResponse, err error) {
-		leader, err := d.admit(ctx, req.Spec().Procedure, req.Header(), func(ctx context.Context) (err error) {
+		route, err := d.admit(ctx, req.Spec().Procedure, req.Header(), func(ctx context.Context) (err error) {
 			if classIn(ctx) == needsStore {
 				streams := d.storeStreams.add(req.Peer().Addr, 1)
 				defer d.storeStreams.add(req.Peer().Addr, -1)
@@ -93,9 +98,15 @@ func (d *admitter) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 			reply, err = next(ctx, req)
 			return err
 		})
-		if info, ok := connect.CallInfoForHandlerContext(ctx); ok && leader != "" {
-			info.ResponseHeader().Set(api.LeaderHeader, leader)
-		}
+		leader, groups, _ := strings.Cut(route, " ")
+		setReplyHeader(ctx, api.LeaderHeader, leader)
+		setReplyHeader(ctx, api.GroupHeader, groups)
 		return reply, err
+	}
+}
+
+func setReplyHeader(ctx context.Context, name, value string) {
+	if info, ok := connect.CallInfoForHandlerContext(ctx); ok && value != "" {
+		info.ResponseHeader().Set(name, value)
 	}
 }

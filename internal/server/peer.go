@@ -72,7 +72,11 @@ func (p *peerClient) Do(req *http.Request) (*http.Response, error) {
 	if req.URL.Path == mux.Path {
 		return p.upgrade.Do(req)
 	}
-	return p.calls.Do(req)
+	reply, err := p.calls.Do(req)
+	if err == nil {
+		noteGroups(req.Context(), reply.Header.Get(api.GroupHeader))
+	}
+	return reply, err
 }
 
 // Ping returns an error unless another node answers.

@@ -181,6 +181,7 @@ func (r *Router) awaitLeader(ctx context.Context, id ids.Shard, try func() bool)
 func (m method[Req, Reply]) try(ctx context.Context, c calls, id ids.Shard, req *Req) (_ *Reply, answered bool, _ error) {
 	if local := c.local[id].Load(); local != nil {
 		reply, err := m.local(local, ctx, req)
+		local.noteGroup(ctx)
 		if err == nil {
 			return reply, true, nil
 		}
@@ -212,7 +213,7 @@ func (m method[Req, Reply]) relay(ctx context.Context, c calls, id ids.Shard, le
 		cancel()
 	})
 	defer look.Stop()
-	return m.remote(c.peer(leader), ctx, req)
+	return m.remote(c.peer(leader), relayedCall{ctx}, req)
 }
 
 // fromShard reports whether a peer's reply came from the shard itself, and is not a network error

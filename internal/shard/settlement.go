@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"context"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -102,4 +104,12 @@ func (s *Shard) settle(reply *api.Hold, r schema.Receipt, req settleable) (recei
 		reply.Settlement.Receipt = receipt
 	}
 	return receipt, err
+}
+
+// ConfirmGroup names the shard's group once that has shown that it still owns the head (G19).
+func (s *Shard) ConfirmGroup(ctx context.Context, _ *api.ConfirmGroupRequest) (*api.ConfirmGroupResponse, error) {
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.ConfirmGroupResponse, error) {
+		tx.RestsOnItself()
+		return &api.ConfirmGroupResponse{Group: tx.State.Doubt.Group}, nil
+	})
 }

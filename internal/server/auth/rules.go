@@ -65,12 +65,13 @@ var holderRules = map[string]rule{
 
 // hostRules are the other calls that a host may make. It can neither list nor delete snapshots.
 var hostRules = map[string]rule{
-	api.RepositoryServiceGetSnapshotProcedure: ruleFor((*Guard).getsHeldSnapshot),
-	api.RepositoryServiceGetNameProcedure:     ruleFor((*Guard).getsHeldName),
-	api.SandboxServiceCreateSandboxProcedure:  (*Guard).needsNoGrant,
-	api.SandboxServiceGetSandboxProcedure:     (*Guard).needsNoGrant,
-	api.RepositoryServiceGetTopologyProcedure: always,
-	api.AccessServiceGetCallerProcedure:       always,
+	api.RepositoryServiceGetSnapshotProcedure:  ruleFor((*Guard).getsHeldSnapshot),
+	api.RepositoryServiceGetNameProcedure:      ruleFor((*Guard).getsHeldName),
+	api.SandboxServiceCreateSandboxProcedure:   (*Guard).needsNoGrant,
+	api.SandboxServiceGetSandboxProcedure:      (*Guard).needsNoGrant,
+	api.RepositoryServiceGetTopologyProcedure:  always,
+	api.RepositoryServiceConfirmGroupProcedure: always,
+	api.AccessServiceGetCallerProcedure:        always,
 }
 
 // userRules keep a user to their namespaces.
@@ -82,6 +83,7 @@ var userRules = map[string]rule{
 	api.RepositoryServiceListNamesProcedure:      ruleFor((*Guard).listsNames),
 	api.RepositoryServiceSetNameProcedure:        ruleFor((*Guard).setsName),
 	api.RepositoryServiceGetTopologyProcedure:    always,
+	api.RepositoryServiceConfirmGroupProcedure:   always,
 	api.AccessServiceGetCallerProcedure:          always,
 	api.TenantServiceListNamespacesProcedure:     ruleFor((*Guard).listsNamespaces),
 	api.TenantServiceGetNamespaceProcedure:       ruleFor((*Guard).getsNamespace),

@@ -122,10 +122,10 @@ func (c *Client) Close() {
 	}
 }
 
-// A Listener is a call's context that wants to be told when the call was relayed. Over plain HTTP,
-// api.LeaderHeader gives the same information.
+// A Listener is a call's context that wants to be told where the call was relayed to, and which groups have answered it.
+// Either may be empty. Over plain HTTP, api.LeaderHeader and api.GroupHeader give the same information.
 type Listener interface {
-	RelayedTo(leader string)
+	AnsweredBy(leader, groups string)
 }
 
 func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req, plain func(context.Context, *Req) (*Reply, error)) (*Reply, error) {
@@ -191,10 +191,11 @@ func decodeReply(ctx context.Context, f frame, reply proto.Message) error {
 	if f.kind > failedWithCause || len(payload) < 2 || len(payload) < 2+int(be.Uint16(payload)) {
 		return errGarbled
 	}
-	leader := payload[2 : 2+int(be.Uint16(payload))]
+	route := payload[2 : 2+int(be.Uint16(payload))]
 	body := payload[2+int(be.Uint16(payload)):]
-	if listener, ok := ctx.(Listener); ok && len(leader) > 0 {
-		listener.RelayedTo(string(leader))
+	if listener, ok := ctx.(Listener); ok && len(route) > 0 {
+		leader, groups, _ := strings.Cut(string(route), " ")
+		listener.AnsweredBy(leader, groups)
 	}
 	if f.kind == succeeded {
 		return proto.Unmarshal(body, reply)

@@ -54,7 +54,7 @@ const (
 )
 
 // In a frame from the node, the kind is one of these outcomes. The payload has the length of the
-// leader's URL in two bytes, then that URL if the call was relayed, and then the reply or an
+// call's route in two bytes, then that route (see Wrapper), and then the reply or an
 // error's message.
 const (
 	succeeded byte = iota

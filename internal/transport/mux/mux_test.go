@@ -193,7 +193,7 @@ type listener struct {
 	leader string
 }
 
-func (l *listener) RelayedTo(leader string) { l.leader = leader }
+func (l *listener) AnsweredBy(leader, _ string) { l.leader = leader }
 
 func TestErrorsKeepTheirMeaning(t *testing.T) {
 	n := newNode(t, nil)

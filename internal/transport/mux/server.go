@@ -24,9 +24,9 @@ type Services interface {
 	api.PeerServiceHandler
 }
 
-// A Wrapper runs each call that comes with these headers, and returns the URL
-// of the node that it was relayed to, if any. It is the mux connection's interceptor.
-type Wrapper func(ctx context.Context, procedure string, header http.Header, call func(context.Context) error) (leader string, err error)
+// A Wrapper runs each call that comes with these headers, and returns its route. That is the URL of the node that it
+// was relayed to, if any, which a space and the value of api.GroupHeader may follow. It is the mux connection's interceptor.
+type Wrapper func(ctx context.Context, procedure string, header http.Header, call func(context.Context) error) (route string, err error)
 
 // A Handler accepts mux connections. Closing an http.Server does not end them; ending
 // its BaseContext does.
@@ -327,7 +327,7 @@ func work(j job, more <-chan job) {
 	}
 }
 
-func (s *session) run(j job) (reply proto.Message, leader string, err error) {
+func (s *session) run(j job) (reply proto.Message, route string, err error) {
 	m := s.methods[j.kind]
 	defer s.finish(j)
 	defer panics.Recover(m.procedure, &err)
@@ -340,11 +340,11 @@ func (s *session) run(j job) (reply proto.Message, leader string, err error) {
 		return nil, "", err
 	}
 	defer s.account.Release(cost)
-	leader, err = s.wrap(j.ctx, m.procedure, s.header, func(ctx context.Context) (err error) {
+	route, err = s.wrap(j.ctx, m.procedure, s.header, func(ctx context.Context) (err error) {
 		reply, err = m.call(ctx, request, s.check)
 		return err
 	})
-	return reply, leader, err
+	return reply, route, err
 }
 
 func (s *session) finish(j job) {
@@ -359,12 +359,12 @@ func (s *session) finish(j job) {
 // answer runs a call and sends its reply. It writes to the connection itself, unless another
 // goroutine is already writing.
 func (s *session) answer(j job) {
-	reply, leader, err := s.run(j)
+	reply, route, err := s.run(j)
 	j.ended(err)
 	if j.paced {
 		s.backlog.ended(err, time.Now())
 	}
-	mustFlush := s.reply(j.call, leader, reply, err)
+	mustFlush := s.reply(j.call, route, reply, err)
 	if mustFlush {
 		s.flush(s.busy())
 	}
@@ -377,8 +377,11 @@ func (s *session) busy() bool {
 }
 
 // reply queues a reply, and reports whether the caller must call flush.
-func (s *session) reply(call uint32, leader string, reply proto.Message, err error) (mustFlush bool) {
-	prefix := append(be.AppendUint16(make([]byte, 0, 64), uint16(len(leader))), leader...)
+func (s *session) reply(call uint32, route string, reply proto.Message, err error) (mustFlush bool) {
+	if s.header.Get(api.ProtocolHeader) == "" { // A client of protocol 1 would take the groups for part of the URL.
+		route, _, _ = strings.Cut(route, " ")
+	}
+	prefix := append(be.AppendUint16(make([]byte, 0, 64), uint16(len(route))), route...)
 	if err == nil {
 		mustFlush, err = s.queue(call, succeeded, prefix, reply)
 		if err == nil {

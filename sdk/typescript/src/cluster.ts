@@ -25,6 +25,11 @@ export interface ClusterOptions {
   credential?: string;
   /** How long a call keeps trying. The default is 30 s. */
   timeoutMs?: number;
+  /**
+   * With this, bare pins, adds and releases do not wait for the bucket, and so go on while it is down. It is off
+   * because a crash of the nodes then needs an operator. Set it if such calls cannot wait. See journal/tickets.md.
+   */
+  earlyAnswers?: boolean;
 }
 
 export interface ListSnapshotsOptions extends CallOptions {
@@ -89,7 +94,8 @@ export class Cluster {
     const own = readPem(credential);
     const certificates = { ca: readPem(authority) ?? own, cert: own, key: own }; // a credential has its authority's certificate too
     const endpoints = urls.map((url) => new NodeEndpoint(url, certificates, this.#apiKey));
-    this.#transport = new Transport(endpoints, { timeoutMs, tryTimeoutMs: 2000, maxAbsenceMs: Infinity, maxInFlight: 64 });
+    const { earlyAnswers = false } = options;
+    this.#transport = new Transport(endpoints, { timeoutMs, tryTimeoutMs: 2000, maxAbsenceMs: Infinity, maxInFlight: 64, earlyAnswers });
     this.repository = new RepositoryService(this.#transport);
     this.tenants = new TenantService(this.#transport);
     this.access = new AccessService(this.#transport);

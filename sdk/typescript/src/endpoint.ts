@@ -11,6 +11,8 @@ import { protocolHeader } from "./protocol.js";
 export interface Reply {
   status: number;
   body: string;
+  /** The groups that have given it. */
+  groups: string;
 }
 
 export interface Endpoint {
@@ -35,9 +37,10 @@ function exchange(request: http.ClientRequest, body: string): Promise<Reply> {
     request.on("error", reject);
     request.on("response", (response) => {
       const chunks: Buffer[] = [];
+      const groups = String(response.headers["tidemark-group"] ?? "");
       response.on("error", reject);
       response.on("data", (chunk: Buffer) => chunks.push(chunk));
-      response.on("end", () => resolve({ status: response.statusCode ?? 0, body: Buffer.concat(chunks).toString() }));
+      response.on("end", () => resolve({ status: response.statusCode ?? 0, body: Buffer.concat(chunks).toString(), groups }));
     });
     request.end(body);
   });

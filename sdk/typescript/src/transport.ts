@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { encode } from "./codec.js";
 import type { Endpoint, Reply } from "./endpoint.js";
 import { ConfigurationError, hasReason, TidemarkError } from "./errors.js";
+import { Groups } from "./groups.js";
 import { Semaphore } from "./semaphore.js";
 
 export interface CallOptions {
@@ -27,12 +28,15 @@ export interface Limits {
   maxAbsenceMs: number;
   /** Each try takes a connection. Thousands of TLS handshakes at once would all time out, so further tries wait. */
   maxInFlight: number;
+  /** As in ClusterOptions. */
+  earlyAnswers?: boolean;
 }
 
 const firstPauseMs = 10;
 const longestPauseMs = 1000;
 // These calls read a whole namespace, so a long silence does not show that their node is stuck.
 const longCalls = /\/(PlanRetention|Prune)$/;
+const holdCalls = /\/(Pin|AddLayers|Release)$/;
 // Connect gives these codes to errors that leave the outcome open.
 const openCodes = ["unavailable", "canceled", "deadline_exceeded", "aborted", "internal", "unknown"];
 
@@ -46,6 +50,7 @@ export class Transport {
   readonly #endpoints: readonly Endpoint[];
   readonly #limits: Limits;
   readonly #inFlight: Semaphore;
+  readonly #groups = new Groups();
   #preferred: number;
   #hasAnswered = false;
 
@@ -57,8 +62,10 @@ export class Transport {
   }
 
   async call(procedure: string, request: object, options: CallOptions = {}): Promise<unknown> {
+    const mayBeEarly = this.#limits.earlyAnswers === true || Boolean((request as { ticket?: Uint8Array }).ticket?.length);
+    const sent = holdCalls.test(procedure) && !mayBeEarly ? { ...request, durable: true } : request;
     try {
-      return JSON.parse(await this.#deliver(procedure, request, options));
+      return JSON.parse(await this.#deliver(procedure, sent, options));
     } catch (error) {
       if (error instanceof TidemarkError && "token" in request && typeof request.token === "string") error.token = request.token;
       throw error;
@@ -126,6 +133,7 @@ export class Transport {
     let reply: Reply;
     try {
       reply = await endpoint.post(procedure, body, controller.signal);
+      await this.#groups.check(endpoint, reply.groups, controller.signal);
     } catch (error) {
       throw controller.signal.aborted ? new TryTimeout("no reply in time") : error;
     } finally {

@@ -40,12 +40,16 @@ class Cluster:
         authority: str | os.PathLike[str] | None = None,
         credential: str | os.PathLike[str] | None = None,
         timeout: float = 30,
+        early_answers: bool = False,
     ) -> None:
         """It does not wait for the cluster.
 
         `nodes` are URLs, as a list or with commas between them. `authority` is the path of the
         cluster's authority.crt, and `credential` that of a file from `tidemark certs issue`.
         The defaults are in TIDEMARK_NODE, TIDEMARK_API_KEY, TIDEMARK_AUTHORITY and TIDEMARK_CREDENTIAL.
+
+        With `early_answers`, bare pins, adds and releases do not wait for the bucket, and so go on while it is down.
+        It is off because a crash of the nodes then needs an operator. Set it if such calls cannot wait. See journal/tickets.md.
         """
         if nodes is None:
             nodes = os.environ.get("TIDEMARK_NODE", "")
@@ -62,7 +66,7 @@ class Cluster:
         tls = _tls_context(authority or os.environ.get("TIDEMARK_AUTHORITY"), credential)
         self._api_key = api_key
         endpoints = [NodeEndpoint(url, tls, api_key) for url in urls]
-        self._transport = Transport(endpoints, timeout, try_timeout=_TRY_TIMEOUT, max_in_flight=_MAX_IN_FLIGHT)
+        self._transport = Transport(endpoints, timeout, try_timeout=_TRY_TIMEOUT, max_in_flight=_MAX_IN_FLIGHT, early_answers=early_answers)
         self.repository = services.RepositoryService(self._transport)
         self.tenants = services.TenantService(self._transport)
         self.access = services.AccessService(self._transport)

@@ -28,8 +28,8 @@ class Endpoint:
         self._lock = threading.Lock()
         self._idle: list[http.client.HTTPConnection] = []
 
-    def post(self, path: str, body: bytes, timeout: float) -> tuple[int, bytes]:
-        """Returns the reply's status and body."""
+    def post(self, path: str, body: bytes, timeout: float) -> tuple[int, bytes, str]:
+        """Returns the reply's status, its body, and the groups that have given it."""
         connection = self._take_idle() or self._open(min(timeout, _CONNECT_TIMEOUT))
         try:
             connection.sock.settimeout(timeout)
@@ -45,7 +45,7 @@ class Endpoint:
                 connection.close()
             else:
                 self._idle.append(connection)
-        return response.status, reply
+        return response.status, reply, response.getheader("Tidemark-Group", "")
 
     def close(self) -> None:
         with self._lock:
@@ -83,15 +83,15 @@ class NodeEndpoint(Endpoint):
         if api_key and self._tls:
             self._headers["Authorization"] = f"Bearer {api_key}"
 
-    def post(self, path: str, body: bytes, timeout: float) -> tuple[int, bytes]:
+    def post(self, path: str, body: bytes, timeout: float) -> tuple[int, bytes, str]:
         try:
-            status, reply = super().post(path, body, timeout)
+            status, reply, groups = super().post(path, body, timeout)
         except ssl.SSLError as error:  # in TLS 1.3, a node refuses a certificate after the handshake
             self._raise_if_misconfigured(error)
             raise
         if status == 400 and reply.startswith(b"Client sent an HTTP request to an HTTPS server"):
             raise ConfigurationError(f"{self.name} speaks TLS; use https://{self._address}")
-        return status, reply
+        return status, reply, groups
 
     def _connect(self, timeout: float) -> http.client.HTTPConnection:
         if self._tls:

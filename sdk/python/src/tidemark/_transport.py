@@ -1,5 +1,6 @@
 """Repeats a request, unchanged, until its answer is final or its time is up."""
 
+import dataclasses
 import http.client
 import json
 import math
@@ -11,10 +12,11 @@ import time
 import weakref
 from collections.abc import Sequence
 
-from . import _codec
+from . import _codec, messages
 from ._codec import Message
 from ._endpoint import Endpoint, Unreachable
 from ._failure import ConfigurationError, TidemarkError, error_for
+from ._groups import Groups
 from .errors import OverloadedError, UnavailableError
 
 _FIRST_PAUSE = 0.01
@@ -31,7 +33,7 @@ class Transport:
     The first try of a call may take `try_timeout`, which doubles whenever it runs
     out. A call ends early if no connection can be made for `max_absence`.
     Each try takes a connection. Thousands of TLS handshakes at once would all time
-    out, so tries beyond `max_in_flight` wait.
+    out, so tries beyond `max_in_flight` wait. For `early_answers`, see Cluster.
     """
 
     def __init__(
@@ -41,7 +43,10 @@ class Transport:
         try_timeout: float = math.inf,
         max_absence: float = math.inf,
         max_in_flight: int = sys.maxsize,
+        early_answers: bool = False,
     ) -> None:
+        self._early_answers = early_answers
+        self._groups = Groups()
         self._endpoints = endpoints
         self._timeout = timeout
         self._try_timeout = try_timeout
@@ -53,6 +58,8 @@ class Transport:
         _transports.add(self)
 
     def call(self, procedure: str, request: object, reply: type[Message], timeout: float | None) -> Message:
+        if not self._early_answers:
+            request = _made_durable(request)
         try:
             body = self._deliver(procedure, request, self._timeout if timeout is None else timeout)
         except TidemarkError as error:
@@ -109,8 +116,10 @@ class Transport:
                 raise error_for(reason, f"{reason}: gave up without an answer; {endpoint.name} last said: {failure}") from failure
 
     def _try(self, endpoint: Endpoint, procedure: str, body: bytes, timeout: float) -> bytes:
-        status, reply = endpoint.post(procedure, body, timeout)
+        deadline = time.monotonic() + timeout
+        status, reply, groups = endpoint.post(procedure, body, timeout)
         self._has_answered = True
+        self._groups.check(endpoint, groups, _time_until(deadline))
         if status != 200:
             raise _refusal(status, reply)
         return reply
@@ -133,6 +142,12 @@ def _reset_after_fork() -> None:
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_reset_after_fork)
+
+
+def _made_durable(request: object) -> object:
+    if isinstance(request, (messages.PinRequest, messages.AddLayersRequest, messages.ReleaseRequest)) and not request.ticket:
+        return dataclasses.replace(request, durable=True)
+    return request
 
 
 def _time_until(deadline: float) -> float:

@@ -1,0 +1,52 @@
+package server
+
+import (
+	"context"
+	"strings"
+	"sync"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// answeringGroups collects a call's value of api.GroupHeader (G19). A call may ask several shards at once.
+type answeringGroups struct {
+	mu   sync.Mutex
+	text string
+}
+
+func (g *answeringGroups) String() string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.text
+}
+
+// noteGroups does nothing for a node's own work.
+func noteGroups(ctx context.Context, groups string) {
+	o, isCall := ctx.Value(originKey{}).(*origin)
+	if !isCall || groups == "" {
+		return
+	}
+	g := &o.groups
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.text == "" {
+		g.text = groups
+	} else if !strings.Contains(","+g.text+",", ","+groups+",") {
+		g.text += "," + groups
+	}
+}
+
+func (l *Local) noteGroup(ctx context.Context) {
+	if group := l.Owner.Group(); group != 0 {
+		noteGroups(ctx, api.FormatGroup(uint32(l.ID), group))
+	}
+}
+
+// A relayedCall is the context of a call to another node. It is a mux.Listener.
+type relayedCall struct{ context.Context }
+
+func (r relayedCall) AnsweredBy(_, groups string) { noteGroups(r, groups) }
+
+func (c calls) ConfirmGroup(ctx context.Context, req *api.ConfirmGroupRequest) (*api.ConfirmGroupResponse, error) {
+	return via((*Local).ConfirmGroup, (*peer).ConfirmGroup).on(ctx, c, req.Shard, req)
+}
