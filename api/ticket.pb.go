@@ -498,6 +498,96 @@ func (*ReturnTicketResponse) Descriptor() ([]byte, []int) {
 	return file_ticket_proto_rawDescGZIP(), []int{7}
 }
 
+// Has the shard write to the bucket, which no deposed group can. Send it to a node whose reply had a lower group in the header
+// `Tidemark-Group` than you have seen. If it succeeds, the bucket has gone back in time too, and the lower group is the right one.
+type ConfirmGroupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmGroupRequest) Reset() {
+	*x = ConfirmGroupRequest{}
+	mi := &file_ticket_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmGroupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmGroupRequest) ProtoMessage() {}
+
+func (x *ConfirmGroupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ticket_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmGroupRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmGroupRequest) Descriptor() ([]byte, []int) {
+	return file_ticket_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ConfirmGroupRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+type ConfirmGroupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmGroupResponse) Reset() {
+	*x = ConfirmGroupResponse{}
+	mi := &file_ticket_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmGroupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmGroupResponse) ProtoMessage() {}
+
+func (x *ConfirmGroupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ticket_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmGroupResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmGroupResponse) Descriptor() ([]byte, []int) {
+	return file_ticket_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ConfirmGroupResponse) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 var File_ticket_proto protoreflect.FileDescriptor
 
 const file_ticket_proto_rawDesc = "" +
@@ -533,7 +623,11 @@ const file_ticket_proto_rawDesc = "" +
 	"\x13ReturnTicketRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1c\n" +
 	"\tenrolment\x18\x02 \x01(\tR\tenrolment\"\x16\n" +
-	"\x14ReturnTicketResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
+	"\x14ReturnTicketResponse\"+\n" +
+	"\x13ConfirmGroupRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\",\n" +
+	"\x14ConfirmGroupResponse\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05groupB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
 var (
 	file_ticket_proto_rawDescOnce sync.Once
@@ -547,7 +641,7 @@ func file_ticket_proto_rawDescGZIP() []byte {
 	return file_ticket_proto_rawDescData
 }
 
-var file_ticket_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ticket_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ticket_proto_goTypes = []any{
 	(*Settlement)(nil),             // 0: tidemark.v1.Settlement
 	(*Progress)(nil),               // 1: tidemark.v1.Progress
@@ -557,6 +651,8 @@ var file_ticket_proto_goTypes = []any{
 	(*AnswerRollCallResponse)(nil), // 5: tidemark.v1.AnswerRollCallResponse
 	(*ReturnTicketRequest)(nil),    // 6: tidemark.v1.ReturnTicketRequest
 	(*ReturnTicketResponse)(nil),   // 7: tidemark.v1.ReturnTicketResponse
+	(*ConfirmGroupRequest)(nil),    // 8: tidemark.v1.ConfirmGroupRequest
+	(*ConfirmGroupResponse)(nil),   // 9: tidemark.v1.ConfirmGroupResponse
 }
 var file_ticket_proto_depIdxs = []int32{
 	1, // 0: tidemark.v1.Settlement.progress:type_name -> tidemark.v1.Progress
@@ -580,7 +676,7 @@ func file_ticket_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ticket_proto_rawDesc), len(file_ticket_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

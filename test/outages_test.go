@@ -21,7 +21,6 @@ import (
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/transport/mux"
-	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -321,7 +320,6 @@ func TestANodeThatStartsWithoutShardZeroCopiesTheListOfHosts(t *testing.T) {
 // A shard that is down leaves the others serving, even if no node remembers the list of hosts.
 func TestAnIdleHostIsServedAfterAllNodesRestartWithoutShardZero(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "idle-host-waits-for-shard-0")
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 5, Shards: 2, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 	}}))
@@ -342,6 +340,6 @@ func TestAnIdleHostIsServedAfterAllNodesRestartWithoutShardZero(t *testing.T) {
 	// The call is a bare one, because the SDK would try to settle an unanswered pin when it is closed.
 	pin := &api.PinRequest{Token: token(), Holder: idle.ID(), Target: &api.PinRequest_Snapshot{Snapshot: base.Id}}
 	if _, err := w.sdk.Raw().Pin(w.within(5*time.Second), pin); err != nil {
-		bug.Fatalf("a host with no hold on shard 1 got %v", err)
+		t.Fatalf("a host with no hold on shard 1 got %v", err)
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/server/auth"
 	"github.com/tidemark/tidemark/internal/tenancy/quota"
@@ -37,14 +39,18 @@ func (n *node) serveTenants(ctx context.Context, group *errgroup.Group, local *s
 
 // openHostList sets up the node's copy of which host each holder belongs to. It returns any task
 // that must run to keep the copy fresh.
-func (n *node) openHostList() []task.Task {
+func (n *node) openHostList() (tasks []task.Task) {
 	if n.guard != nil {
 		n.hosts = n.guard.HostList()
-		return nil
+	} else {
+		var follow task.Task
+		n.hosts, follow = auth.NewHostList(n.router.Catalog())
+		tasks = append(tasks, follow)
 	}
-	hosts, follow := auth.NewHostList(n.router.Catalog())
-	n.hosts = hosts
-	return []task.Task{follow}
+	if n.config.Engine == config.EngineRaft { // With PostgreSQL, no shard is up while shard 0 is down.
+		n.hosts.KeepIn(filepath.Join(n.config.Dir, "hosts"))
+	}
+	return tasks
 }
 
 // hostOf returns the host that a holder's open uploads count against. A checkpoint must not

@@ -30,7 +30,7 @@ func (l HostList) Of(ctx context.Context, holder uint32) (string, error) {
 
 // Known is like Of, but never asks shard 0.
 func (l HostList) Known(holder uint32) (host string, known bool) {
-	return l.hosts.copy.Load().lookUp(holder)
+	return l.hosts.lookUp(holder)
 }
 
 // Page answers ListHosts from the copy.

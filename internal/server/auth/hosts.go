@@ -21,6 +21,10 @@ type hosts struct {
 	catalog Catalog
 	copy    atomic.Pointer[hostCopy]
 	asking  singleflight.Group
+
+	fromFile atomic.Pointer[hostCopy] // nil once shard 0 has answered
+	path     string                   // may be empty
+	saved    int                      // how many entries the file has; only catchUp uses it
 }
 
 // A hostCopy covers the holder numbers up to one. It has no entry for those that have no host,
@@ -66,13 +70,24 @@ func newHosts(catalog Catalog) *hosts {
 	return h
 }
 
+// lookUp returns the host of a holder, unless only shard 0 can say.
+func (h *hosts) lookUp(number uint32) (host string, known bool) {
+	fromFile := h.fromFile.Load()
+	host, known = h.copy.Load().lookUp(number)
+	if known || fromFile == nil {
+		return host, known
+	}
+	host, _ = fromFile.lookUp(number)
+	return host, host != ""
+}
+
 // of returns the host of a holder, or "" if there is no such holder.
 func (h *hosts) of(ctx context.Context, number uint32) (string, error) {
 	// Ask up to twice, because the first answer may come from a shared request that was sent before
 	// the holder existed.
 	var err error
 	for asked := 0; ; asked++ {
-		if host, covered := h.copy.Load().lookUp(number); covered {
+		if host, covered := h.lookUp(number); covered {
 			return host, nil
 		} else if asked == 2 || err != nil {
 			return "", err
@@ -120,8 +135,11 @@ func (h *hosts) catchUp() error {
 	err := h.extend(false)
 	if err != nil {
 		_ = h.extend(true) // the first error says more
+		return err
 	}
-	return err
+	h.fromFile.Store(nil)
+	h.save()
+	return nil
 }
 
 func (h *hosts) extend(fromCopy bool) error {
