@@ -1414,13 +1414,11 @@ type HeartbeatRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Holder   string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	Problems []string               `protobuf:"bytes,50,rep,name=problems,proto3" json:"problems,omitempty"` // the kinds of the present problems of the host's agent, such as "agent_disk_low"
-	// The sender is an agent. After a recovery, deletion then waits until it has answered a roll call or is fenced.
-	Agent    bool   `protobuf:"varint,51,opt,name=agent,proto3" json:"agent,omitempty"`
-	RollCall uint64 `protobuf:"varint,52,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"` // the last one since which the agent has checked all its holds; `problems` has the result
-	// Several programs may send one holder's heartbeats. Each names itself with a random number, and an agent counts its
-	// heartbeats upwards. Only a later heartbeat of that sender withdraws its report of a volume at risk.
-	Sender        uint64 `protobuf:"varint,2,opt,name=sender,proto3" json:"sender,omitempty"`
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The sender is an agent that takes no ticket. After a salvage, deletion waits until its holder has taken one, or is fenced.
+	Agent         bool   `protobuf:"varint,51,opt,name=agent,proto3" json:"agent,omitempty"`
+	RollCall      uint64 `protobuf:"varint,52,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"` // ignored
+	Sender        uint64 `protobuf:"varint,2,opt,name=sender,proto3" json:"sender,omitempty"`                      // ignored
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`                  // ignored
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1500,7 +1498,6 @@ func (x *HeartbeatRequest) GetSequence() uint64 {
 type HeartbeatResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IntervalMs    int64                  `protobuf:"varint,1,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // when to send the next
-	RollCall      uint64                 `protobuf:"varint,2,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`       // for agents: a new number, other than 0, asks them to check all their holds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1538,13 +1535,6 @@ func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
 func (x *HeartbeatResponse) GetIntervalMs() int64 {
 	if x != nil {
 		return x.IntervalMs
-	}
-	return 0
-}
-
-func (x *HeartbeatResponse) GetRollCall() uint64 {
-	if x != nil {
-		return x.RollCall
 	}
 	return 0
 }
@@ -4937,11 +4927,10 @@ const file_repository_proto_rawDesc = "" +
 	"\x05agent\x183 \x01(\bR\x05agent\x12\x1b\n" +
 	"\troll_call\x184 \x01(\x04R\brollCall\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\x04R\x06sender\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"Q\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\":\n" +
 	"\x11HeartbeatResponse\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\x03R\n" +
-	"intervalMs\x12\x1b\n" +
-	"\troll_call\x18\x02 \x01(\x04R\brollCall\"\xaf\x01\n" +
+	"intervalMsJ\x04\b\x02\x10\x03\"\xaf\x01\n" +
 	"\x10FenceHostRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
@@ -5253,7 +5242,7 @@ const file_repository_proto_rawDesc = "" +
 	"\tTrashMode\x12\x1a\n" +
 	"\x16TRASH_MODE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15TRASH_MODE_WHILE_ROOM\x10\x01\x12\x14\n" +
-	"\x10TRASH_MODE_PURGE\x10\x022\x8b\x0e\n" +
+	"\x10TRASH_MODE_PURGE\x10\x022\xe0\x0e\n" +
 	"\x11RepositoryService\x12S\n" +
 	"\fRegisterHost\x12 .tidemark.v1.RegisterHostRequest\x1a!.tidemark.v1.RegisterHostResponse\x12P\n" +
 	"\vListHolders\x12\x1f.tidemark.v1.ListHoldersRequest\x1a .tidemark.v1.ListHoldersResponse\x12J\n" +
@@ -5266,7 +5255,8 @@ const file_repository_proto_rawDesc = "" +
 	"\n" +
 	"TakeTicket\x12\x1e.tidemark.v1.TakeTicketRequest\x1a\x1f.tidemark.v1.TakeTicketResponse\x12Y\n" +
 	"\x0eAnswerRollCall\x12\".tidemark.v1.AnswerRollCallRequest\x1a#.tidemark.v1.AnswerRollCallResponse\x12S\n" +
-	"\fReturnTicket\x12 .tidemark.v1.ReturnTicketRequest\x1a!.tidemark.v1.ReturnTicketResponse\x12J\n" +
+	"\fReturnTicket\x12 .tidemark.v1.ReturnTicketRequest\x1a!.tidemark.v1.ReturnTicketResponse\x12S\n" +
+	"\fConfirmGroup\x12 .tidemark.v1.ConfirmGroupRequest\x1a!.tidemark.v1.ConfirmGroupResponse\x12J\n" +
 	"\tAddLayers\x12\x1d.tidemark.v1.AddLayersRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12;\n" +
 	"\x04Seal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12G\n" +
 	"\bGetLayer\x12\x1c.tidemark.v1.GetLayerRequest\x1a\x1d.tidemark.v1.GetLayerResponse\x12D\n" +
@@ -5364,9 +5354,11 @@ var file_repository_proto_goTypes = []any{
 	(*TakeTicketRequest)(nil),        // 66: tidemark.v1.TakeTicketRequest
 	(*AnswerRollCallRequest)(nil),    // 67: tidemark.v1.AnswerRollCallRequest
 	(*ReturnTicketRequest)(nil),      // 68: tidemark.v1.ReturnTicketRequest
-	(*TakeTicketResponse)(nil),       // 69: tidemark.v1.TakeTicketResponse
-	(*AnswerRollCallResponse)(nil),   // 70: tidemark.v1.AnswerRollCallResponse
-	(*ReturnTicketResponse)(nil),     // 71: tidemark.v1.ReturnTicketResponse
+	(*ConfirmGroupRequest)(nil),      // 69: tidemark.v1.ConfirmGroupRequest
+	(*TakeTicketResponse)(nil),       // 70: tidemark.v1.TakeTicketResponse
+	(*AnswerRollCallResponse)(nil),   // 71: tidemark.v1.AnswerRollCallResponse
+	(*ReturnTicketResponse)(nil),     // 72: tidemark.v1.ReturnTicketResponse
+	(*ConfirmGroupResponse)(nil),     // 73: tidemark.v1.ConfirmGroupResponse
 }
 var file_repository_proto_depIdxs = []int32{
 	2,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
@@ -5430,43 +5422,45 @@ var file_repository_proto_depIdxs = []int32{
 	66, // 58: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
 	67, // 59: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
 	68, // 60: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
-	31, // 61: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	33, // 62: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	35, // 63: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	37, // 64: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	41, // 65: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	43, // 66: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
-	45, // 67: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	47, // 68: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	50, // 69: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	52, // 70: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	54, // 71: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	56, // 72: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	13, // 73: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	15, // 74: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	17, // 75: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	19, // 76: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	21, // 77: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	25, // 78: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	28, // 79: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	30, // 80: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	69, // 81: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
-	70, // 82: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
-	71, // 83: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
-	32, // 84: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	34, // 85: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	36, // 86: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	38, // 87: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	42, // 88: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	44, // 89: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
-	46, // 90: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	48, // 91: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	51, // 92: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	53, // 93: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	55, // 94: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	57, // 95: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	73, // [73:96] is the sub-list for method output_type
-	50, // [50:73] is the sub-list for method input_type
+	69, // 61: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
+	31, // 62: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	33, // 63: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	35, // 64: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	37, // 65: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	41, // 66: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	43, // 67: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
+	45, // 68: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	47, // 69: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	50, // 70: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	52, // 71: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	54, // 72: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	56, // 73: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	13, // 74: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	15, // 75: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	17, // 76: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	19, // 77: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	21, // 78: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	25, // 79: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	28, // 80: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	30, // 81: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	70, // 82: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
+	71, // 83: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
+	72, // 84: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
+	73, // 85: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
+	32, // 86: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	34, // 87: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	36, // 88: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	38, // 89: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	42, // 90: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	44, // 91: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
+	46, // 92: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	48, // 93: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	51, // 94: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	53, // 95: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	55, // 96: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	57, // 97: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	74, // [74:98] is the sub-list for method output_type
+	50, // [50:74] is the sub-list for method input_type
 	50, // [50:50] is the sub-list for extension type_name
 	50, // [50:50] is the sub-list for extension extendee
 	0,  // [0:50] is the sub-list for field type_name

@@ -160,7 +160,7 @@ type TakeTicketRequest struct {
 	Token   string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"` // names this enrolment; never use it again once the ticket is returned
 	Holder  string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	Journal string                 `protobuf:"bytes,3,opt,name=journal,proto3" json:"journal,omitempty"` // up to 256 bytes that tell an operator whose ticket it is, such as the journal's path
-	// The holder will set `durable` in all its calls. It can then lose a hold only in a salvage, and no other roll call waits for it.
+	// The holder will set `durable` in all its pins and adds. It can then lose a hold only in a salvage, and no other roll call waits for it.
 	Durable       bool `protobuf:"varint,150,opt,name=durable,proto3" json:"durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -58,9 +58,9 @@ func (l *ledger) closeOf(w SandboxWriter) *answer {
 
 func (l *ledger) closeSandbox(ctx context.Context, w SandboxWriter) error {
 	a := l.closeOf(w)
-	if t, done := l.use(holderNumber(w.Holder)); t != nil {
+	if ticket, done := l.use(holderNumber(w.Holder), toEnd); ticket != nil {
 		defer done()
-		reply, err := l.sendClose(ctx, a.Place, t.Signed)
+		reply, err := l.sendClose(ctx, a.Place, ticket)
 		if err != nil && !api.InvalidTicket.In(err) {
 			return err
 		}

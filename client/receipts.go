@@ -181,7 +181,7 @@ func requestGrant[Resp granted](ctx context.Context, l *ledger, req grantRequest
 
 // sendGrant sends a request with its holder's ticket, and records the answer unless that contradicts the first one.
 func sendGrant[Resp granted](l *ledger, req grantRequest, send sender[Resp], first *answer) (Resp, error) {
-	ticket, done := l.use(holderNumber(req.GetHolder()))
+	ticket, done := l.use(holderNumber(req.GetHolder()), toGrant)
 	if ticket == nil {
 		return send(nil, l.waitsWithoutTicket())
 	}
@@ -217,7 +217,7 @@ func sendGrant[Resp granted](l *ledger, req grantRequest, send sender[Resp], fir
 // release ends a hold, and whatever has taken its place.
 func (l *ledger) release(ctx context.Context, hold string) error {
 	durable := l.waitsWithoutTicket()
-	if ticket, done := l.use(holderOfHold(hold)); ticket != nil {
+	if ticket, done := l.use(holderOfHold(hold), toEnd); ticket != nil {
 		defer done()
 		a := l.releaseOf(hold)
 		reply, err := l.sendRelease(ctx, a, ticket, false)

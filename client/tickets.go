@@ -29,12 +29,15 @@ const (
 	ledgerCalls = 16
 )
 
+// ErrTicketKept means that a ticket is left for its journal's next process to hand back, as when the bucket is down.
+var ErrTicketKept = errors.New("a ticket was not handed back")
+
 // A ticket is one enrolment of a holder. The ledger's lock guards all but Holder, Token and Durable.
 type ticket struct {
 	Holder string `json:"holder"`
 	Token  string `json:"token"`
 	Signed []byte `json:"signed,omitempty"` // nil until shard 0 has answered
-	// Durable is set if the ticket is used in no request. See Journal.WithoutEarlyAnswers.
+	// Durable is set if the ticket gets no early grants. See Journal.WithoutEarlyGrants.
 	Durable bool `json:"durable,omitempty"`
 	// Returning is set before the ticket is handed back. No roll call may wait for it afterwards, so it is never used again.
 	Returning bool `json:"returning,omitempty"`
@@ -86,9 +89,9 @@ func (j *Journal) WithoutTickets() {
 	j.ledger.noTickets = true
 }
 
-// WithoutEarlyAnswers is for a process that makes few requests, and may be killed with nobody to start it again. Its requests wait
+// WithoutEarlyGrants is for a process that makes few requests, and may be killed with nobody to start it again. Its grants wait
 // until the bucket has them, so deletion waits for its ticket only after a salvage. Call it before the journal is used.
-func (j *Journal) WithoutEarlyAnswers() {
+func (j *Journal) WithoutEarlyGrants() {
 	j.ledger.mu.Lock()
 	defer j.ledger.mu.Unlock()
 	j.ledger.durable = true
@@ -308,13 +311,21 @@ func (l *ledger) settleHolder(ctx context.Context, t *ticket) error {
 	return l.settleEach(ctx, func(a *answer) bool { return a.holder == holder })
 }
 
+// A purpose is what a ticket is used for. A Durable one serves only to end something, since a lost release costs only room.
+type purpose int
+
+const (
+	toGrant purpose = iota
+	toEnd
+)
+
 // use begins a call with a holder's ticket, and returns nil if it has none. Call done once the answer is in the ledger.
-func (l *ledger) use(holder uint32) (signed []byte, done func()) {
+func (l *ledger) use(holder uint32, p purpose) (signed []byte, done func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t := l.tickets[holder]
 	switch {
-	case t == nil, t.Signed == nil, t.Returning, t.Durable:
+	case t == nil, t.Signed == nil, t.Returning, t.Durable && p == toGrant:
 		return nil, nil
 	}
 	ended := make(chan struct{})
@@ -341,7 +352,7 @@ func (l *ledger) returnTickets(ctx context.Context) error {
 		group.Go(func() error { return l.handBack(ctx, t) })
 	}
 	if err := group.Wait(); err != nil {
-		return fmt.Errorf("a ticket was not handed back, so after a crash deletion will wait for %s or for a fence: %w", l.name, err)
+		return fmt.Errorf("%w, so deletion may one day wait for %s or for a fence: %w", ErrTicketKept, l.name, err)
 	}
 	return l.settleEach(ctx, func(*answer) bool { return true }) // Those of a fenced holder have outlived its ticket.
 }

@@ -316,10 +316,10 @@ func TestAJournalWithoutTicketsWaitsForTheBucket(t *testing.T) {
 	d.want("durable pin", "durable release with ")
 }
 
-func TestAJournalWithoutEarlyAnswersUsesItsTicketInNoRequest(t *testing.T) {
+func TestAJournalWithoutEarlyGrantsUsesItsTicketInNoPin(t *testing.T) {
 	d := startDoubter(t)
 	p := d.open(d.path)
-	p.journal.WithoutEarlyAnswers()
+	p.journal.WithoutEarlyGrants()
 	check(t, p.TakeTicket(patient(t)))
 	d.pin(p)
 	p.die()

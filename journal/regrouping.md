@@ -72,6 +72,5 @@ One survivor of three is no majority, so `recover` loads the shard, and the earl
 - `up --recover` works only on the built-in engine.
 - The time to load 20 million layers has not been measured.
 - The catalog still has `EnterEra`, which only the simulation and some tests call, and reserves still use `AwaitReplicas`.
-- Replies do not yet name their group (G19).
 - The `moved` and `kept` shapes of the model `gate` describe the stored lists and the vouching that the head has replaced.
 - The simulation has no Raft, so it runs neither claims nor loads. The engine's tests run both, in one process, and `test/recover_load_test.go` on real processes.

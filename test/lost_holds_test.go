@@ -271,6 +271,7 @@ func TestAKilledAttachTakesOverTheReplacementOfAGivenHold(t *testing.T) {
 	a.crash()
 
 	w.check(w.sdk.DeleteSnapshot(w.ctx, snapshot))
+	w.cli(0, "leftovers") // This hands back the ticket, which may not have answered the roll call.
 	w.cli(0, "gc", "resume", "--restored", "--yes")
 	w.wantText(w.cli(0, "leftovers"), replacement, socket)
 	w.run(a.start("--socket", socket).compare(), identical)

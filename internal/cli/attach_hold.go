@@ -126,7 +126,7 @@ func (a *attachment) earlierAt(ctx context.Context, dir, address, target string)
 		if err != nil {
 			return nil, err
 		}
-		journal.WithoutEarlyAnswers()
+		journal.WithoutEarlyGrants()
 		kept, err := journal.Recover(ctx, isVM)
 		found := holdOf(kept, target)
 		if err == nil && found != nil && !found.Foreign {

@@ -84,7 +84,7 @@ func (r *remote) startJournal(ctx context.Context, dir string) (err error) {
 		// and lock it before we do.
 		r.journal, err = r.OpenJournal(ctx, filepath.Join(dir, newJournalName()))
 		if err == nil && r.takesTickets {
-			r.journal.WithoutEarlyAnswers()
+			r.journal.WithoutEarlyGrants()
 		} else if err == nil {
 			r.journal.WithoutTickets()
 		}

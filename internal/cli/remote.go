@@ -71,7 +71,11 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 		// Close the client even after Ctrl-C, so that an interrupted request leaves no hold.
 		closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 		defer cancel()
-		err = errors.Join(err, r.Close(closing))
+		if unfinished := r.Close(closing); errors.Is(unfinished, client.ErrTicketKept) {
+			fmt.Fprintln(os.Stderr, "tidemark: this run's ticket was not handed back; a later command on this machine will do that")
+		} else {
+			err = errors.Join(err, unfinished)
+		}
 		if r.journal != nil {
 			err = errors.Join(err, r.journal.Close())
 		}

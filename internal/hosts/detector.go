@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/doubt"
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -79,13 +80,17 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 	if row, watched := view.Watched(holder.Number); watched && view.KnowsAs([]byte(view.State().Secret), holder) {
 		// A node that may no longer be the leader must not accept heartbeats that the real leader
 		// needs. So it goes through the arbiter, which will tell it if it has been replaced.
-		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 {
+		isNews := row.SuspectSince != 0 || req.Agent && !doubt.ExpectsTicket(view.View, holder.Number)
+		if leads := w.hear(holder.Number, req.Problems); leads && !isNews {
 			return reply, nil
 		}
 	}
 	return arbiter.Decide(ctx, w.arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.HeartbeatResponse, error) {
 		tx.AllowEarly()
 		err := registry.Heard(tx, holder)
+		if err == nil && req.Agent {
+			doubt.ExpectTicket(tx, holder.Number)
+		}
 		if err == nil {
 			w.hear(holder.Number, req.Problems)
 		}

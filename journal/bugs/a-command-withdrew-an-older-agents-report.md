@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestACommandsHeartbeatWithdrawsNoReportOfAnEarlierVersion` in `internal/hosts`
+- **Tests:** `TestASalvageWaitsForAnAgentThatTakesNoTicket` in `internal/hosts`
 - **Cost:** None.
 - **Found by:** the tester of the fix for another sender's heartbeat that withdrew a report
 

@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestAnAgentIsTheSameSenderAfterItsRecordIsRewritten` in `internal/agent/life`
+- **Tests:** `TestDeletionWaitsForAnAgentThatIsSilentThroughARestore`, `TestAVolumeStaysAtRiskWhenItsAgentRestarts`, `TestAnotherAgentsHeartbeatsWithdrawNoReport` in `internal/agent`
 - **Cost:** The agent's state directory has one more file, `sender`.
 - **Found by:** the tester of the fix that made each of a holder's agents answer the roll call
 

@@ -1,7 +1,7 @@
 # An idle host waits for shard 0 after all nodes restart
 
 - **Bugs:** idle-host-waits-for-shard-0
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestAnIdleHostIsServedAfterAllNodesRestartWithoutShardZero` in `test`
 - **Cost:** Nothing is lost. The host gets `unavailable` on the shards where it has no hold, until shard 0 is back.
 - **Found by:** The tester of the fix for a lost holder that passed while shard 0 was down.
@@ -27,3 +27,8 @@ A shard cannot tell such a holder from one that a rollback has lost. Two ways ou
 
 - Each node could keep its list in a file. A file that is newer than a rolled-back shard 0 would let a lost holder pass again, and a new holder would still be missing.
 - The holder could pass if fences, listings and releases all went by its tag as well as its number. That changes the rows of fences and the calls between shards.
+
+## How it was fixed
+
+The first way was built after all. The file is in the node's directory, so it goes back in time with the node's replicas. It counts only until shard 0 has answered, and no other node copies it.
+So it can be wrong only where the list of a node that has run all along would be. A holder that registers in the half second before shard 0 goes down still waits.

@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestARollCallWaitsForASilentAgentThatSharesItsHolder`, `TestARollCallWaitsForAnAgentWhileACommandSendsItsHeartbeats`, `TestARollCallNamesTheHolderThatItWaitsFor` in `internal/hosts`
+- **Tests:** `TestASalvageWaitsForAnAgentThatTakesNoTicket` in `internal/hosts`
 - **Cost:** An agent never answers while it runs an earlier version again, or once its state directory has been deleted. Until its holder is fenced, as after the next boot, `gc resume` needs `--abandon-volumes` after a recovery.
 - **Found by:** the tester of the fix that made `gc resume` wait for silent agents
 

@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestOnlyALaterHeartbeatOfItsSenderWithdrawsAReport` and `TestARollCallWaitsForAnAgentWhileACommandSendsItsHeartbeats` in `internal/hosts`, `TestAnotherAgentsHeartbeatsWithdrawNoReport` in `internal/agent`, `TestARestartedAgentIsTheSameSenderAndAnotherIsNot` in `internal/agent/life`
+- **Tests:** `TestASalvageWaitsForAnAgentThatTakesNoTicket` in `internal/hosts`
 - **Cost:** `Heartbeat` has two new fields, and shard 0 a new table, which earlier versions ignore. Each heartbeat of a holder with a volume at risk commits. If an agent's state directory is deleted while it reports a risk, the report stands until its holder is fenced, and `gc resume` needs `--abandon-volumes`.
 - **Found by:** a tester of the operator's tools
 

@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestDeletionWaitsForAnAgentThatIsSilentThroughARestore` in `internal/agent`, `TestARollCallWaitsForEveryAgentThatIsNotFenced` in `internal/hosts`
+- **Tests:** `TestDeletionWaitsForAnAgentThatIsSilentThroughARestore`, `TestAVolumeStaysAtRiskWhenItsAgentRestarts`, `TestAnotherAgentsHeartbeatsWithdrawNoReport` in `internal/agent`
 - **Cost:** Shard 0 has one more row for each agent, which earlier versions ignore, and heartbeats have new fields. After a recovery, `gc resume` takes about one heartbeat longer, and waits for a dead agent until it is fenced, unless it is given `--abandon-volumes`.
 - **Found by:** the engineer who made `gc resume` wait for volumes at risk, as a limit of that fix
 

@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestAVolumeStaysAtRiskThroughSilenceAndFailover` in `internal/hosts`, `TestAVolumeStaysAtRiskWhenItsAgentRestarts` in `internal/agent`
+- **Tests:** `TestASalvageWaitsForAnAgentThatTakesNoTicket` in `internal/hosts`
 - **Cost:** The row of a watched holder has a new optional field, and a heartbeat commits when it changes. If a host dies with a volume at risk, `gc resume` waits until it is fenced, unless it is given `--abandon-volumes`.
 - **Found by:** the reviewer of the fix for volumes whose ancestor was lost
 

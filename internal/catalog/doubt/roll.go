@@ -48,12 +48,29 @@ func Enrol(tx *catalog.Tx, req catalog.Request, journal string, durable bool) er
 		}
 		outcome = nil
 		tx.PutTicket(t)
+		if placeholder, found := ticketOf(&tx.View, t.Holder, ids.Token{}); found {
+			tx.DeleteTicket(placeholder)
+		}
 		return schema.TokenRecord{Outcome: schema.OutcomeChanged}, nil
 	})
 	if err != nil {
 		return err
 	}
 	return outcome
+}
+
+// ExpectTicket is for an agent that takes none. After a salvage nothing can say that its volumes are safe, so
+// it gets a placeholder that never answers. That lasts until its holder enrols or is fenced.
+func ExpectTicket(tx *catalog.Tx, holder uint32) {
+	if !ExpectsTicket(&tx.View, holder) && !tx.HolderRow(holder).Fenced {
+		tx.PutTicket(schema.Ticket{Holder: holder, Journal: "none; upgrade its agent", Durable: true})
+	}
+}
+
+// ExpectsTicket reports whether a holder has that placeholder.
+func ExpectsTicket(v *schema.View, holder uint32) bool {
+	_, found := ticketOf(v, holder, ids.Token{})
+	return found
 }
 
 // Return ends the enrolment that a request has asked for. It uses up the token, in case that request has yet to arrive.

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/doubt"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -23,14 +24,22 @@ var steps = pass{
 		{table: schema.TableSnapshot, visit: dateRelease},
 		drop('Y'), drop('y'), // had the snapshots to which a name could go back, and the last backup that had begun
 		{finish: isCleared},
-		{finish: reservesHaveEnded},
-		drop('j'), drop('D'), // named the agents, and their reports of volumes at risk
+		{table: 'j', visit: expectTicket},
+		drop('D'), // had the agents' reports of volumes at risk
 	},
 }
 
 // drop deletes a table that the present format does not have. Its letter must not be used again.
 func drop(table byte) step {
 	return step{table: table, visit: func(tx *catalog.Tx, k schema.Key, _ []byte) { tx.DeleteRow(k) }}
+}
+
+// expectTicket replaces the row that said that a holder has an agent.
+func expectTicket(tx *catalog.Tx, k schema.Key, _ []byte) {
+	if holder := k.HolderAt(1); tx.Count(schema.TicketsKey().Holder(holder), 1) == 0 {
+		doubt.ExpectTicket(tx, holder)
+	}
+	tx.DeleteRow(k)
 }
 
 // dateRelease puts the present in place of the time at which a writer was closed, which was in a dropped table.

@@ -77,7 +77,7 @@ func (s *Signer) OpenTicket(holder uint32, ticket []byte) (enrolment ids.Token, 
 
 // Enrolment returns the enrolment that a ticket names, and does not check its signature.
 func Enrolment(ticket []byte) (enrolment ids.Token, _ error) {
-	if len(ticket) != len(enrolment)+4+macSize {
+	if len(ticket) != len(enrolment)+4+macSize || ids.Token(ticket) == (ids.Token{}) {
 		return enrolment, ErrInvalid
 	}
 	return ids.Token(ticket), nil

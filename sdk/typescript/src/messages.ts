@@ -90,12 +90,12 @@ export interface AddLayersResponse {
 }
 
 /** Send this every few seconds for as long as you have a ticket. It needs no bucket, unless there is a call to answer.
- * `not_found` means that the ticket was returned, or was lost in a restore. */
+ * `not_found` means that the ticket was returned or lost. A ticket outlasts a salvage, although its holder's ID does not. */
 export interface AnswerRollCallRequest {
   holder: string;
   ticket: Uint8Array;
-  /** A `roll_call` from an earlier reply, or 0. Before you give it, journal that reply's groups, and then settle
-   * every grant on every shard: a pin with GetHold and an add with AddLayers, each with `hold`, `durable` and any `receipt`. */
+  /** A `roll_call` from an earlier reply, or 0. Before you give it, journal that reply's groups, and then settle every grant that
+   * awaits an earlier group of any shard: a pin with GetHold and an add with AddLayers, each with `hold`, `durable` and any `receipt`. */
   answers: bigint;
 }
 
@@ -104,6 +104,10 @@ export interface AnswerRollCallResponse {
   rollCall: bigint;
   /** only with a roll call; as in TakeTicketResponse */
   groups: Progress[];
+  /** The catalog has gone back in time. Answer only once all your holds are confirmed, replaced or no longer needed. */
+  checkHolds: boolean;
+  /** if set, it takes the place of yours, which was signed before a salvage */
+  ticket: Uint8Array;
 }
 
 /** What an API key may do. It is not secret. */
@@ -246,6 +250,16 @@ export interface CloseVolumeRequest {
 
 export interface CloseVolumeResponse {
   wasOpen: boolean;
+}
+
+/** Has the shard write to the bucket, which no deposed group can. Send it to a node whose reply had a lower group in the header
+ * `Tidemark-Group` than you have seen. If it succeeds, the bucket has gone back in time too, and the lower group is the right one. */
+export interface ConfirmGroupRequest {
+  shard: number;
+}
+
+export interface ConfirmGroupResponse {
+  group: bigint;
 }
 
 /** Waits until the bucket has an open. It is refused with `sandbox_taken` if that generation has lost its place. */
@@ -597,21 +611,19 @@ export interface HeartbeatRequest {
   holder: string;
   /** the kinds of the present problems of the host's agent, such as "agent_disk_low" */
   problems: string[];
-  /** The sender is an agent. After a recovery, deletion then waits until it has answered a roll call or is fenced. */
+  /** The sender is an agent that takes no ticket. After a salvage, deletion waits until its holder has taken one, or is fenced. */
   agent: boolean;
-  /** the last one since which the agent has checked all its holds; `problems` has the result */
+  /** ignored */
   rollCall: bigint;
-  /** Several programs may send one holder's heartbeats. Each names itself with a random number, and an agent counts its
-   * heartbeats upwards. Only a later heartbeat of that sender withdraws its report of a volume at risk. */
+  /** ignored */
   sender: bigint;
+  /** ignored */
   sequence: bigint;
 }
 
 export interface HeartbeatResponse {
   /** when to send the next */
   intervalMs: number;
-  /** for agents: a new number, other than 0, asks them to check all their holds */
-  rollCall: bigint;
 }
 
 export interface Hold {
@@ -1532,6 +1544,8 @@ export interface TakeTicketRequest {
   holder: string;
   /** up to 256 bytes that tell an operator whose ticket it is, such as the journal's path */
   journal: string;
+  /** The holder will set `durable` in all its pins and adds. It can then lose a hold only in a salvage, and no other roll call waits for it. */
+  durable: boolean;
 }
 
 export interface TakeTicketResponse {

@@ -116,6 +116,10 @@ export class RepositoryService {
     return decode(schema, "ReturnTicketResponse", await this.transport.call("/tidemark.v1.RepositoryService/ReturnTicket", request, options));
   }
 
+  async confirmGroup(request: Init<messages.ConfirmGroupRequest>, options?: CallOptions): Promise<messages.ConfirmGroupResponse> {
+    return decode(schema, "ConfirmGroupResponse", await this.transport.call("/tidemark.v1.RepositoryService/ConfirmGroup", request, options));
+  }
+
   async addLayers(request: Init<messages.AddLayersRequest>, options?: CallOptions): Promise<messages.AddLayersResponse> {
     return decode(schema, "AddLayersResponse", await this.transport.call("/tidemark.v1.RepositoryService/AddLayers", request, options));
   }
@@ -290,6 +294,8 @@ const schema: Schema = {
   AnswerRollCallResponse: {
     rollCall: { type: "bigint" },
     groups: { type: "Progress", shape: "list" },
+    checkHolds: { type: "boolean" },
+    ticket: { type: "Uint8Array" },
   },
   ApiKey: {
     id: { type: "string" },
@@ -357,6 +363,12 @@ const schema: Schema = {
   },
   CloseVolumeResponse: {
     wasOpen: { type: "boolean" },
+  },
+  ConfirmGroupRequest: {
+    shard: { type: "number" },
+  },
+  ConfirmGroupResponse: {
+    group: { type: "bigint" },
   },
   ConfirmSandboxRequest: {
     sandbox: { type: "string" },
@@ -556,7 +568,6 @@ const schema: Schema = {
   },
   HeartbeatResponse: {
     intervalMs: { type: "number" },
-    rollCall: { type: "bigint" },
   },
   Hold: {
     id: { type: "string" },
@@ -1064,6 +1075,7 @@ const schema: Schema = {
     token: { type: "string" },
     holder: { type: "string" },
     journal: { type: "string" },
+    durable: { type: "boolean" },
   },
   TakeTicketResponse: {
     ticket: { type: "Uint8Array" },

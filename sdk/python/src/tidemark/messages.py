@@ -71,12 +71,12 @@ class AddLayersResponse:
 @dataclass(frozen=True, kw_only=True)
 class AnswerRollCallRequest:
     """Send this every few seconds for as long as you have a ticket. It needs no bucket, unless there is a call to answer.
-    `not_found` means that the ticket was returned, or was lost in a restore."""
+    `not_found` means that the ticket was returned or lost. A ticket outlasts a salvage, although its holder's ID does not."""
     holder: str = ""
     ticket: builtins.bytes = b""
     answers: int = 0
-    """A `roll_call` from an earlier reply, or 0. Before you give it, journal that reply's groups, and then settle
-    every grant on every shard: a pin with GetHold and an add with AddLayers, each with `hold`, `durable` and any `receipt`."""
+    """A `roll_call` from an earlier reply, or 0. Before you give it, journal that reply's groups, and then settle every grant that
+    awaits an earlier group of any shard: a pin with GetHold and an add with AddLayers, each with `hold`, `durable` and any `receipt`."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -85,6 +85,10 @@ class AnswerRollCallResponse:
     """0 unless there is one to answer; it may be one that you have answered before"""
     groups: list[Progress] = field(default_factory=list)
     """only with a roll call; as in TakeTicketResponse"""
+    check_holds: bool = False
+    """The catalog has gone back in time. Answer only once all your holds are confirmed, replaced or no longer needed."""
+    ticket: builtins.bytes = b""
+    """if set, it takes the place of yours, which was signed before a salvage"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -238,6 +242,18 @@ class CloseVolumeRequest:
 @dataclass(frozen=True, kw_only=True)
 class CloseVolumeResponse:
     was_open: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class ConfirmGroupRequest:
+    """Has the shard write to the bucket, which no deposed group can. Send it to a node whose reply had a lower group in the header
+    `Tidemark-Group` than you have seen. If it succeeds, the bucket has gone back in time too, and the lower group is the right one."""
+    shard: int = 0
+
+
+@dataclass(frozen=True, kw_only=True)
+class ConfirmGroupResponse:
+    group: int = 0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -628,21 +644,19 @@ class HeartbeatRequest:
     problems: list[str] = field(default_factory=list)
     """the kinds of the present problems of the host's agent, such as "agent_disk_low" """
     agent: bool = False
-    """The sender is an agent. After a recovery, deletion then waits until it has answered a roll call or is fenced."""
+    """The sender is an agent that takes no ticket. After a salvage, deletion waits until its holder has taken one, or is fenced."""
     roll_call: int = 0
-    """the last one since which the agent has checked all its holds; `problems` has the result"""
+    """ignored"""
     sender: int = 0
-    """Several programs may send one holder's heartbeats. Each names itself with a random number, and an agent counts its
-    heartbeats upwards. Only a later heartbeat of that sender withdraws its report of a volume at risk."""
+    """ignored"""
     sequence: int = 0
+    """ignored"""
 
 
 @dataclass(frozen=True, kw_only=True)
 class HeartbeatResponse:
     interval_ms: int = 0
     """when to send the next"""
-    roll_call: int = 0
-    """for agents: a new number, other than 0, asks them to check all their holds"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1648,6 +1662,8 @@ class TakeTicketRequest:
     holder: str = ""
     journal: str = ""
     """up to 256 bytes that tell an operator whose ticket it is, such as the journal's path"""
+    durable: bool = False
+    """The holder will set `durable` in all its pins and adds. It can then lose a hold only in a salvage, and no other roll call waits for it."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -94,6 +94,9 @@ class RepositoryService:
     def return_ticket(self, request: messages.ReturnTicketRequest, *, timeout: float | None = None) -> messages.ReturnTicketResponse:
         return self._transport.call("/tidemark.v1.RepositoryService/ReturnTicket", request, messages.ReturnTicketResponse, timeout)
 
+    def confirm_group(self, request: messages.ConfirmGroupRequest, *, timeout: float | None = None) -> messages.ConfirmGroupResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/ConfirmGroup", request, messages.ConfirmGroupResponse, timeout)
+
     def add_layers(self, request: messages.AddLayersRequest, *, timeout: float | None = None) -> messages.AddLayersResponse:
         return self._transport.call("/tidemark.v1.RepositoryService/AddLayers", request, messages.AddLayersResponse, timeout)
 
