@@ -20,7 +20,6 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (w *world) backUp() string {
@@ -257,16 +256,9 @@ func (h host) staySilentThroughARestore(backup string) {
 }
 
 func TestDeletionWaitsForASilentAgentThatIsYoungerThanTheBackup(t *testing.T) {
-	bug := knownbug.Open(t, "unknown-silent-agent")
 	w := newWorld(t, 1)
 	backup := w.backUp()
-	h := w.startHost()
-	h.open("vm", w.push(files{"disk": noise(mib)}))
-	h.freeze()
-	w.restore(backup)
-	if _, err := w.tidemark("gc", "resume", "--restored", "--yes", "--timeout", "5s"); err == nil {
-		bug.Errorf("deletion has resumed although a volume reads layers that the catalog has lost")
-	}
+	w.startEnrolledHost("web").staySilentThroughARestore(backup)
 }
 
 // Two agents with one name on one machine have one holder, and only one of them knows of the risk.

@@ -67,6 +67,13 @@ func ExpectTicket(tx *catalog.Tx, holder uint32) {
 	}
 }
 
+// MigrateAgent is for a holder that has a row in schema.TableAgent. Its agent may have been upgraded since.
+func MigrateAgent(tx *catalog.Tx, holder uint32) {
+	if tx.Count(schema.TicketsKey().Holder(holder), 1) == 0 {
+		ExpectTicket(tx, holder)
+	}
+}
+
 // ExpectsTicket reports whether a holder has that placeholder.
 func ExpectsTicket(v *schema.View, holder uint32) bool {
 	_, found := ticketOf(v, holder, ids.Token{})

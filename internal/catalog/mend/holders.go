@@ -2,6 +2,7 @@ package mend
 
 import (
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/doubt"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -18,15 +19,16 @@ func (m *mender) keepHolders() {
 		if newest == &tx.View {
 			return
 		}
-		for _, table := range []byte{schema.TableRoll, schema.TableAgent} {
-			clearTable(tx, table)
-			for k := range keysUnder(newest, schema.Table(table)) {
-				value, _ := newest.GetBytes(k)
-				m.Shards[0].Rows.Put(k, value)
-			}
+		clearTable(tx, schema.TableRoll)
+		for k := range keysUnder(newest, schema.Table(schema.TableRoll)) {
+			value, _ := newest.GetBytes(k)
+			m.Shards[0].Rows.Put(k, value)
 		}
 		for k := range keysUnder(newest, schema.Table(schema.TableHolder)) {
 			keepHolder(tx, newest.SignedHolder([]byte(m.Secret), k.HolderAt(1)))
+		}
+		for k := range keysUnder(newest, schema.Table(schema.TableAgent)) {
+			doubt.MigrateAgent(tx, k.HolderAt(1))
 		}
 	})
 	// No host can send a heartbeat under its old ID, and the fence agent would turn them all off.

@@ -24,7 +24,7 @@ var steps = pass{
 		{table: schema.TableSnapshot, visit: dateRelease},
 		drop('Y'), drop('y'), // had the snapshots to which a name could go back, and the last backup that had begun
 		{finish: isCleared},
-		{table: 'j', visit: expectTicket},
+		{table: schema.TableAgent, visit: expectTicket},
 		drop('D'), // had the agents' reports of volumes at risk
 	},
 }
@@ -36,9 +36,7 @@ func drop(table byte) step {
 
 // expectTicket replaces the row that said that a holder has an agent.
 func expectTicket(tx *catalog.Tx, k schema.Key, _ []byte) {
-	if holder := k.HolderAt(1); tx.Count(schema.TicketsKey().Holder(holder), 1) == 0 {
-		doubt.ExpectTicket(tx, holder)
-	}
+	doubt.MigrateAgent(tx, k.HolderAt(1))
 	tx.DeleteRow(k)
 }
 

@@ -73,6 +73,7 @@ const (
 	TableBoot    = 'i' // host, 0, boot ID → holder
 	TableDriving = 'F' // fenced holder that some shard may not yet refuse
 	TableWatched = 'W' // holder → Watched
+	TableAgent   = 'j' // holder that has an agent; only until the migration to format 11
 	TableName    = 'N' // name, 0 → Name
 	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0
 	TableIntent  = 'T' // shard and serial of a snapshot → Intent
