@@ -1,7 +1,7 @@
 # gc resume cannot wait for an agent that it does not know
 
 - **Bugs:** unknown-silent-agent
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestDeletionWaitsForASilentAgentThatIsYoungerThanTheBackup` in `internal/agent`
 - **Cost:** A loss of the volumes on a host that the recovered catalog does not know as an agent's, if that agent is silent until an operator has resumed deletion.
 - **Found by:** the engineer who made `gc resume` wait for silent agents
@@ -21,3 +21,7 @@ For the rest, nothing in the catalog or the bucket differs from a cluster that n
 
 Not tried: a list of agents in the bucket, written before an agent may open a volume. That is a new format, would make registering depend on the store, and needs a way to fence a host that has no holder.
 Until then, the runbook has the operator compare `tidemark holders` with their own list of hosts.
+
+## How it was fixed
+
+The log is that list. A ticket is shipped before it is issued, and `salvage` takes the tickets and holders from shard 0's newest rows, however far it goes back otherwise.
