@@ -35,28 +35,63 @@ None of the losing ones was built, and nothing here is benchmarked. The choices 
 | The ticket was handed back in `Manager.Close`, which the agent never calls. | `TestStatusNamesTheHostsThatDeletionWaitsFor` | The server does it as it ends. |
 | A test froze all nodes to copy their disks, and then waited in vain for an `AddLayers`. The likely cause is a failover, after which L5 allows none in an outage. | One run of two, on a very busy machine | The tests of lost layers destroy the disks, which needs no freeze. |
 
+## Grants, TLS and PostgreSQL
+
+Receipts already carried a hold's terms and key. Reading found three faults around them, all where hosts need grants.
+
+| Fault | Now |
+|---|---|
+| A checkpoint that was waiting when its shard came back cited its lost hold before the roll call, and was refused for good. | A cited hold that a receipt can restore gives `unavailable`. |
+| The agent checked its holds without their proofs. So it replaced a hold that its receipt would have restored, and the replacement allows only reading. | Every check is a renewal. |
+| A grant's extension is a Draft. After a restart, the successor of a lost one was released for being on another layer. | An extension takes any hold of its owner, and is settled before a checkpoint cites it. |
+
+## One roll call
+
+Agents also answered a roll call in their heartbeats, before deletion resumed after a restore. That needed stored lists of agents and of their reports, senders, sequences and a file of risks, and had bred seven bugs.
+A ticket that is silent needs none of that.
+
+| Question | Option | What became of it |
+|---|---|---|
+| When are all holds checked? | At every roll call | A power cut would cost 400,000 calls and need every shard, and one damaged layer would stop all deletion. |
+| | Only after a shard has gone back | **Chosen.** |
+| How does a ticket outlast a new secret? | Register, enrol again, check, and hand the old one back | `attach` may not know how its holder was registered. |
+| | Shard 0 knows it by its token, and signs it again | **Chosen.** |
+| What of an agent that is not upgraded? | Do not wait for it | Its volumes could lose their layers. |
+| | A placeholder that never answers | **Chosen.** The operator must upgrade or fence it. |
+| Who replaces a lost hold? | The agent, `attach` and `Hold`, each in its way | That was the cause of the second fault above. |
+| | Only `Hold` | **Chosen.** The agent only pins a chain that has no hold at all. It also no longer lists its holds every four minutes. |
+
+These stay, because a salvage needs them: the agent's list of released holds, reading on a proof (`KeepDoubtful`, `OpenOnProof`, `recoverForgotten`), `uploadOnSurvivors`,
+and the second look in `publishNext`. `PinAgain` stays for released programs, and the product no longer calls it.
+
+## A shard that is down
+
+A holder used to settle everything, and wait for its calls in flight, before it answered. So one shard that was down held up the doubts of all others.
+It now settles only what awaits an ended group, and B10 rejects the late replies. The model `linked` passes with that, and fails if either the link's `awaits` or its group is ignored.
+For that the model had to learn that a lost add is sent again with `durable`, as the code always did.
+
+## An attach that is killed
+
+| Option | What became of it |
+|---|---|
+| The next command on its machine hands the ticket back | Not enough by itself, since there may be no next command. |
+| Shard 0 ends it when a new boot registers | A clone looks the same. |
+| It takes no ticket | A salvage would not wait for its VM. |
+| A ticket that gets no early grants, for which only a salvage waits | **Chosen,** together with the first. Its one pin came before its ticket anyway, and so was always durable. |
+
+Its release was durable too at first, and `TestAttach/Faults` showed that Ctrl-C then failed while the store was down. It is early now, and a later command settles it.
+
+## Python and TypeScript
+
+They have no journal, so they set `durable` in bare pins, adds and releases. Each then takes one write of the head longer, up to `log.spacing` more on a busy shard, and fails while the bucket is down.
+That was not measured. Without it, one pin makes every crash of the next week need an operator. `early_answers` chooses that.
+
+## Groups in replies
+
+G19 needs the group in refusals too, so it is a header, and on a multiplexed connection it follows the leader's URL. Rejecting lower groups for ever would strand every running client
+after a rollback of both catalog and bucket. Forgetting them after a while would let stale answers back in. So a lower group is accepted once it has written its head.
+
 ## What is left
 
-- A grant's extension is a Draft. If that is lost and the agent's server also restarts, the successor is released as useless, and the volume needs a new grant. It keeps its data.
-- An `attach` that is killed leaves its ticket with its hold. Roll calls wait for its next run or a fence, even after a reboot or `tidemark release`.
-- A holder with an unsettled answer on a shard that is down answers no roll call until that shard is back.
-- The Python and TypeScript SDKs take no tickets, so they count among the others.
-
-## What goes when the switch does
-
-`salvage` still goes back in time, and holders without tickets can still lose holds. So only what serves an unclean stop alone can go at once.
-
-| Goes with the switch | Where |
-|---|---|
-| The switch, the empty ticket, and the refusal of `wait_for_store = "others"` | `Testing.Doubt`; `Doubts` in `schema.Env`, `arbiter.Settings` and `shard.Shard`; `server.Router.IssuesTickets`, which becomes true |
-| The pause after an unclean stop, and the rounds that follow it | The other branch of `recovery.noteUncleanStop`. `gc resume --unclean-stop` stays, for B12. |
-| `recover`'s advice to let hosts pin again | `internal/cli` |
-
-| Goes only once `salvage` no longer relies on it | Where |
-|---|---|
-| The roll call in heartbeats | `hosts/rollcall.go`, `Life.RollCalls` and `Answer`, `agent.assessOnRollCall`, `Manager.AssessRisks` |
-| The agent's list of released holds | `volume/released.go`, `Journal.OnRelease` |
-| The agent's replacing of lost holds | `watchHolds` and `replaceDoubtful`, `Journal.KeepDoubtful`, `Kept.Doubtful`, `OpenOnProof`, `recoverForgotten`. `Draft.outlastLoss` then needs another sign that its owner keeps IDs. |
-| Saving a volume whose sealed layers are lost | `uploadOnSurvivors`, the second look in `publishNext` |
-
-These stay: `issues_tickets`, for older nodes; `Hold.replace` and `PinAgain`, for holders with no ticket; and `outlastRecovery`, which repeats a checkpoint after `ErrLayersLost`.
+- An agent whose state directory is deleted leaves its ticket, until its holder is fenced.
+- A host that has never heard of a recovery goes on with deposed nodes until those reach the bucket. Deletion waits for it meanwhile.
