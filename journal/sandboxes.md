@@ -84,7 +84,15 @@ None of these sent a `Pin` in JSON at first, and the short cut that encodes that
 
 Sandboxes were off at first, because a restore or a forced start could take a sequence back. They were switched on once the bucket had the log.
 Opens and closes then waited for a write of the head, so a resume by name was slower than a pin, and failed in an outage.
-[The log's page](../docs/internals/log.md#sandboxes) has the rules that replaced that wait. These choices were reasoned, and none was timed.
+[The log's page](../docs/internals/log.md#sandboxes) has the rules that replaced that wait.
+
+These are medians of 40 calls in one run, with three nodes on three busy cores and the store 20 ms away. An open by name or with a base on another shard makes two calls.
+
+| Pin | Open by ID | Open by name | Base on another shard | Close | Open until promised |
+|--:|--:|--:|--:|--:|--:|
+| 3.1 ms | 3.6 ms | 11 ms | 10 ms | 5.1 ms | 39 ms |
+
+The last is about what each open cost before. The choices below were only reasoned.
 
 | Question | Option | What became of it |
 |---|---|---|

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 func (h host) place(volume string) *api.OpenedSandbox {
@@ -119,4 +120,48 @@ func loseEarlyOpens(w *world, serverDies bool) {
 	h.awaitPromise("rivalled")
 	w.wantSnapshot(other.checkpoint("rivalled"), original)
 	w.run("fsck")
+}
+
+func TestWritersLoseNothingWhenASalvageTakesTheirSandboxesBack(t *testing.T) {
+	w := startWorld(t, 1, open, withSandboxes)
+	original := files{"disk": noise(16 * page)}
+	template := w.push(original)
+	h := w.startHost()
+	content := map[string]files{}
+	begin := func(name string) {
+		w.run("sandbox", "create", "ml/"+name, template)
+		content[name] = original.clone()
+		h.openSandbox(name)
+		h.scribble(name, content[name])
+		h.checkpoint(name)
+	}
+	begin("level")
+	begin("ahead")
+	earlier := content["ahead"].clone()
+	point := strings.Fields(w.run("backup", "take"))[0]
+	begin("newer")
+	h.scribble("ahead", content["ahead"])
+	h.checkpoint("ahead")
+	for name := range content {
+		w.writeAt(h.Path(name, "disk"), content[name]["disk"], noise(page), 0)
+	}
+	localtest.Salvage(t, w.cluster, "--to", point)
+
+	h.checkpoint("level")
+	w.wantSnapshot(w.sandbox("ml/level").Head, content["level"])
+	for name, reason := range map[string]api.Reason{"ahead": api.SandboxMoved, "newer": api.NotFound} {
+		w.wantRefusal(reason, h.command("checkpoint", name)...)
+		if output, _ := w.tidemark(h.command("checkpoint", name)...); !strings.Contains(output, "--save-as") {
+			t.Errorf("the refusal does not say what to do:\n%s", output)
+		}
+		w.run(h.command("checkpoint", name, "--save-as", "ml/saved-"+name)...)
+	}
+	for name := range content {
+		h.close(name)
+	}
+	for name, want := range map[string]files{"level": content["level"], "ahead": earlier, "saved-ahead": content["ahead"], "saved-newer": content["newer"]} {
+		h.openSandbox(name)
+		w.wantFile(h.Path(name, "disk"), want["disk"])
+		w.wantSnapshot(w.sandbox("ml/"+name).Head, want)
+	}
 }
