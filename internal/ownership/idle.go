@@ -35,6 +35,9 @@ func (o *Owner) tend(ctx context.Context) (time.Duration, error) {
 		return untilTurn, nil
 	}
 	o.tendedAt = now
+	if unread {
+		o.readAt = now
+	}
 	view := o.Arbiter.Committed()
 	state := view.State()
 	if view.Err() != nil {
@@ -111,7 +114,6 @@ func (o *Owner) prepareHead(ctx context.Context) error {
 
 // recordsAreUnchanged reads the records, and reports whether they are what this epoch last wrote. If not, a round finds out why.
 func (o *Owner) recordsAreUnchanged(ctx context.Context) bool {
-	o.readAt = o.Clock.Monotonic()
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	read, _, err := o.readRecords(ctx)

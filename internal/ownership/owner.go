@@ -119,7 +119,7 @@ type Owner struct {
 	group         atomic.Uint64                        // see Group
 	unnoted       atomic.Pointer[recovery.RecordWrite] // the last complete record that was written; see noteShipped
 
-	// These say when tend last had its turn, and when the records were last read between rounds. Only keepRecord uses them.
+	// These say when tend last had its turn, and last found a read of the records due. Only it uses them.
 	tendedAt, readAt time.Duration
 
 	mu        sync.Mutex
