@@ -25,6 +25,9 @@ I found these by reading each user of the record, but for the last, which `TestA
 The simulation finds the first within ten seeds. The model `ship` already lets a head be written at any time or never, so it could not fail on this change.
 The new model `idle` adds periods. It has 1,656 states, and fails without the first, second and fifth row's cure.
 
+I missed one more, which `TestAStaleBucketIsUsedOnlyOnAnOperatorsWord` found. A bucket was copied, one snapshot was published, and the node stopped at once and started on the copy.
+No record had been confirmed since the copy, so it passed for the original. A clean stop now has its final record confirmed. After a crash, a copy that lacks only the last second's publishes still passes, as it always has.
+
 ## Further buckets
 
 | Option | PUTs in each further bucket | What it costs |

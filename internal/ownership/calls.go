@@ -200,7 +200,21 @@ func (o *Owner) WriteFinalRecord(ctx context.Context, _ *api.WriteFinalRecordReq
 	if err != nil && !o.mayNotWrite() {
 		return nil, err
 	}
+	if err == nil {
+		o.confirmFinal(ctx)
+	}
 	return &api.WriteFinalRecordResponse{}, nil
+}
+
+// confirmFinal tries to have the final record count as written. An idle shard's last record may be days old, and
+// without this one, a copy of the bucket that lacks the last moment's publishes would pass for the original (I15).
+func (o *Owner) confirmFinal(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	o.mu.Lock()
+	o.offerToWitnesses(o.everywhere)
+	o.mu.Unlock()
+	_, _ = o.confirmLatest(ctx) // The stop is clean all the same.
 }
 
 // firstFinal returns the first final record that it was given. All records after that one are final too.

@@ -66,6 +66,21 @@ func TestAnIdleShardWritesNothingAndStillNoticesARival(t *testing.T) {
 	}
 }
 
+func TestWhereAllAnswersWaitNoReadFollowsARivalsWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startShard(t)
+		time.Sleep(time.Minute)
+		s.answer(t, func(*catalog.Tx) {})
+		s.mu.Lock()
+		s.record.Data = []byte(recovery.Record{Epoch: "rival", Number: 99}.String())
+		s.mu.Unlock()
+		_, err := Answer(t.Context(), s.owner.Arbiter, s.owner, arbiter.Grant, func(*catalog.Tx) (int, error) { return 0, nil })
+		if err == nil {
+			t.Error("a read was answered")
+		}
+	})
+}
+
 func TestWhatNobodyWaitsForIsShippedInTime(t *testing.T) {
 	hold := func(tx *catalog.Tx) {
 		tx.AllowEarly()
