@@ -126,16 +126,6 @@ func (m *mix) favourLosses(w *world) {
 	m.Weights["rename"] = oneOf(w, 0, 5, 20)
 }
 
-// favourSquashes leaves most snapshots to be squashed and not deleted, and has leaders change often.
-func (m *mix) favourSquashes(w *world) {
-	m.Shards = oneOf(w, 1, 2, 2, 3)
-	m.Actions = 2 + w.rand.IntN(12)
-	m.Span = oneOf[time.Duration](w, 20, 60) * time.Second
-	m.Pace = m.Span / oneOf[time.Duration](w, 16, 32)
-	m.Faults.ShortListing = oneOf(w, 0, 0.3, 0.6)
-	m.Weights = map[string]int{"checkpoint": 3, "failover": oneOf(w, 0, 6), "end": oneOf(w, 0, 2), "restore": 1, "fork": 1, "check": 1}
-}
-
 // distrustStore makes the store give false answers, and often adds a second bucket.
 func (m *mix) distrustStore(w *world) {
 	w.bucket.count = oneOf(w, 1, maxBuckets)
