@@ -22,6 +22,21 @@ Every link gets a new token and hold, even if its old hold is there. The link ma
 
 Holders, tickets, fences and sandboxes' writers come from the newest rows that can be read. They describe machines, and those have not gone back.
 
+## Time and memory
+
+Four shards of synthetic layers, in chains of 20, were salvaged once at each size on a busy shared machine, with all files in memory and without the wait.
+Those layers have no objects and no links, so the listing of the bucket and the new pins are not measured.
+
+| Layers | Seconds | Processor seconds | Peak memory |
+|--:|--:|--:|--:|
+| 2 million | 9.4 | 11.7 | 262 MiB |
+| 8 million | 29.5 | 46.8 | 276 MiB |
+
+## Row formats 3 to 5
+
+Commit 8dea747 stored layers in another format, and a large layer as one object. Converting its rows in place would have left a second layer reader in every host for good, since no key may be written twice.
+So `salvage import` builds each layer again and publishes it in another repository. That changes the IDs, and needs the room twice.
+
 ## Wrong guesses
 
 - The first date was the leader's clock, clamped to the interval that the store's `Date` header allows. In a test with right clocks, a snapshot from just after the chosen time survived.

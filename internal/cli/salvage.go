@@ -73,6 +73,7 @@ Read docs/how-to/salvage.md first.`,
 		}
 		return asker.salvage(cmd, o)
 	})
+	cmd.AddCommand(importCommand())
 	root.AddCommand(cmd)
 }
 
