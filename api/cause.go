@@ -33,6 +33,12 @@ const (
 // InvalidTicket is a cause of InvalidArgument. A ticket or a receipt is not genuine, or is from before a restore.
 const InvalidTicket Cause = "invalid_ticket"
 
+// TurnedAway is a cause of Overloaded. The node is short of CPU, and this try has had no effect.
+const TurnedAway Cause = "turned_away"
+
+// RetryHeader marks the retry of a call that was turned away. The node then serves new calls first.
+const RetryHeader = "Tidemark-Retry"
+
 // Overtaken is a cause of TokenExpired. Another change of the same setting may have been made after this one.
 const Overtaken Cause = "overtaken"
 

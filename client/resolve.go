@@ -19,7 +19,7 @@ type granted interface{ GetHold() *api.Hold }
 
 // grant sends a request for a hold. If the caller gives up first, the request may have been
 // granted, or may still be on its way. So the request is repeated in the background until its
-// answer is final, and the hold is released.
+// answer is final, and the hold is released. That is needless if every try was turned away.
 func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send func(context.Context, *Req) (Resp, error), req *Req) (Resp, error) {
 	var none Resp
 	if err := ctx.Err(); err != nil {
@@ -34,7 +34,14 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 		c.finishPending()
 		return none, err
 	}
-	resp, err := send(ctx, req)
+	traced, mayHaveActed := route.Trace(ctx)
+	resp, err := send(traced, req)
+	isNew := n == nil || n.neverGranted()
+	if api.ReasonOf(err).Retryable() && isNew && !mayHaveActed() {
+		n.end()
+		c.finishPending()
+		return none, err
+	}
 	if api.ReasonOf(err).Retryable() {
 		n.unwanted()
 		go func() {

@@ -35,9 +35,11 @@ const (
 )
 
 // A node is the Router's connection to one node, and what it knows about it. Router.mu guards all
-// fields but url.
+// fields but url and retries.
 type node struct {
-	url    string
+	url     string
+	retries *budget
+
 	rank   uint64
 	client *mux.Client // nil while it is not in use
 	used   time.Time
@@ -58,7 +60,7 @@ type node struct {
 func (r *Router) node(url string) *node {
 	n := r.known[url]
 	if n == nil {
-		n = &node{url: url, rank: rand.Uint64()}
+		n = &node{url: url, rank: rand.Uint64(), retries: newBudget()}
 		r.known[url] = n
 	}
 	return n

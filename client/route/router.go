@@ -71,6 +71,7 @@ type attempt struct {
 
 	request     proto.Message
 	unencodable bool // the request could not be encoded
+	givesWay    bool
 	mismatch    *mismatch
 	relayedTo   string
 	groups      string // as in api.GroupHeader
@@ -91,6 +92,9 @@ func (a *attempt) AnsweredBy(leader, groups string) {
 	a.groups = groups
 }
 
+// GivesWay implements mux.Retry.
+func (a *attempt) GivesWay() bool { return a.givesWay }
+
 // observer is the HTTP client that the generated code uses. It records in each attempt what
 // happened to its request.
 type observer struct{ http *http.Client }
@@ -104,6 +108,9 @@ func (o observer) Do(req *http.Request) (*http.Response, error) {
 	if req.ContentLength == 0 && proto.Size(a.request) > 0 {
 		a.unencodable = true
 		return nil, errors.ErrUnsupported
+	}
+	if a.givesWay {
+		req.Header.Set(api.RetryHeader, "1")
 	}
 	resp, err := o.send(req)
 	if err == nil {
@@ -172,6 +179,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	var failed *node
 	var last error
 	var reconnections int
+	var turned turnedAway
 	timeout := firstTimeout
 	if ctx.Value(abandonedKey{}) != nil {
 		to.lane = to.lane.whenAbandoned()
@@ -179,6 +187,12 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	slot := laneSlot{lane: r.lane(to)}
 	defer slot.leave()
 	for repeated := false; ; repeated = true {
+		if turned.by != nil {
+			slot.leave()
+			if err := turned.by.retries.wait(ctx, r.life); err != nil {
+				return nil, unanswered(err, last)
+			}
+		}
 		if err := slot.take(ctx); err != nil {
 			return nil, unanswered(err, last)
 		}
@@ -187,11 +201,18 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 			return nil, unanswered(err, last)
 		}
 		a.request = any(req).(proto.Message)
+		if !repeated && turned.heldBack(a) {
+			r.end(a, false, false, true)
+			last = errHeldBack
+			continue
+		}
+		a.givesWay = turned.givesWay(a)
 		resp, err := send(a.client, a, req)
 		if deposed := r.learnGroups(a); deposed {
 			err = fmt.Errorf("%s: %w", a.node.url, errEarlierGroup)
 			a.relayedTo = ""
 		}
+		turned.note(a, err)
 		cut := context.Cause(a)
 		refused := refusal(err, a.unencodable)
 		a.mismatch, _ = errors.AsType[*mismatch](err)
@@ -223,6 +244,10 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		}
 		if cut == errOverdue {
 			timeout *= 2
+		}
+		if turned.by != nil {
+			failed = nil
+			continue
 		}
 		// An overloaded leader is still the leader, so retrying through another node would only add
 		// work. The call also keeps its slot in the lane. Otherwise newer calls would overtake it

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -56,7 +57,7 @@ type Options struct {
 
 	// Configure may change the configuration of Nodes()[i] before it is written.
 	Configure func(i int, c *config.Node)
-	// NodeCores, if set, lists the cores on which the nodes run, as taskset takes them.
+	// NodeCores, if set, lists the cores on which the nodes run, as taskset takes them. Slashes separate the lists of single nodes.
 	NodeCores string
 	// SaveNode, if set, writes a node's configuration file in place of config.Node.Save.
 	SaveNode func(c config.Node, path string) error
@@ -241,7 +242,8 @@ func (c *Cluster) configureNode(i int, join []string) error {
 		p.Command[0] = c.options.NodeBinary(settings)
 	}
 	if c.options.NodeCores != "" {
-		p.Command = append([]string{"taskset", "--cpu-list", c.options.NodeCores}, p.Command...)
+		lists := strings.Split(c.options.NodeCores, "/")
+		p.Command = append([]string{"taskset", "--cpu-list", lists[i%len(lists)]}, p.Command...)
 	}
 	if c.options.SaveNode != nil {
 		return c.options.SaveNode(settings, p.Config)

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/server/auth"
 	"github.com/tidemark/tidemark/internal/server/console"
 	"github.com/tidemark/tidemark/internal/server/status"
+	"github.com/tidemark/tidemark/internal/transport/door"
 	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
@@ -25,12 +26,13 @@ import (
 func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *auth.Guard, problems *health.Registry) {
 	registry := prometheus.NewRegistry()
 	admitter := newAdmitter()
+	entrance := door.New()
 	r.guard = guard
 	r.observer = &status.Observer{Cluster: calls{Router: r}, Engine: r.engine, URL: r.config.URL, Health: problems, Latency: admitter.latency, Ask: r.describe}
 	if r.config.Engine == config.EngineRaft {
 		r.observer.Copies = min(r.config.Replicas, len(r.config.Founders))
 	}
-	registry.MustRegister(r.observer.Metrics(r.leads), admitter.latency, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(r.observer.Metrics(r.leads), admitter.latency, doorMetric(entrance), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	services := calls{Router: r, inbound: true}
 	options := connect.WithHandlerOptions(
@@ -42,8 +44,11 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 			return api.Errorf(api.Unavailable, "%v", panics.Error(call.Procedure, value))
 		}),
 	)
-	mount := func(prefix string, service http.Handler) { serveMux.Handle(prefix, validate(service)) }
+	mount := func(prefix string, service http.Handler) {
+		serveMux.Handle(prefix, throughDoor(entrance, validate(service)))
+	}
 	muxConns := mux.NewHandler(services, admitter.admit)
+	muxConns.Door = entrance
 	if guard == nil {
 		serveMux.Handle("GET "+mux.Path, muxConns)
 	} else {

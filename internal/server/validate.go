@@ -23,22 +23,26 @@ const maxRequest = 1 << 20
 // big or is bad JSON. Connect would refuse those too, but with no reason, and would report one that
 // is too big as overload.
 func validate(next http.Handler) http.Handler {
-	errors := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		call := &meteredCall{ResponseWriter: w, account: limit.AccountOf(req.Context()), procedure: req.URL.Path}
 		defer call.release()
 		message, err := call.admit(req)
 		if err != nil {
 			call.release()
-			// Read the rest of the body. Otherwise a client that is still sending would see a
-			// broken connection instead of the reason.
-			_, _ = io.CopyN(io.Discard, req.Body, maxRequest)
-			_ = errors.Write(w, req, err) // the client has gone
+			refuse(w, req, err)
 			return
 		}
 		req.Body = io.NopCloser(bytes.NewReader(message))
 		next.ServeHTTP(call, req)
 	})
+}
+
+var errorWriter = connect.NewErrorWriter()
+
+// refuse reads the rest of the body first. Otherwise a client that is still sending would see a broken connection instead of the reason.
+func refuse(w http.ResponseWriter, req *http.Request, err error) {
+	_, _ = io.CopyN(io.Discard, req.Body, maxRequest)
+	_ = errorWriter.Write(w, req, err) // the client has gone
 }
 
 // A meteredCall remembers what one call has taken from its caller's account.

@@ -11,12 +11,20 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
+// A node is saturated for this long after it has used this share of its cores.
+const (
+	saturatedFor   = 3 * time.Second
+	saturatedShare = 0.9
+)
+
 // measureSpeed keeps the node's cluster.Speed up to date until ctx ends.
 func (e *Engine) measureSpeed(ctx context.Context) {
 	ticker := time.NewTicker(delay.Period)
 	defer ticker.Stop()
 	var history cluster.SpeedHistory
 	var last cluster.Speed
+	var saturatedUntil time.Time
+	cpu := delay.NewCPUMeter()
 	for {
 		select {
 		case <-ticker.C:
@@ -25,7 +33,12 @@ func (e *Engine) measureSpeed(ctx context.Context) {
 		}
 		now := time.Now()
 		view := e.peers.View()
-		speed := history.Observe(now, view, e.self.URL, e.measure(now, view, last))
+		if cpu.Read(now) >= saturatedShare {
+			saturatedUntil = now.Add(saturatedFor)
+		}
+		measured := e.measure(now, view, last)
+		measured.Saturated = now.Before(saturatedUntil)
+		speed := history.Observe(now, view, e.self.URL, measured)
 		e.mu.Lock()
 		e.speed = speed
 		e.mu.Unlock()

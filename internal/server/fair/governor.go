@@ -2,11 +2,10 @@ package fair
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/delay"
 )
 
 const (
@@ -66,17 +65,10 @@ func (g *Governor) weigh(caller string, cost int) int {
 
 // Run watches the scheduler until ctx ends.
 func (g *Governor) Run(ctx context.Context) {
-	for {
+	for ctx.Err() == nil {
 		var worst time.Duration
 		for range probesPerStep {
-			due := time.Now().Add(probeEvery)
-			if !clock.Sleep(ctx, probeEvery) {
-				return
-			}
-			// A goroutine that a timer wakes goes to the front of the run queue. Yield, to measure
-			// the wait from the back.
-			runtime.Gosched()
-			worst = max(worst, time.Since(due))
+			worst = max(worst, delay.ForACore(time.Now().Add(probeEvery)))
 		}
 		g.step(worst > congestedAbove)
 	}

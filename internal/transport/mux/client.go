@@ -128,6 +128,12 @@ type Listener interface {
 	AnsweredBy(leader, groups string)
 }
 
+// A Retry is the context of a call that the same node may have turned away before.
+type Retry interface {
+	// GivesWay reports whether the node should serve new calls first.
+	GivesWay() bool
+}
+
 func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req, plain func(context.Context, *Req) (*Reply, error)) (*Reply, error) {
 	t := c.current.Load()
 	if t == nil {
@@ -158,6 +164,9 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
+	}
+	if retry, ok := ctx.(Retry); ok && retry.GivesWay() {
+		method |= retryFlag
 	}
 	number, answer := t.expect()
 	err := t.send(number, method, nil, any(req).(proto.Message))

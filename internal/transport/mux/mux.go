@@ -53,6 +53,9 @@ const (
 	methods
 )
 
+// retryFlag is added to the method, as api.RetryHeader is to an HTTP request. Only a node that knows it turns calls away.
+const retryFlag byte = 0x80
+
 // In a frame from the node, the kind is one of these outcomes. The payload has the length of the
 // call's route in two bytes, then that route (see Wrapper), and then the reply or an
 // error's message.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/transport/door"
 	"github.com/tidemark/tidemark/internal/transport/limit"
 )
 
@@ -31,6 +32,9 @@ type Wrapper func(ctx context.Context, procedure string, header http.Header, cal
 // A Handler accepts mux connections. Closing an http.Server does not end them; ending
 // its BaseContext does.
 type Handler struct {
+	// Door may turn calls away. Set it before the handler is used.
+	Door *door.Door
+
 	wrap    Wrapper
 	allow   Allow
 	check   Check
@@ -53,7 +57,7 @@ func allowAll(string, int) (done func(error), err error) { return func(error) {}
 
 // Checking returns a handler like h, whose calls must pass allow and check.
 func (h *Handler) Checking(allow Allow, check Check) *Handler {
-	return &Handler{wrap: h.wrap, allow: allow, check: check, methods: h.methods, idle: h.idle}
+	return &Handler{Door: h.Door, wrap: h.wrap, allow: allow, check: check, methods: h.methods, idle: h.idle}
 }
 
 type method struct {
@@ -157,7 +161,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 type session struct {
 	*Handler
 	*framedConn
-	header http.Header
+	header   http.Header
+	fromNode bool
 	// paidFrames is how many more pings or abandons are free. Only the goroutine that reads uses
 	// it.
 	paidFrames int
@@ -173,14 +178,15 @@ type job struct {
 	frame
 	session  *session
 	ctx      context.Context
+	pass     door.Pass
 	reserved int         // in the caller's account
 	ended    func(error) // from Allow
 	paced    bool        // it goes through the session's backlog
 }
 
 func (h *Handler) newSession(l *framedConn, header http.Header) *session {
-	s := &session{Handler: h, framedConn: l, header: header, running: map[uint32]context.CancelFunc{}}
-	if header.Get(FromHeader) == "" {
+	s := &session{Handler: h, framedConn: l, header: header, fromNode: header.Get(FromHeader) != "", running: map[uint32]context.CancelFunc{}}
+	if !s.fromNode {
 		s.backlog = newBacklog(time.Now())
 	}
 	return s
@@ -212,6 +218,8 @@ func (s *session) receive() error {
 		stalled := time.AfterFunc(stallTimeout, func() { s.end(errStalled) })
 		defer stalled.Stop()
 	}
+	isRetry := f.kind&retryFlag != 0
+	f.kind &^= retryFlag
 	switch {
 	case f.kind >= methods:
 		return errors.ErrUnsupported
@@ -220,7 +228,7 @@ func (s *session) receive() error {
 	case f.kind == abandon:
 		s.abandon(f.call)
 	default:
-		return s.receiveCall(f, size)
+		return s.receiveCall(f, size, isRetry)
 	}
 	if err != nil {
 		return err
@@ -250,13 +258,14 @@ func (s *session) abandon(call uint32) {
 
 // receiveCall reads a call's request and starts the call. If the call is refused, it skips the
 // request, so that it costs no memory.
-func (s *session) receiveCall(f frame, size int) error {
+func (s *session) receiveCall(f frame, size int, isRetry bool) error {
 	procedure := s.methods[f.kind].procedure
 	reserved := limit.CallCost(procedure) + size
 	ended, refusal := s.allow(procedure, size)
 	s.paidFrames = min(s.paidFrames+1, maxPaidFrames)
+	var pass door.Pass
 	if refusal == nil {
-		refusal = s.account.ReserveFor(procedure, reserved)
+		pass, refusal = s.admit(procedure, isRetry, reserved)
 	}
 	if refusal != nil {
 		ended(refusal)
@@ -267,12 +276,26 @@ func (s *session) receiveCall(f frame, size int) error {
 	var err error
 	f.payload, err = s.readPayload(size)
 	if err == nil {
-		err = s.dispatch(job{frame: f, session: s, reserved: reserved, ended: ended})
+		err = s.dispatch(job{frame: f, session: s, reserved: reserved, pass: pass, ended: ended})
 	}
 	if err != nil {
 		s.account.Release(reserved)
+		pass.Leave()
 	}
 	return err
+}
+
+// admit takes a call through the door, and reserves its memory.
+func (s *session) admit(procedure string, isRetry bool, bytes int) (door.Pass, error) {
+	pass, err := s.Door.Enter(door.Call{Procedure: procedure, IsRetry: isRetry, FromNode: s.fromNode})
+	if err != nil {
+		return pass, err
+	}
+	err = s.account.ReserveFor(procedure, bytes)
+	if err != nil {
+		pass.Leave()
+	}
+	return pass, err
 }
 
 // refuse answers a call with an error, and does not wait for the connection.
@@ -349,6 +372,7 @@ func (s *session) run(j job) (reply proto.Message, route string, err error) {
 
 func (s *session) finish(j job) {
 	j.done()
+	j.pass.Leave()
 	s.account.Release(j.reserved)
 	s.calls.Lock()
 	defer s.calls.Unlock()

@@ -2,6 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { RetryBudget } from "./budget.js";
 import { encode } from "./codec.js";
 import type { Endpoint, Reply } from "./endpoint.js";
 import { ConfigurationError, hasReason, TidemarkError } from "./errors.js";
@@ -51,6 +52,7 @@ export class Transport {
   readonly #limits: Limits;
   readonly #inFlight: Semaphore;
   readonly #groups = new Groups();
+  readonly #budget = new RetryBudget();
   #preferred: number;
   #hasAnswered = false;
 
@@ -95,6 +97,7 @@ export class Transport {
       try {
         const reply = await this.#try(endpoint, procedure, body, Math.min(tryTimeoutMs, deadline - performance.now()), signal);
         this.#preferred = at;
+        this.#budget.noteAnswer(failures.size > 0);
         return reply;
       } catch (error) {
         signal?.throwIfAborted();
@@ -111,10 +114,12 @@ export class Transport {
       at = (at + 1) % this.#endpoints.length;
       this.#preferred = at;
       // Another node may do better at once, unless the cluster itself has asked for a pause.
-      if (failures.size === this.#endpoints.length || hasReason(failure, "unavailable", "overloaded")) {
+      let mustPause = failures.size === this.#endpoints.length || hasReason(failure, "unavailable", "overloaded");
+      while (mustPause && performance.now() < deadline) {
         const waitMs = Math.max(Math.min((pauseMs * (1 + Math.random())) / 2, deadline - performance.now()), 0);
         await sleep(waitMs, undefined, { signal }).catch(() => signal?.throwIfAborted());
         pauseMs = Math.min(pauseMs * 1.5, longestPauseMs);
+        mustPause = hasReason(failure, "overloaded") && !this.#budget.take();
       }
       if (performance.now() >= Math.min(deadline, lastReached + this.#limits.maxAbsenceMs)) {
         const reason = hasReason(failure, "overloaded") ? "overloaded" : "unavailable";

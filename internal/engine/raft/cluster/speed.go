@@ -44,6 +44,9 @@ type Speed struct {
 	// Own is how much longer its commits take than its quickest follower takes to acknowledge them.
 	Own time.Duration `json:",omitempty"`
 
+	// Saturated says that the node's own work has lately kept all its cores busy.
+	Saturated bool `json:",omitempty"`
+
 	// Delay is what the node adds to a commit, by Own or by the others' Acks.
 	Delay       time.Duration `json:",omitempty"`
 	Slow        bool          `json:",omitempty"`
@@ -64,7 +67,7 @@ type SpeedHistory struct {
 	doubtedSince time.Time // when it became late with no overload to explain that
 }
 
-// Observe completes the Speed of the node self, whose Acks, Own and Stays are given.
+// Observe completes the Speed of the node self, whose Acks, Own, Saturated and Stays are given.
 func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Speed) Speed {
 	acks := v.ackDelay(self)
 	if acks == 0 {
@@ -89,6 +92,10 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 	// Overload is no excuse for a node with only one shard, because balancing cannot take any of
 	// its load away.
 	excused := h.overloaded(now, share) && v.leadsInUse(self) > 1
+	// But work that fills one node's cores would fill the next one's too.
+	if measured.Saturated && now.Sub(h.lateSince) < longestExcuse {
+		excused = true
+	}
 	if excused || !late {
 		h.doubtedSince = now
 	}
@@ -204,6 +211,9 @@ func (s Speed) outpaces(other Speed) bool {
 
 // mayRelieve reports whether a node may be given another's shard for the sake of balance.
 func (s Speed) mayRelieve(other Speed) bool {
+	if s.Saturated {
+		return false
+	}
 	return s.outpaces(other) || !s.OnProbation && s.Delay <= max(other.Delay, noticeableDelay)
 }
 

@@ -35,6 +35,7 @@ func TestLeadersGoBySpeed(t *testing.T) {
 		{"unless the other is far worse", "ab:10 ab:10 c:10", Speed{Delay: 9 * ms}, recovered, Speed{Delay: 9 * ms}, "bac"},
 		{"nothing moves while nobody waits", "ab:10 ab:10 ab:10 ab:10 b:10 b:5 c:25", quick, quick, quick, "aaaabbc"},
 		{"and something does when callers wait", "ab:10 ab:10 ab:10 ab:10 b:10 b:5 c:25", waited, quick, quick, "baaabbc"},
+		{"but no saturated one", "ab:10 ab:10 c:10", quick, Speed{Saturated: true}, quick, "aac"},
 		{"a nearly unused node is put to work", "ab:10 ab:10 c:10", quick, quick, quick, "bac"},
 	} {
 		v := seated(strings.Fields(test.shards)...)
@@ -112,6 +113,20 @@ func TestProbationDoubles(t *testing.T) {
 		}
 		if got := now.Sub(began); got != want {
 			t.Errorf("the probation took %v, want %v", got, want)
+		}
+	}
+}
+
+func TestANodeThatItsOwnShardSaturatesIsNotSlowAtFirst(t *testing.T) {
+	v := seated("ab:20", "ba:10")
+	v.setSpeed("b", Speed{Delay: 2 * ms})
+	var history SpeedHistory
+	began := time.Now()
+	history.Observe(began, v, "a", Speed{})
+	for passed := time.Second; passed <= longestExcuse; passed += time.Second {
+		slow := history.Observe(began.Add(passed), v, "a", Speed{Own: 50 * ms, Saturated: true}).Slow
+		if slow != (passed == longestExcuse) {
+			t.Fatalf("after %v, slow is %v", passed, slow)
 		}
 	}
 }

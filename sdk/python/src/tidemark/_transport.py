@@ -13,6 +13,7 @@ import weakref
 from collections.abc import Sequence
 
 from . import _codec, messages
+from ._budget import RetryBudget
 from ._codec import Message
 from ._endpoint import Endpoint, Unreachable
 from ._failure import ConfigurationError, TidemarkError, error_for
@@ -55,6 +56,7 @@ class Transport:
         self._has_answered = False
         self._max_in_flight = max_in_flight
         self._in_flight = threading.Semaphore(max_in_flight)
+        self._budget = RetryBudget()
         _transports.add(self)
 
     def call(self, procedure: str, request: object, reply: type[Message], timeout: float | None) -> Message:
@@ -73,6 +75,7 @@ class Transport:
 
     def reset_after_fork(self) -> None:
         self._in_flight = threading.Semaphore(self._max_in_flight)
+        self._budget = RetryBudget()
         for endpoint in self._endpoints:
             endpoint.reset_after_fork()
 
@@ -91,6 +94,7 @@ class Transport:
             try:
                 reply = self._try(endpoint, procedure, body, min(try_timeout, _time_until(deadline)))
                 self._preferred = at
+                self._budget.note_answer(was_retry=bool(failures))
                 return reply
             except (UnavailableError, OverloadedError, ConfigurationError, OSError, http.client.HTTPException) as error:
                 failure = error
@@ -108,9 +112,11 @@ class Transport:
             at = (at + 1) % len(self._endpoints)
             self._preferred = at
             # Another node may do better at once, unless the cluster itself has asked for a pause.
-            if len(failures) == len(self._endpoints) or isinstance(failure, (UnavailableError, OverloadedError)):
+            must_pause = len(failures) == len(self._endpoints) or isinstance(failure, (UnavailableError, OverloadedError))
+            while must_pause and time.monotonic() < deadline:
                 time.sleep(min(random.uniform(pause / 2, pause), _time_until(deadline)))
                 pause = min(pause * 1.5, _LONGEST_PAUSE)
+                must_pause = isinstance(failure, OverloadedError) and not self._budget.take()
             if time.monotonic() >= min(deadline, last_reached + self._max_absence):
                 reason = "overloaded" if isinstance(failure, OverloadedError) else "unavailable"
                 raise error_for(reason, f"{reason}: gave up without an answer; {endpoint.name} last said: {failure}") from failure

@@ -1,0 +1,32 @@
+package delay
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// A CPUMeter measures how much this process uses of the cores that it had at first.
+type CPUMeter struct {
+	cores int
+	read  time.Time
+	used  time.Duration
+}
+
+// NewCPUMeter starts to measure.
+func NewCPUMeter() *CPUMeter {
+	m := &CPUMeter{cores: runtime.GOMAXPROCS(0)}
+	m.Read(time.Now())
+	return m
+}
+
+// Read returns the share that was used since the last Read.
+func (m *CPUMeter) Read(now time.Time) float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for invalid arguments
+	used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	share := (used - m.used).Seconds() / now.Sub(m.read).Seconds() / float64(m.cores)
+	m.read = now
+	m.used = used
+	return share
+}
