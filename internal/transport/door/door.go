@@ -19,7 +19,7 @@ const (
 	// exempt calls are few, or come from calls that were admitted, or must get through an overload.
 	exempt rank = 0
 	// retried calls were turned away before. They get what room is left, so that a backlog delays no new caller.
-	retried rank = 128
+	retried rank = 64
 	// beginning calls lead to more calls.
 	beginning rank = 256
 	// finishing calls end what an admitted call has begun.
