@@ -43,6 +43,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [Volumes after a restore, and after a reboot](volumes-after-a-restore.md)
 - [Keeping one outage from becoming another](outages.md)
 - [Pacing the calls that need the store](pacing-calls-to-the-store.md)
+- [Overload](overload.md)
 
 ## Replication
 
