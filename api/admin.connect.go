@@ -66,8 +66,6 @@ const (
 	AdminServiceBackUpShardProcedure = "/tidemark.v1.AdminService/BackUpShard"
 	// AdminServiceSettleProcedure is the fully-qualified name of the AdminService's Settle RPC.
 	AdminServiceSettleProcedure = "/tidemark.v1.AdminService/Settle"
-	// AdminServiceTakeOverProcedure is the fully-qualified name of the AdminService's TakeOver RPC.
-	AdminServiceTakeOverProcedure = "/tidemark.v1.AdminService/TakeOver"
 	// AdminServiceAcceptLossProcedure is the fully-qualified name of the AdminService's AcceptLoss RPC.
 	AdminServiceAcceptLossProcedure = "/tidemark.v1.AdminService/AcceptLoss"
 	// AdminServiceLoadFillerProcedure is the fully-qualified name of the AdminService's LoadFiller RPC.
@@ -88,7 +86,6 @@ type AdminServiceClient interface {
 	SetNodeDuty(context.Context, *SetNodeDutyRequest) (*SetNodeDutyResponse, error)
 	BackUpShard(context.Context, *BackUpShardRequest) (*BackUpShardResponse, error)
 	Settle(context.Context, *SettleRequest) (*SettleResponse, error)
-	TakeOver(context.Context, *TakeOverRequest) (*TakeOverResponse, error)
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error)
 }
@@ -176,12 +173,6 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Settle")),
 			connect.WithClientOptions(opts...),
 		),
-		takeOver: connect.NewClient[TakeOverRequest, TakeOverResponse](
-			httpClient,
-			baseURL+AdminServiceTakeOverProcedure,
-			connect.WithSchema(adminServiceMethods.ByName("TakeOver")),
-			connect.WithClientOptions(opts...),
-		),
 		acceptLoss: connect.NewClient[AcceptLossRequest, AcceptLossResponse](
 			httpClient,
 			baseURL+AdminServiceAcceptLossProcedure,
@@ -211,7 +202,6 @@ type adminServiceClient struct {
 	setNodeDuty     *connect.Client[SetNodeDutyRequest, SetNodeDutyResponse]
 	backUpShard     *connect.Client[BackUpShardRequest, BackUpShardResponse]
 	settle          *connect.Client[SettleRequest, SettleResponse]
-	takeOver        *connect.Client[TakeOverRequest, TakeOverResponse]
 	acceptLoss      *connect.Client[AcceptLossRequest, AcceptLossResponse]
 	loadFiller      *connect.Client[LoadFillerRequest, LoadFillerResponse]
 }
@@ -324,15 +314,6 @@ func (c *adminServiceClient) Settle(ctx context.Context, req *SettleRequest) (*S
 	return nil, err
 }
 
-// TakeOver calls tidemark.v1.AdminService.TakeOver.
-func (c *adminServiceClient) TakeOver(ctx context.Context, req *TakeOverRequest) (*TakeOverResponse, error) {
-	response, err := c.takeOver.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // AcceptLoss calls tidemark.v1.AdminService.AcceptLoss.
 func (c *adminServiceClient) AcceptLoss(ctx context.Context, req *AcceptLossRequest) (*AcceptLossResponse, error) {
 	response, err := c.acceptLoss.CallUnary(ctx, connect.NewRequest(req))
@@ -365,7 +346,6 @@ type AdminServiceHandler interface {
 	SetNodeDuty(context.Context, *SetNodeDutyRequest) (*SetNodeDutyResponse, error)
 	BackUpShard(context.Context, *BackUpShardRequest) (*BackUpShardResponse, error)
 	Settle(context.Context, *SettleRequest) (*SettleResponse, error)
-	TakeOver(context.Context, *TakeOverRequest) (*TakeOverResponse, error)
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
 	LoadFiller(context.Context, *LoadFillerRequest) (*LoadFillerResponse, error)
 }
@@ -449,12 +429,6 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Settle")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceTakeOverHandler := connect.NewUnaryHandlerSimple(
-		AdminServiceTakeOverProcedure,
-		svc.TakeOver,
-		connect.WithSchema(adminServiceMethods.ByName("TakeOver")),
-		connect.WithHandlerOptions(opts...),
-	)
 	adminServiceAcceptLossHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceAcceptLossProcedure,
 		svc.AcceptLoss,
@@ -493,8 +467,6 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceBackUpShardHandler.ServeHTTP(w, r)
 		case AdminServiceSettleProcedure:
 			adminServiceSettleHandler.ServeHTTP(w, r)
-		case AdminServiceTakeOverProcedure:
-			adminServiceTakeOverHandler.ServeHTTP(w, r)
 		case AdminServiceAcceptLossProcedure:
 			adminServiceAcceptLossHandler.ServeHTTP(w, r)
 		case AdminServiceLoadFillerProcedure:
@@ -554,10 +526,6 @@ func (UnimplementedAdminServiceHandler) BackUpShard(context.Context, *BackUpShar
 
 func (UnimplementedAdminServiceHandler) Settle(context.Context, *SettleRequest) (*SettleResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.Settle is not implemented"))
-}
-
-func (UnimplementedAdminServiceHandler) TakeOver(context.Context, *TakeOverRequest) (*TakeOverResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AdminService.TakeOver is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {

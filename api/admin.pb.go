@@ -23,6 +23,131 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ShardMode int32
+
+const (
+	ShardMode_SHARD_MODE_UNSPECIFIED ShardMode = 0
+	ShardMode_SHARD_MODE_STARTING    ShardMode = 1 // it answers nothing until it has written to the bucket
+	ShardMode_SHARD_MODE_SERVING     ShardMode = 2
+	ShardMode_SHARD_MODE_DOUBTING    ShardMode = 3 // it serves, and keeps the layers from before an unclean stop until lost holds are restored
+	ShardMode_SHARD_MODE_STOPPING    ShardMode = 4
+	ShardMode_SHARD_MODE_SUPERSEDED  ShardMode = 5 // another history owns the bucket; it answers nothing until it is recovered
+	ShardMode_SHARD_MODE_STRANDED    ShardMode = 6 // it was upgraded in the middle of a recovery; it answers nothing until it is salvaged
+)
+
+// Enum value maps for ShardMode.
+var (
+	ShardMode_name = map[int32]string{
+		0: "SHARD_MODE_UNSPECIFIED",
+		1: "SHARD_MODE_STARTING",
+		2: "SHARD_MODE_SERVING",
+		3: "SHARD_MODE_DOUBTING",
+		4: "SHARD_MODE_STOPPING",
+		5: "SHARD_MODE_SUPERSEDED",
+		6: "SHARD_MODE_STRANDED",
+	}
+	ShardMode_value = map[string]int32{
+		"SHARD_MODE_UNSPECIFIED": 0,
+		"SHARD_MODE_STARTING":    1,
+		"SHARD_MODE_SERVING":     2,
+		"SHARD_MODE_DOUBTING":    3,
+		"SHARD_MODE_STOPPING":    4,
+		"SHARD_MODE_SUPERSEDED":  5,
+		"SHARD_MODE_STRANDED":    6,
+	}
+)
+
+func (x ShardMode) Enum() *ShardMode {
+	p := new(ShardMode)
+	*p = x
+	return p
+}
+
+func (x ShardMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ShardMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (ShardMode) Type() protoreflect.EnumType {
+	return &file_admin_proto_enumTypes[0]
+}
+
+func (x ShardMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ShardMode.Descriptor instead.
+func (ShardMode) EnumDescriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{0}
+}
+
+type PauseReason int32
+
+const (
+	PauseReason_PAUSE_REASON_UNSPECIFIED     PauseReason = 0
+	PauseReason_PAUSE_REASON_OPERATOR        PauseReason = 1
+	PauseReason_PAUSE_REASON_ALARM           PauseReason = 2 // rows contradict each other, or replicas differ
+	PauseReason_PAUSE_REASON_MISSING_LAYERS  PauseReason = 3
+	PauseReason_PAUSE_REASON_SALVAGE         PauseReason = 4
+	PauseReason_PAUSE_REASON_ACCEPTED_LOSS   PauseReason = 5
+	PauseReason_PAUSE_REASON_UNCLEAN_UPGRADE PauseReason = 6 // the earlier version had an unclean stop
+	PauseReason_PAUSE_REASON_MODE            PauseReason = 7 // the shard is superseded or stranded
+)
+
+// Enum value maps for PauseReason.
+var (
+	PauseReason_name = map[int32]string{
+		0: "PAUSE_REASON_UNSPECIFIED",
+		1: "PAUSE_REASON_OPERATOR",
+		2: "PAUSE_REASON_ALARM",
+		3: "PAUSE_REASON_MISSING_LAYERS",
+		4: "PAUSE_REASON_SALVAGE",
+		5: "PAUSE_REASON_ACCEPTED_LOSS",
+		6: "PAUSE_REASON_UNCLEAN_UPGRADE",
+		7: "PAUSE_REASON_MODE",
+	}
+	PauseReason_value = map[string]int32{
+		"PAUSE_REASON_UNSPECIFIED":     0,
+		"PAUSE_REASON_OPERATOR":        1,
+		"PAUSE_REASON_ALARM":           2,
+		"PAUSE_REASON_MISSING_LAYERS":  3,
+		"PAUSE_REASON_SALVAGE":         4,
+		"PAUSE_REASON_ACCEPTED_LOSS":   5,
+		"PAUSE_REASON_UNCLEAN_UPGRADE": 6,
+		"PAUSE_REASON_MODE":            7,
+	}
+)
+
+func (x PauseReason) Enum() *PauseReason {
+	p := new(PauseReason)
+	*p = x
+	return p
+}
+
+func (x PauseReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PauseReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_admin_proto_enumTypes[1].Descriptor()
+}
+
+func (PauseReason) Type() protoreflect.EnumType {
+	return &file_admin_proto_enumTypes[1]
+}
+
+func (x PauseReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PauseReason.Descriptor instead.
+func (PauseReason) EnumDescriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
 type OwnershipState int32
 
 const (
@@ -72,11 +197,11 @@ func (x OwnershipState) String() string {
 }
 
 func (OwnershipState) Descriptor() protoreflect.EnumDescriptor {
-	return file_admin_proto_enumTypes[0].Descriptor()
+	return file_admin_proto_enumTypes[2].Descriptor()
 }
 
 func (OwnershipState) Type() protoreflect.EnumType {
-	return &file_admin_proto_enumTypes[0]
+	return &file_admin_proto_enumTypes[2]
 }
 
 func (x OwnershipState) Number() protoreflect.EnumNumber {
@@ -85,7 +210,7 @@ func (x OwnershipState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OwnershipState.Descriptor instead.
 func (OwnershipState) EnumDescriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{0}
+	return file_admin_proto_rawDescGZIP(), []int{2}
 }
 
 type Duty int32
@@ -124,11 +249,11 @@ func (x Duty) String() string {
 }
 
 func (Duty) Descriptor() protoreflect.EnumDescriptor {
-	return file_admin_proto_enumTypes[1].Descriptor()
+	return file_admin_proto_enumTypes[3].Descriptor()
 }
 
 func (Duty) Type() protoreflect.EnumType {
-	return &file_admin_proto_enumTypes[1]
+	return &file_admin_proto_enumTypes[3]
 }
 
 func (x Duty) Number() protoreflect.EnumNumber {
@@ -137,7 +262,7 @@ func (x Duty) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Duty.Descriptor instead.
 func (Duty) EnumDescriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{3}
 }
 
 // Stops condemning and deleting until ResumeCollector, across failovers. A batch of DELETEs
@@ -233,15 +358,13 @@ func (*PauseCollectorResponse) Descriptor() ([]byte, []int) {
 type ResumeCollectorRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Must be set after a restore. It confirms that layers which the backup does not know may now be
-	// deleted.
+	// Must be set after a salvage. It confirms that the layers which only lost holds and snapshots kept may now be deleted.
 	Restored bool `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Must be set if both an alarm and an operator have paused the collector. `restored` implies it.
 	Alarm bool `protobuf:"varint,50,opt,name=alarm,proto3" json:"alarm,omitempty"`
-	// Ends only the pause that follows an unclean stop, and no other pause or alarm. It confirms that
-	// the shard's disks were not rolled back.
+	// Confirms that no caller without a ticket still needs a hold that an unclean stop has lost. It ends no other pause or alarm.
 	UncleanStop bool `protobuf:"varint,51,opt,name=unclean_stop,json=uncleanStop,proto3" json:"unclean_stop,omitempty"`
-	// Ends a recovery although agents report volumes at risk. Those may lose all their data.
+	// Resumes after a salvage or an accepted loss, although agents report volumes at risk. Those may lose all their data.
 	AbandonVolumes bool `protobuf:"varint,52,opt,name=abandon_volumes,json=abandonVolumes,proto3" json:"abandon_volumes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -411,12 +534,14 @@ type GetCollectorResponse struct {
 	HorizonUnixMs     int64                  `protobuf:"varint,15,opt,name=horizon_unix_ms,json=horizonUnixMs,proto3" json:"horizon_unix_ms,omitempty"`
 	// The longest time for which any garbage has been waiting to be condemned, to be deleted, or for
 	// another shard.
-	OldestGarbageMs  int64      `protobuf:"varint,16,opt,name=oldest_garbage_ms,json=oldestGarbageMs,proto3" json:"oldest_garbage_ms,omitempty"`
-	Problems         []*Problem `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"` // of the shard
-	Ownership        *Ownership `protobuf:"bytes,20,opt,name=ownership,proto3" json:"ownership,omitempty"`
-	Losses           *Losses    `protobuf:"bytes,21,opt,name=losses,proto3" json:"losses,omitempty"`
-	ExpiredSnapshots int64      `protobuf:"varint,40,opt,name=expired_snapshots,json=expiredSnapshots,proto3" json:"expired_snapshots,omitempty"` // that retention has deleted, since the shard was made
-	UncleanStop      bool       `protobuf:"varint,41,opt,name=unclean_stop,json=uncleanStop,proto3" json:"unclean_stop,omitempty"`                // an unclean stop is among the reasons for the pause
+	OldestGarbageMs  int64         `protobuf:"varint,16,opt,name=oldest_garbage_ms,json=oldestGarbageMs,proto3" json:"oldest_garbage_ms,omitempty"`
+	Problems         []*Problem    `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"` // of the shard
+	Ownership        *Ownership    `protobuf:"bytes,20,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	Losses           *Losses       `protobuf:"bytes,21,opt,name=losses,proto3" json:"losses,omitempty"`
+	ExpiredSnapshots int64         `protobuf:"varint,40,opt,name=expired_snapshots,json=expiredSnapshots,proto3" json:"expired_snapshots,omitempty"` // that retention has deleted, since the shard was made
+	UncleanStop      bool          `protobuf:"varint,41,opt,name=unclean_stop,json=uncleanStop,proto3" json:"unclean_stop,omitempty"`                // deletion waits for ResumeCollector with `unclean_stop`
+	Mode             ShardMode     `protobuf:"varint,120,opt,name=mode,proto3,enum=tidemark.v1.ShardMode" json:"mode,omitempty"`
+	PauseReasons     []PauseReason `protobuf:"varint,121,rep,packed,name=pause_reasons,json=pauseReasons,proto3,enum=tidemark.v1.PauseReason" json:"pause_reasons,omitempty"` // what `paused` says in words
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -596,6 +721,20 @@ func (x *GetCollectorResponse) GetUncleanStop() bool {
 		return x.UncleanStop
 	}
 	return false
+}
+
+func (x *GetCollectorResponse) GetMode() ShardMode {
+	if x != nil {
+		return x.Mode
+	}
+	return ShardMode_SHARD_MODE_UNSPECIFIED
+}
+
+func (x *GetCollectorResponse) GetPauseReasons() []PauseReason {
+	if x != nil {
+		return x.PauseReasons
+	}
+	return nil
 }
 
 // Whether this history of a shard owns the bucket.
@@ -810,96 +949,6 @@ func (x *LogStatus) GetPutBytes() int64 {
 	return 0
 }
 
-// Lets a shard replace ownership records that are foreign, missing or stale. It then recovers, as
-// after a forced start. It changes nothing on a shard that needs no takeover.
-type TakeOverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Records       []string               `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"` // exactly as the shard last showed them
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TakeOverRequest) Reset() {
-	*x = TakeOverRequest{}
-	mi := &file_admin_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TakeOverRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TakeOverRequest) ProtoMessage() {}
-
-func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TakeOverRequest.ProtoReflect.Descriptor instead.
-func (*TakeOverRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *TakeOverRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *TakeOverRequest) GetRecords() []string {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
-type TakeOverResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TakeOverResponse) Reset() {
-	*x = TakeOverResponse{}
-	mi := &file_admin_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TakeOverResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TakeOverResponse) ProtoMessage() {}
-
-func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TakeOverResponse.ProtoReflect.Descriptor instead.
-func (*TakeOverResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
-}
-
 // Where a shard and the bucket disagree. Nothing is done about it until AcceptLoss.
 type Losses struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -913,7 +962,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +974,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +987,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Losses) GetMissingLayers() int64 {
@@ -982,7 +1031,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1043,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1056,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcceptLossRequest) GetShard() uint32 {
@@ -1040,7 +1089,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1101,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1114,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AcceptLossResponse) GetNext() []byte {
@@ -1084,7 +1133,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1145,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1158,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type GetStatusResponse struct {
@@ -1126,7 +1175,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1187,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1200,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetStatusResponse) GetRepository() string {
@@ -1193,7 +1242,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1254,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1267,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardStatus) GetLeader() string {
@@ -1253,7 +1302,7 @@ type DryRunMarkRequest struct {
 
 func (x *DryRunMarkRequest) Reset() {
 	*x = DryRunMarkRequest{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1314,7 @@ func (x *DryRunMarkRequest) String() string {
 func (*DryRunMarkRequest) ProtoMessage() {}
 
 func (x *DryRunMarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1327,7 @@ func (x *DryRunMarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunMarkRequest.ProtoReflect.Descriptor instead.
 func (*DryRunMarkRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DryRunMarkRequest) GetShard() uint32 {
@@ -1306,7 +1355,7 @@ type DeadLink struct {
 
 func (x *DeadLink) Reset() {
 	*x = DeadLink{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1367,7 @@ func (x *DeadLink) String() string {
 func (*DeadLink) ProtoMessage() {}
 
 func (x *DeadLink) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1380,7 @@ func (x *DeadLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadLink.ProtoReflect.Descriptor instead.
 func (*DeadLink) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeadLink) GetParentShard() uint32 {
@@ -1361,7 +1410,7 @@ type DryRunMarkResponse struct {
 
 func (x *DryRunMarkResponse) Reset() {
 	*x = DryRunMarkResponse{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1422,7 @@ func (x *DryRunMarkResponse) String() string {
 func (*DryRunMarkResponse) ProtoMessage() {}
 
 func (x *DryRunMarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1435,7 @@ func (x *DryRunMarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunMarkResponse.ProtoReflect.Descriptor instead.
 func (*DryRunMarkResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DryRunMarkResponse) GetScanned() int64 {
@@ -1438,7 +1487,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1499,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1512,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckRequest) GetShard() uint32 {
@@ -1511,7 +1560,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1572,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1585,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckResponse) GetLayers() int64 {
@@ -1607,7 +1656,7 @@ type SetNodeDutyRequest struct {
 
 func (x *SetNodeDutyRequest) Reset() {
 	*x = SetNodeDutyRequest{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1668,7 @@ func (x *SetNodeDutyRequest) String() string {
 func (*SetNodeDutyRequest) ProtoMessage() {}
 
 func (x *SetNodeDutyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1681,7 @@ func (x *SetNodeDutyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeDutyRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeDutyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetNodeDutyRequest) GetNode() string {
@@ -1658,7 +1707,7 @@ type SetNodeDutyResponse struct {
 
 func (x *SetNodeDutyResponse) Reset() {
 	*x = SetNodeDutyResponse{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1719,7 @@ func (x *SetNodeDutyResponse) String() string {
 func (*SetNodeDutyResponse) ProtoMessage() {}
 
 func (x *SetNodeDutyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1732,7 @@ func (x *SetNodeDutyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeDutyResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeDutyResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetNodeDutyResponse) GetShards() []uint32 {
@@ -1704,7 +1753,7 @@ type BackUpShardRequest struct {
 
 func (x *BackUpShardRequest) Reset() {
 	*x = BackUpShardRequest{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1765,7 @@ func (x *BackUpShardRequest) String() string {
 func (*BackUpShardRequest) ProtoMessage() {}
 
 func (x *BackUpShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1778,7 @@ func (x *BackUpShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpShardRequest.ProtoReflect.Descriptor instead.
 func (*BackUpShardRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackUpShardRequest) GetShard() uint32 {
@@ -1757,7 +1806,7 @@ type BackUpShardResponse struct {
 
 func (x *BackUpShardResponse) Reset() {
 	*x = BackUpShardResponse{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1818,7 @@ func (x *BackUpShardResponse) String() string {
 func (*BackUpShardResponse) ProtoMessage() {}
 
 func (x *BackUpShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1831,7 @@ func (x *BackUpShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpShardResponse.ProtoReflect.Descriptor instead.
 func (*BackUpShardResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackUpShardResponse) GetRows() int64 {
@@ -1806,9 +1855,7 @@ func (x *BackUpShardResponse) GetUnixMs() int64 {
 	return 0
 }
 
-// After a restore or a forced start, the shards recover by themselves: they come to agree with each
-// other and with the bucket, and then they grant again. This call fails with `unavailable` until
-// they have.
+// After AcceptLoss, the shards drop all that rests on the lost layers. This call fails with `unavailable` until they have.
 type SettleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1817,7 +1864,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1876,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,12 +1889,12 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type SettleResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// one for each shard, in order; empty unless a recovered shard waits to be resumed
+	// one for each shard, in order; empty unless a shard waits to be resumed after a salvage or an accepted loss
 	Shards        []*Dropped `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1855,7 +1902,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1914,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1927,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SettleResponse) GetShards() []*Dropped {
@@ -1890,7 +1937,7 @@ func (x *SettleResponse) GetShards() []*Dropped {
 	return nil
 }
 
-// What recovery has dropped from a shard.
+// What a shard has dropped.
 type Dropped struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layers        int64                  `protobuf:"varint,1,opt,name=layers,proto3" json:"layers,omitempty"`
@@ -1903,7 +1950,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1962,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +1975,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Dropped) GetLayers() int64 {
@@ -1973,7 +2020,7 @@ type LoadFillerRequest struct {
 
 func (x *LoadFillerRequest) Reset() {
 	*x = LoadFillerRequest{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2032,7 @@ func (x *LoadFillerRequest) String() string {
 func (*LoadFillerRequest) ProtoMessage() {}
 
 func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2045,7 @@ func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerRequest.ProtoReflect.Descriptor instead.
 func (*LoadFillerRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LoadFillerRequest) GetToken() string {
@@ -2041,7 +2088,7 @@ type Filler struct {
 
 func (x *Filler) Reset() {
 	*x = Filler{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2100,7 @@ func (x *Filler) String() string {
 func (*Filler) ProtoMessage() {}
 
 func (x *Filler) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2113,7 @@ func (x *Filler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filler.ProtoReflect.Descriptor instead.
 func (*Filler) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Filler) GetBack() uint32 {
@@ -2108,7 +2155,7 @@ type LoadFillerResponse struct {
 
 func (x *LoadFillerResponse) Reset() {
 	*x = LoadFillerResponse{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2167,7 @@ func (x *LoadFillerResponse) String() string {
 func (*LoadFillerResponse) ProtoMessage() {}
 
 func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2180,7 @@ func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerResponse.ProtoReflect.Descriptor instead.
 func (*LoadFillerResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LoadFillerResponse) GetFirstSerial() uint64 {
@@ -2160,7 +2207,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fabandon_volumes\x184 \x01(\bR\x0eabandonVolumes\"\x19\n" +
 	"\x17ResumeCollectorResponse\"+\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x87\x06\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xf2\x06\n" +
 	"\x14GetCollectorResponse\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\tR\x06paused\x12\x1a\n" +
 	"\bproposed\x18\x02 \x01(\x03R\bproposed\x12\x1c\n" +
@@ -2185,7 +2232,9 @@ const file_admin_proto_rawDesc = "" +
 	"\townership\x18\x14 \x01(\v2\x16.tidemark.v1.OwnershipR\townership\x12+\n" +
 	"\x06losses\x18\x15 \x01(\v2\x13.tidemark.v1.LossesR\x06losses\x12+\n" +
 	"\x11expired_snapshots\x18( \x01(\x03R\x10expiredSnapshots\x12!\n" +
-	"\funclean_stop\x18) \x01(\bR\vuncleanStopJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"\xd0\x01\n" +
+	"\funclean_stop\x18) \x01(\bR\vuncleanStop\x12*\n" +
+	"\x04mode\x18x \x01(\x0e2\x16.tidemark.v1.ShardModeR\x04mode\x12=\n" +
+	"\rpause_reasons\x18y \x03(\x0e2\x18.tidemark.v1.PauseReasonR\fpauseReasonsJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"\xd0\x01\n" +
 	"\tOwnership\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.tidemark.v1.OwnershipStateR\x05state\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\tR\arecords\x12\x16\n" +
@@ -2208,11 +2257,7 @@ const file_admin_proto_rawDesc = "" +
 	"\fsegment_puts\x18\n" +
 	" \x01(\x03R\vsegmentPuts\x12\x1b\n" +
 	"\tbase_puts\x18\v \x01(\x03R\bbasePuts\x12\x1b\n" +
-	"\tput_bytes\x18\f \x01(\x03R\bputBytes\"A\n" +
-	"\x0fTakeOverRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\arecords\x18\x02 \x03(\tR\arecords\"\x12\n" +
-	"\x10TakeOverResponse\"\xb0\x01\n" +
+	"\tput_bytes\x18\f \x01(\x03R\bputBytes\"\xb0\x01\n" +
 	"\x06Losses\x12%\n" +
 	"\x0emissing_layers\x18\x01 \x01(\x03R\rmissingLayers\x12/\n" +
 	"\x13unaccounted_objects\x18\x02 \x01(\x03R\x12unaccountedObjects\x12+\n" +
@@ -2298,7 +2343,24 @@ const file_admin_proto_rawDesc = "" +
 	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12\x18\n" +
 	"\apublish\x18\x04 \x01(\bR\apublish\"7\n" +
 	"\x12LoadFillerResponse\x12!\n" +
-	"\ffirst_serial\x18\x01 \x01(\x04R\vfirstSerial*\xdd\x01\n" +
+	"\ffirst_serial\x18\x01 \x01(\x04R\vfirstSerial*\xbe\x01\n" +
+	"\tShardMode\x12\x1a\n" +
+	"\x16SHARD_MODE_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13SHARD_MODE_STARTING\x10\x01\x12\x16\n" +
+	"\x12SHARD_MODE_SERVING\x10\x02\x12\x17\n" +
+	"\x13SHARD_MODE_DOUBTING\x10\x03\x12\x17\n" +
+	"\x13SHARD_MODE_STOPPING\x10\x04\x12\x19\n" +
+	"\x15SHARD_MODE_SUPERSEDED\x10\x05\x12\x17\n" +
+	"\x13SHARD_MODE_STRANDED\x10\x06*\xf2\x01\n" +
+	"\vPauseReason\x12\x1c\n" +
+	"\x18PAUSE_REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15PAUSE_REASON_OPERATOR\x10\x01\x12\x16\n" +
+	"\x12PAUSE_REASON_ALARM\x10\x02\x12\x1f\n" +
+	"\x1bPAUSE_REASON_MISSING_LAYERS\x10\x03\x12\x18\n" +
+	"\x14PAUSE_REASON_SALVAGE\x10\x04\x12\x1e\n" +
+	"\x1aPAUSE_REASON_ACCEPTED_LOSS\x10\x05\x12 \n" +
+	"\x1cPAUSE_REASON_UNCLEAN_UPGRADE\x10\x06\x12\x15\n" +
+	"\x11PAUSE_REASON_MODE\x10\a*\xdd\x01\n" +
 	"\x0eOwnershipState\x12\x1f\n" +
 	"\x1bOWNERSHIP_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19OWNERSHIP_STATE_UNCHECKED\x10\x01\x12\x1b\n" +
@@ -2311,7 +2373,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x10DUTY_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fDUTY_IN_SERVICE\x10\x01\x12\x11\n" +
 	"\rDUTY_DRAINING\x10\x02\x12\x10\n" +
-	"\fDUTY_REMOVED\x10\x032\xc7\t\n" +
+	"\fDUTY_REMOVED\x10\x032\xfe\b\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.tidemark.v1.GetStatusRequest\x1a\x1e.tidemark.v1.GetStatusResponse\x12S\n" +
 	"\fListSuspects\x12 .tidemark.v1.ListSuspectsRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12S\n" +
@@ -2325,8 +2387,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x05Check\x12\x19.tidemark.v1.CheckRequest\x1a\x1a.tidemark.v1.CheckResponse\x12P\n" +
 	"\vSetNodeDuty\x12\x1f.tidemark.v1.SetNodeDutyRequest\x1a .tidemark.v1.SetNodeDutyResponse\x12P\n" +
 	"\vBackUpShard\x12\x1f.tidemark.v1.BackUpShardRequest\x1a .tidemark.v1.BackUpShardResponse\x12A\n" +
-	"\x06Settle\x12\x1a.tidemark.v1.SettleRequest\x1a\x1b.tidemark.v1.SettleResponse\x12G\n" +
-	"\bTakeOver\x12\x1c.tidemark.v1.TakeOverRequest\x1a\x1d.tidemark.v1.TakeOverResponse\x12M\n" +
+	"\x06Settle\x12\x1a.tidemark.v1.SettleRequest\x1a\x1b.tidemark.v1.SettleResponse\x12M\n" +
 	"\n" +
 	"AcceptLoss\x12\x1e.tidemark.v1.AcceptLossRequest\x1a\x1f.tidemark.v1.AcceptLossResponse\x12M\n" +
 	"\n" +
@@ -2344,21 +2405,21 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_admin_proto_goTypes = []any{
-	(OwnershipState)(0),             // 0: tidemark.v1.OwnershipState
-	(Duty)(0),                       // 1: tidemark.v1.Duty
-	(*PauseCollectorRequest)(nil),   // 2: tidemark.v1.PauseCollectorRequest
-	(*PauseCollectorResponse)(nil),  // 3: tidemark.v1.PauseCollectorResponse
-	(*ResumeCollectorRequest)(nil),  // 4: tidemark.v1.ResumeCollectorRequest
-	(*ResumeCollectorResponse)(nil), // 5: tidemark.v1.ResumeCollectorResponse
-	(*GetCollectorRequest)(nil),     // 6: tidemark.v1.GetCollectorRequest
-	(*GetCollectorResponse)(nil),    // 7: tidemark.v1.GetCollectorResponse
-	(*Ownership)(nil),               // 8: tidemark.v1.Ownership
-	(*LogStatus)(nil),               // 9: tidemark.v1.LogStatus
-	(*TakeOverRequest)(nil),         // 10: tidemark.v1.TakeOverRequest
-	(*TakeOverResponse)(nil),        // 11: tidemark.v1.TakeOverResponse
+	(ShardMode)(0),                  // 0: tidemark.v1.ShardMode
+	(PauseReason)(0),                // 1: tidemark.v1.PauseReason
+	(OwnershipState)(0),             // 2: tidemark.v1.OwnershipState
+	(Duty)(0),                       // 3: tidemark.v1.Duty
+	(*PauseCollectorRequest)(nil),   // 4: tidemark.v1.PauseCollectorRequest
+	(*PauseCollectorResponse)(nil),  // 5: tidemark.v1.PauseCollectorResponse
+	(*ResumeCollectorRequest)(nil),  // 6: tidemark.v1.ResumeCollectorRequest
+	(*ResumeCollectorResponse)(nil), // 7: tidemark.v1.ResumeCollectorResponse
+	(*GetCollectorRequest)(nil),     // 8: tidemark.v1.GetCollectorRequest
+	(*GetCollectorResponse)(nil),    // 9: tidemark.v1.GetCollectorResponse
+	(*Ownership)(nil),               // 10: tidemark.v1.Ownership
+	(*LogStatus)(nil),               // 11: tidemark.v1.LogStatus
 	(*Losses)(nil),                  // 12: tidemark.v1.Losses
 	(*AcceptLossRequest)(nil),       // 13: tidemark.v1.AcceptLossRequest
 	(*AcceptLossResponse)(nil),      // 14: tidemark.v1.AcceptLossResponse
@@ -2391,54 +2452,54 @@ var file_admin_proto_goTypes = []any{
 }
 var file_admin_proto_depIdxs = []int32{
 	33, // 0: tidemark.v1.GetCollectorResponse.problems:type_name -> tidemark.v1.Problem
-	8,  // 1: tidemark.v1.GetCollectorResponse.ownership:type_name -> tidemark.v1.Ownership
+	10, // 1: tidemark.v1.GetCollectorResponse.ownership:type_name -> tidemark.v1.Ownership
 	12, // 2: tidemark.v1.GetCollectorResponse.losses:type_name -> tidemark.v1.Losses
-	0,  // 3: tidemark.v1.Ownership.state:type_name -> tidemark.v1.OwnershipState
-	33, // 4: tidemark.v1.Ownership.problem:type_name -> tidemark.v1.Problem
-	9,  // 5: tidemark.v1.Ownership.log:type_name -> tidemark.v1.LogStatus
-	34, // 6: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
-	17, // 7: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
-	7,  // 8: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
-	19, // 9: tidemark.v1.DryRunMarkRequest.dead_links:type_name -> tidemark.v1.DeadLink
-	19, // 10: tidemark.v1.DryRunMarkResponse.dead_links:type_name -> tidemark.v1.DeadLink
-	1,  // 11: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
-	29, // 12: tidemark.v1.SettleResponse.shards:type_name -> tidemark.v1.Dropped
-	31, // 13: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
-	15, // 14: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	35, // 15: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
-	36, // 16: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
-	37, // 17: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
-	2,  // 18: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
-	4,  // 19: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
-	6,  // 20: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
-	18, // 21: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
-	21, // 22: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
-	23, // 23: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
-	25, // 24: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
-	27, // 25: tidemark.v1.AdminService.Settle:input_type -> tidemark.v1.SettleRequest
-	10, // 26: tidemark.v1.AdminService.TakeOver:input_type -> tidemark.v1.TakeOverRequest
-	13, // 27: tidemark.v1.AdminService.AcceptLoss:input_type -> tidemark.v1.AcceptLossRequest
-	30, // 28: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
-	16, // 29: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
-	38, // 30: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
-	39, // 31: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
-	40, // 32: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
-	3,  // 33: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
-	5,  // 34: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
-	7,  // 35: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
-	20, // 36: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
-	22, // 37: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
-	24, // 38: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
-	26, // 39: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
-	28, // 40: tidemark.v1.AdminService.Settle:output_type -> tidemark.v1.SettleResponse
-	11, // 41: tidemark.v1.AdminService.TakeOver:output_type -> tidemark.v1.TakeOverResponse
+	0,  // 3: tidemark.v1.GetCollectorResponse.mode:type_name -> tidemark.v1.ShardMode
+	1,  // 4: tidemark.v1.GetCollectorResponse.pause_reasons:type_name -> tidemark.v1.PauseReason
+	2,  // 5: tidemark.v1.Ownership.state:type_name -> tidemark.v1.OwnershipState
+	33, // 6: tidemark.v1.Ownership.problem:type_name -> tidemark.v1.Problem
+	11, // 7: tidemark.v1.Ownership.log:type_name -> tidemark.v1.LogStatus
+	34, // 8: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
+	17, // 9: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
+	9,  // 10: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
+	19, // 11: tidemark.v1.DryRunMarkRequest.dead_links:type_name -> tidemark.v1.DeadLink
+	19, // 12: tidemark.v1.DryRunMarkResponse.dead_links:type_name -> tidemark.v1.DeadLink
+	3,  // 13: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
+	29, // 14: tidemark.v1.SettleResponse.shards:type_name -> tidemark.v1.Dropped
+	31, // 15: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
+	15, // 16: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	35, // 17: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
+	36, // 18: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
+	37, // 19: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
+	4,  // 20: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
+	6,  // 21: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
+	8,  // 22: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
+	18, // 23: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
+	21, // 24: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
+	23, // 25: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
+	25, // 26: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
+	27, // 27: tidemark.v1.AdminService.Settle:input_type -> tidemark.v1.SettleRequest
+	13, // 28: tidemark.v1.AdminService.AcceptLoss:input_type -> tidemark.v1.AcceptLossRequest
+	30, // 29: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
+	16, // 30: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
+	38, // 31: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
+	39, // 32: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
+	40, // 33: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
+	5,  // 34: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
+	7,  // 35: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
+	9,  // 36: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
+	20, // 37: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
+	22, // 38: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
+	24, // 39: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
+	26, // 40: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
+	28, // 41: tidemark.v1.AdminService.Settle:output_type -> tidemark.v1.SettleResponse
 	14, // 42: tidemark.v1.AdminService.AcceptLoss:output_type -> tidemark.v1.AcceptLossResponse
 	32, // 43: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
-	29, // [29:44] is the sub-list for method output_type
-	14, // [14:29] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	30, // [30:44] is the sub-list for method output_type
+	16, // [16:30] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2452,8 +2513,8 @@ func file_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   31,
+			NumEnums:      4,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

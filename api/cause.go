@@ -17,6 +17,8 @@ const (
 	FutureToken Cause = "future_token"
 	// HoldInDoubt means that the hold's shard has answered, and may have lost the hold.
 	HoldInDoubt Cause = "hold_in_doubt"
+	// MissingLayer means that a layer of the chain is missing or damaged, and has not been given up.
+	MissingLayer Cause = "missing_layer"
 	// UnreadableLayers means that the store fails to send some layers, although it answers otherwise. That
 	// proves no loss, but it may last until an operator acts.
 	UnreadableLayers Cause = "unreadable_layers"

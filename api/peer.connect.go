@@ -88,13 +88,14 @@ const (
 	// PeerServiceWriteFinalRecordProcedure is the fully-qualified name of the PeerService's
 	// WriteFinalRecord RPC.
 	PeerServiceWriteFinalRecordProcedure = "/tidemark.v1.PeerService/WriteFinalRecord"
-	// PeerServiceRecoverShardProcedure is the fully-qualified name of the PeerService's RecoverShard
+	// PeerServiceDropDependentsProcedure is the fully-qualified name of the PeerService's
+	// DropDependents RPC.
+	PeerServiceDropDependentsProcedure = "/tidemark.v1.PeerService/DropDependents"
+	// PeerServiceCountLossesProcedure is the fully-qualified name of the PeerService's CountLosses RPC.
+	PeerServiceCountLossesProcedure = "/tidemark.v1.PeerService/CountLosses"
+	// PeerServiceRecallHolderProcedure is the fully-qualified name of the PeerService's RecallHolder
 	// RPC.
-	PeerServiceRecoverShardProcedure = "/tidemark.v1.PeerService/RecoverShard"
-	// PeerServiceResyncProcedure is the fully-qualified name of the PeerService's Resync RPC.
-	PeerServiceResyncProcedure = "/tidemark.v1.PeerService/Resync"
-	// PeerServiceFindLinksProcedure is the fully-qualified name of the PeerService's FindLinks RPC.
-	PeerServiceFindLinksProcedure = "/tidemark.v1.PeerService/FindLinks"
+	PeerServiceRecallHolderProcedure = "/tidemark.v1.PeerService/RecallHolder"
 	// PeerServiceAnswerProbeProcedure is the fully-qualified name of the PeerService's AnswerProbe RPC.
 	PeerServiceAnswerProbeProcedure = "/tidemark.v1.PeerService/AnswerProbe"
 	// PeerServiceWitnessProcedure is the fully-qualified name of the PeerService's Witness RPC.
@@ -194,9 +195,9 @@ type PeerServiceClient interface {
 	VoidLinks(context.Context, *VoidLinksRequest) (*VoidLinksResponse, error)
 	GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error)
 	WriteFinalRecord(context.Context, *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error)
-	RecoverShard(context.Context, *RecoverShardRequest) (*RecoverShardResponse, error)
-	Resync(context.Context, *ResyncRequest) (*ResyncResponse, error)
-	FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error)
+	DropDependents(context.Context, *DropDependentsRequest) (*DropDependentsResponse, error)
+	CountLosses(context.Context, *CountLossesRequest) (*CountLossesResponse, error)
+	RecallHolder(context.Context, *RecallHolderRequest) (*RecallHolderResponse, error)
 	AnswerProbe(context.Context, *AnswerProbeRequest) (*AnswerProbeResponse, error)
 	Witness(context.Context, *WitnessRequest) (*WitnessResponse, error)
 	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
@@ -365,22 +366,22 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("WriteFinalRecord")),
 			connect.WithClientOptions(opts...),
 		),
-		recoverShard: connect.NewClient[RecoverShardRequest, RecoverShardResponse](
+		dropDependents: connect.NewClient[DropDependentsRequest, DropDependentsResponse](
 			httpClient,
-			baseURL+PeerServiceRecoverShardProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("RecoverShard")),
+			baseURL+PeerServiceDropDependentsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("DropDependents")),
 			connect.WithClientOptions(opts...),
 		),
-		resync: connect.NewClient[ResyncRequest, ResyncResponse](
+		countLosses: connect.NewClient[CountLossesRequest, CountLossesResponse](
 			httpClient,
-			baseURL+PeerServiceResyncProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("Resync")),
+			baseURL+PeerServiceCountLossesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("CountLosses")),
 			connect.WithClientOptions(opts...),
 		),
-		findLinks: connect.NewClient[FindLinksRequest, FindLinksResponse](
+		recallHolder: connect.NewClient[RecallHolderRequest, RecallHolderResponse](
 			httpClient,
-			baseURL+PeerServiceFindLinksProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("FindLinks")),
+			baseURL+PeerServiceRecallHolderProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("RecallHolder")),
 			connect.WithClientOptions(opts...),
 		),
 		answerProbe: connect.NewClient[AnswerProbeRequest, AnswerProbeResponse](
@@ -583,9 +584,9 @@ type peerServiceClient struct {
 	voidLinks             *connect.Client[VoidLinksRequest, VoidLinksResponse]
 	getOwnership          *connect.Client[GetOwnershipRequest, Ownership]
 	writeFinalRecord      *connect.Client[WriteFinalRecordRequest, WriteFinalRecordResponse]
-	recoverShard          *connect.Client[RecoverShardRequest, RecoverShardResponse]
-	resync                *connect.Client[ResyncRequest, ResyncResponse]
-	findLinks             *connect.Client[FindLinksRequest, FindLinksResponse]
+	dropDependents        *connect.Client[DropDependentsRequest, DropDependentsResponse]
+	countLosses           *connect.Client[CountLossesRequest, CountLossesResponse]
+	recallHolder          *connect.Client[RecallHolderRequest, RecallHolderResponse]
 	answerProbe           *connect.Client[AnswerProbeRequest, AnswerProbeResponse]
 	witness               *connect.Client[WitnessRequest, WitnessResponse]
 	describeNode          *connect.Client[DescribeNodeRequest, NodeStatus]
@@ -806,27 +807,27 @@ func (c *peerServiceClient) WriteFinalRecord(ctx context.Context, req *WriteFina
 	return nil, err
 }
 
-// RecoverShard calls tidemark.v1.PeerService.RecoverShard.
-func (c *peerServiceClient) RecoverShard(ctx context.Context, req *RecoverShardRequest) (*RecoverShardResponse, error) {
-	response, err := c.recoverShard.CallUnary(ctx, connect.NewRequest(req))
+// DropDependents calls tidemark.v1.PeerService.DropDependents.
+func (c *peerServiceClient) DropDependents(ctx context.Context, req *DropDependentsRequest) (*DropDependentsResponse, error) {
+	response, err := c.dropDependents.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
 	return nil, err
 }
 
-// Resync calls tidemark.v1.PeerService.Resync.
-func (c *peerServiceClient) Resync(ctx context.Context, req *ResyncRequest) (*ResyncResponse, error) {
-	response, err := c.resync.CallUnary(ctx, connect.NewRequest(req))
+// CountLosses calls tidemark.v1.PeerService.CountLosses.
+func (c *peerServiceClient) CountLosses(ctx context.Context, req *CountLossesRequest) (*CountLossesResponse, error) {
+	response, err := c.countLosses.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
 	return nil, err
 }
 
-// FindLinks calls tidemark.v1.PeerService.FindLinks.
-func (c *peerServiceClient) FindLinks(ctx context.Context, req *FindLinksRequest) (*FindLinksResponse, error) {
-	response, err := c.findLinks.CallUnary(ctx, connect.NewRequest(req))
+// RecallHolder calls tidemark.v1.PeerService.RecallHolder.
+func (c *peerServiceClient) RecallHolder(ctx context.Context, req *RecallHolderRequest) (*RecallHolderResponse, error) {
+	response, err := c.recallHolder.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1117,9 +1118,9 @@ type PeerServiceHandler interface {
 	VoidLinks(context.Context, *VoidLinksRequest) (*VoidLinksResponse, error)
 	GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error)
 	WriteFinalRecord(context.Context, *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error)
-	RecoverShard(context.Context, *RecoverShardRequest) (*RecoverShardResponse, error)
-	Resync(context.Context, *ResyncRequest) (*ResyncResponse, error)
-	FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error)
+	DropDependents(context.Context, *DropDependentsRequest) (*DropDependentsResponse, error)
+	CountLosses(context.Context, *CountLossesRequest) (*CountLossesResponse, error)
+	RecallHolder(context.Context, *RecallHolderRequest) (*RecallHolderResponse, error)
 	AnswerProbe(context.Context, *AnswerProbeRequest) (*AnswerProbeResponse, error)
 	Witness(context.Context, *WitnessRequest) (*WitnessResponse, error)
 	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
@@ -1284,22 +1285,22 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("WriteFinalRecord")),
 		connect.WithHandlerOptions(opts...),
 	)
-	peerServiceRecoverShardHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceRecoverShardProcedure,
-		svc.RecoverShard,
-		connect.WithSchema(peerServiceMethods.ByName("RecoverShard")),
+	peerServiceDropDependentsHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceDropDependentsProcedure,
+		svc.DropDependents,
+		connect.WithSchema(peerServiceMethods.ByName("DropDependents")),
 		connect.WithHandlerOptions(opts...),
 	)
-	peerServiceResyncHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceResyncProcedure,
-		svc.Resync,
-		connect.WithSchema(peerServiceMethods.ByName("Resync")),
+	peerServiceCountLossesHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceCountLossesProcedure,
+		svc.CountLosses,
+		connect.WithSchema(peerServiceMethods.ByName("CountLosses")),
 		connect.WithHandlerOptions(opts...),
 	)
-	peerServiceFindLinksHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceFindLinksProcedure,
-		svc.FindLinks,
-		connect.WithSchema(peerServiceMethods.ByName("FindLinks")),
+	peerServiceRecallHolderHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceRecallHolderProcedure,
+		svc.RecallHolder,
+		connect.WithSchema(peerServiceMethods.ByName("RecallHolder")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceAnswerProbeHandler := connect.NewUnaryHandlerSimple(
@@ -1520,12 +1521,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceGetOwnershipHandler.ServeHTTP(w, r)
 		case PeerServiceWriteFinalRecordProcedure:
 			peerServiceWriteFinalRecordHandler.ServeHTTP(w, r)
-		case PeerServiceRecoverShardProcedure:
-			peerServiceRecoverShardHandler.ServeHTTP(w, r)
-		case PeerServiceResyncProcedure:
-			peerServiceResyncHandler.ServeHTTP(w, r)
-		case PeerServiceFindLinksProcedure:
-			peerServiceFindLinksHandler.ServeHTTP(w, r)
+		case PeerServiceDropDependentsProcedure:
+			peerServiceDropDependentsHandler.ServeHTTP(w, r)
+		case PeerServiceCountLossesProcedure:
+			peerServiceCountLossesHandler.ServeHTTP(w, r)
+		case PeerServiceRecallHolderProcedure:
+			peerServiceRecallHolderHandler.ServeHTTP(w, r)
 		case PeerServiceAnswerProbeProcedure:
 			peerServiceAnswerProbeHandler.ServeHTTP(w, r)
 		case PeerServiceWitnessProcedure:
@@ -1677,16 +1678,16 @@ func (UnimplementedPeerServiceHandler) WriteFinalRecord(context.Context, *WriteF
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.WriteFinalRecord is not implemented"))
 }
 
-func (UnimplementedPeerServiceHandler) RecoverShard(context.Context, *RecoverShardRequest) (*RecoverShardResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.RecoverShard is not implemented"))
+func (UnimplementedPeerServiceHandler) DropDependents(context.Context, *DropDependentsRequest) (*DropDependentsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.DropDependents is not implemented"))
 }
 
-func (UnimplementedPeerServiceHandler) Resync(context.Context, *ResyncRequest) (*ResyncResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.Resync is not implemented"))
+func (UnimplementedPeerServiceHandler) CountLosses(context.Context, *CountLossesRequest) (*CountLossesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.CountLosses is not implemented"))
 }
 
-func (UnimplementedPeerServiceHandler) FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.FindLinks is not implemented"))
+func (UnimplementedPeerServiceHandler) RecallHolder(context.Context, *RecallHolderRequest) (*RecallHolderResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.RecallHolder is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) AnswerProbe(context.Context, *AnswerProbeRequest) (*AnswerProbeResponse, error) {

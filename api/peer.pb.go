@@ -1042,7 +1042,6 @@ type JoinShardResponse struct {
 	Shards         uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	HorizonUnixMs  int64                  `protobuf:"varint,3,opt,name=horizon_unix_ms,json=horizonUnixMs,proto3" json:"horizon_unix_ms,omitempty"`
 	Fenced         []uint32               `protobuf:"varint,4,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`                                  // empty on the last page
-	GoneBack       bool                   `protobuf:"varint,5,opt,name=gone_back,json=goneBack,proto3" json:"gone_back,omitempty"`                     // some shard has gone back in time, so there may be forgotten holders
 	HorizonTrailMs int64                  `protobuf:"varint,7,opt,name=horizon_trail_ms,json=horizonTrailMs,proto3" json:"horizon_trail_ms,omitempty"` // how far the horizon is behind the time that shard 0 has reached, or 0 if that is not known
 	OperatorsPause string                 `protobuf:"bytes,8,opt,name=operators_pause,json=operatorsPause,proto3" json:"operators_pause,omitempty"`    // the reason for which an operator has paused shard 0, if one has
 	Restored       bool                   `protobuf:"varint,9,opt,name=restored,proto3" json:"restored,omitempty"`                                     // the catalog was restored, and no operator has resumed shard 0 since
@@ -1106,13 +1105,6 @@ func (x *JoinShardResponse) GetFenced() []uint32 {
 		return x.Fenced
 	}
 	return nil
-}
-
-func (x *JoinShardResponse) GetGoneBack() bool {
-	if x != nil {
-		return x.GoneBack
-	}
-	return false
 }
 
 func (x *JoinShardResponse) GetHorizonTrailMs() int64 {
@@ -1346,32 +1338,30 @@ func (x *ListHostsResponse) GetMore() bool {
 	return false
 }
 
-// One step of a shard's recovery. Admins cannot call it, because finishing too soon lets a layer be
-// deleted early. A request with no step set only asks for the shard's state.
-type RecoverShardRequest struct {
+// Tells a shard of the layers and snapshots that another has dropped, so that it gives up its links to them, or their names.
+type DropDependentsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Repair        bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`                     // repair one page of rows
-	From          []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                          // the last page's `next`
-	FinishAt      uint64                 `protobuf:"varint,5,opt,name=finish_at,json=finishAt,proto3" json:"finish_at,omitempty"` // finish recovery and let the shard grant, if this is still its `version`
+	Parents       []string               `protobuf:"bytes,2,rep,name=parents,proto3" json:"parents,omitempty"`
+	Snapshots     []string               `protobuf:"bytes,3,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // only for shard 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecoverShardRequest) Reset() {
-	*x = RecoverShardRequest{}
+func (x *DropDependentsRequest) Reset() {
+	*x = DropDependentsRequest{}
 	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecoverShardRequest) String() string {
+func (x *DropDependentsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecoverShardRequest) ProtoMessage() {}
+func (*DropDependentsRequest) ProtoMessage() {}
 
-func (x *RecoverShardRequest) ProtoReflect() protoreflect.Message {
+func (x *DropDependentsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1383,66 +1373,54 @@ func (x *RecoverShardRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecoverShardRequest.ProtoReflect.Descriptor instead.
-func (*RecoverShardRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use DropDependentsRequest.ProtoReflect.Descriptor instead.
+func (*DropDependentsRequest) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *RecoverShardRequest) GetShard() uint32 {
+func (x *DropDependentsRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *RecoverShardRequest) GetRepair() bool {
+func (x *DropDependentsRequest) GetParents() []string {
 	if x != nil {
-		return x.Repair
-	}
-	return false
-}
-
-func (x *RecoverShardRequest) GetFrom() []byte {
-	if x != nil {
-		return x.From
+		return x.Parents
 	}
 	return nil
 }
 
-func (x *RecoverShardRequest) GetFinishAt() uint64 {
+func (x *DropDependentsRequest) GetSnapshots() []string {
 	if x != nil {
-		return x.FinishAt
+		return x.Snapshots
 	}
-	return 0
+	return nil
 }
 
-type RecoverShardResponse struct {
+type DropDependentsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Recovering    bool                   `protobuf:"varint,1,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"` // exact on shard 0
-	Dropped       *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	Next          []byte                 `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                          // empty at the end of a pass
-	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"` // an operator has not yet resumed the collector
-	Missing       int64                  `protobuf:"varint,9,opt,name=missing,proto3" json:"missing,omitempty"`                   // layers and parents that recovery has found missing
-	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                   // changes with every repair, and is not 0 after a complete pass
+	Unlinked      []string               `protobuf:"bytes,1,rep,name=unlinked,proto3" json:"unlinked,omitempty"` // those of the parents that no longer have children here
+	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`       // that were removed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecoverShardResponse) Reset() {
-	*x = RecoverShardResponse{}
+func (x *DropDependentsResponse) Reset() {
+	*x = DropDependentsResponse{}
 	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecoverShardResponse) String() string {
+func (x *DropDependentsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecoverShardResponse) ProtoMessage() {}
+func (*DropDependentsResponse) ProtoMessage() {}
 
-func (x *RecoverShardResponse) ProtoReflect() protoreflect.Message {
+func (x *DropDependentsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1454,240 +1432,160 @@ func (x *RecoverShardResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecoverShardResponse.ProtoReflect.Descriptor instead.
-func (*RecoverShardResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use DropDependentsResponse.ProtoReflect.Descriptor instead.
+func (*DropDependentsResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
-func (x *RecoverShardResponse) GetRecovering() bool {
+func (x *DropDependentsResponse) GetUnlinked() []string {
 	if x != nil {
-		return x.Recovering
+		return x.Unlinked
 	}
-	return false
+	return nil
 }
 
-func (x *RecoverShardResponse) GetShards() uint32 {
+func (x *DropDependentsResponse) GetNames() []string {
 	if x != nil {
-		return x.Shards
+		return x.Names
+	}
+	return nil
+}
+
+// Fails while the shard is dropping layers.
+type CountLossesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountLossesRequest) Reset() {
+	*x = CountLossesRequest{}
+	mi := &file_peer_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountLossesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountLossesRequest) ProtoMessage() {}
+
+func (x *CountLossesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountLossesRequest.ProtoReflect.Descriptor instead.
+func (*CountLossesRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CountLossesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
 	}
 	return 0
 }
 
-func (x *RecoverShardResponse) GetDropped() *Dropped {
-	if x != nil {
-		return x.Dropped
-	}
-	return nil
+type CountLossesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Missing       int64                  `protobuf:"varint,1,opt,name=missing,proto3" json:"missing,omitempty"`                                 // layers and parents, without those that have raised an alarm
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`                                 // changes whenever the shard gives something up
+	MayLackHolds  bool                   `protobuf:"varint,3,opt,name=may_lack_holds,json=mayLackHolds,proto3" json:"may_lack_holds,omitempty"` // it is paused after a salvage or an accepted loss
+	Dropped       *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecoverShardResponse) GetNext() []byte {
-	if x != nil {
-		return x.Next
-	}
-	return nil
+func (x *CountLossesResponse) Reset() {
+	*x = CountLossesResponse{}
+	mi := &file_peer_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecoverShardResponse) GetUnderWay() bool {
-	if x != nil {
-		return x.UnderWay
-	}
-	return false
+func (x *CountLossesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
 }
 
-func (x *RecoverShardResponse) GetMissing() int64 {
+func (*CountLossesResponse) ProtoMessage() {}
+
+func (x *CountLossesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountLossesResponse.ProtoReflect.Descriptor instead.
+func (*CountLossesResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CountLossesResponse) GetMissing() int64 {
 	if x != nil {
 		return x.Missing
 	}
 	return 0
 }
 
-func (x *RecoverShardResponse) GetVersion() uint64 {
+func (x *CountLossesResponse) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-// Identifies the pin by which a link holds its parent.
-type Link struct {
+func (x *CountLossesResponse) GetMayLackHolds() bool {
+	if x != nil {
+		return x.MayLackHolds
+	}
+	return false
+}
+
+func (x *CountLossesResponse) GetDropped() *Dropped {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+// Reminds shard 0 of a holder that it has lost.
+type RecallHolderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         []byte                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	ParentShard   uint32                 `protobuf:"varint,2,opt,name=parent_shard,json=parentShard,proto3" json:"parent_shard,omitempty"`
-	ParentSerial  uint64                 `protobuf:"varint,3,opt,name=parent_serial,json=parentSerial,proto3" json:"parent_serial,omitempty"`
+	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Link) Reset() {
-	*x = Link{}
-	mi := &file_peer_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Link) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Link) ProtoMessage() {}
-
-func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Link.ProtoReflect.Descriptor instead.
-func (*Link) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *Link) GetToken() []byte {
-	if x != nil {
-		return x.Token
-	}
-	return nil
-}
-
-func (x *Link) GetParentShard() uint32 {
-	if x != nil {
-		return x.ParentShard
-	}
-	return 0
-}
-
-func (x *Link) GetParentSerial() uint64 {
-	if x != nil {
-		return x.ParentSerial
-	}
-	return 0
-}
-
-// Repeats what the calling shard has asked of this one, because either of them may have lost it by
-// going back in time.
-type ResyncRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`         // the links whose parents are to be pinned again
-	Named         []uint64               `protobuf:"varint,3,rep,packed,name=named,proto3" json:"named,omitempty"` // the serials of snapshots to prepare again
-	Intent        uint64                 `protobuf:"varint,4,opt,name=intent,proto3" json:"intent,omitempty"`
-	Fenced        []uint32               `protobuf:"varint,5,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`
-	Holders       []uint32               `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                                                                         // the holders that have holds on the caller; only for shard 0
-	HolderIds     map[uint32]string      `protobuf:"bytes,8,rep,name=holder_ids,json=holderIds,proto3" json:"holder_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of those holders whose holds know theirs
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ResyncRequest) Reset() {
-	*x = ResyncRequest{}
-	mi := &file_peer_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ResyncRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ResyncRequest) ProtoMessage() {}
-
-func (x *ResyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ResyncRequest.ProtoReflect.Descriptor instead.
-func (*ResyncRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *ResyncRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ResyncRequest) GetLinks() []*Link {
-	if x != nil {
-		return x.Links
-	}
-	return nil
-}
-
-func (x *ResyncRequest) GetNamed() []uint64 {
-	if x != nil {
-		return x.Named
-	}
-	return nil
-}
-
-func (x *ResyncRequest) GetIntent() uint64 {
-	if x != nil {
-		return x.Intent
-	}
-	return 0
-}
-
-func (x *ResyncRequest) GetFenced() []uint32 {
-	if x != nil {
-		return x.Fenced
-	}
-	return nil
-}
-
-func (x *ResyncRequest) GetHolders() []uint32 {
-	if x != nil {
-		return x.Holders
-	}
-	return nil
-}
-
-func (x *ResyncRequest) GetHolderIds() map[uint32]string {
-	if x != nil {
-		return x.HolderIds
-	}
-	return nil
-}
-
-type ResyncResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Unheld        []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`                                       // these tokens can get no hold
-	Broken        []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`                                       // these parents are gone, or their chains have a missing layer
-	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`                                   // the serials in `named` whose snapshots are gone
-	ParentsGone   []*Link                `protobuf:"bytes,4,rep,name=parents_gone,json=parentsGone,proto3" json:"parents_gone,omitempty"`          // those of `broken` whose parents can get no hold
-	PresentUnixMs int64                  `protobuf:"varint,5,opt,name=present_unix_ms,json=presentUnixMs,proto3" json:"present_unix_ms,omitempty"` // a token of this date has a whole window before this shard finds it too old
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ResyncResponse) Reset() {
-	*x = ResyncResponse{}
+func (x *RecallHolderRequest) Reset() {
+	*x = RecallHolderRequest{}
 	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ResyncResponse) String() string {
+func (x *RecallHolderRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ResyncResponse) ProtoMessage() {}
+func (*RecallHolderRequest) ProtoMessage() {}
 
-func (x *ResyncResponse) ProtoReflect() protoreflect.Message {
+func (x *RecallHolderRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1699,213 +1597,52 @@ func (x *ResyncResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ResyncResponse.ProtoReflect.Descriptor instead.
-func (*ResyncResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecallHolderRequest.ProtoReflect.Descriptor instead.
+func (*RecallHolderRequest) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
-func (x *ResyncResponse) GetUnheld() []*Link {
+func (x *RecallHolderRequest) GetHolder() string {
 	if x != nil {
-		return x.Unheld
-	}
-	return nil
-}
-
-func (x *ResyncResponse) GetBroken() []*Link {
-	if x != nil {
-		return x.Broken
-	}
-	return nil
-}
-
-func (x *ResyncResponse) GetGone() []uint64 {
-	if x != nil {
-		return x.Gone
-	}
-	return nil
-}
-
-func (x *ResyncResponse) GetParentsGone() []*Link {
-	if x != nil {
-		return x.ParentsGone
-	}
-	return nil
-}
-
-func (x *ResyncResponse) GetPresentUnixMs() int64 {
-	if x != nil {
-		return x.PresentUnixMs
-	}
-	return 0
-}
-
-// Asks a shard which links it has now to the parents of some pins that it once made. An answer that
-// would let a hold be released takes two calls, and the shard must write its ownership record
-// between them.
-type FindLinksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Links         []*Link                `protobuf:"bytes,2,rep,name=links,proto3" json:"links,omitempty"`
-	Challenge     *RecordChallenge       `protobuf:"bytes,3,opt,name=challenge,proto3" json:"challenge,omitempty"` // from the last call with these links
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FindLinksRequest) Reset() {
-	*x = FindLinksRequest{}
-	mi := &file_peer_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindLinksRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindLinksRequest) ProtoMessage() {}
-
-func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindLinksRequest.ProtoReflect.Descriptor instead.
-func (*FindLinksRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *FindLinksRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *FindLinksRequest) GetLinks() []*Link {
-	if x != nil {
-		return x.Links
-	}
-	return nil
-}
-
-func (x *FindLinksRequest) GetChallenge() *RecordChallenge {
-	if x != nil {
-		return x.Challenge
-	}
-	return nil
-}
-
-type FindLinksResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Present       []*Link                `protobuf:"bytes,1,rep,name=present,proto3" json:"present,omitempty"`     // one for each link asked about, with a token of zeros if there is none
-	Challenge     *RecordChallenge       `protobuf:"bytes,2,opt,name=challenge,proto3" json:"challenge,omitempty"` // in place of an answer: ask again soon, with this
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FindLinksResponse) Reset() {
-	*x = FindLinksResponse{}
-	mi := &file_peer_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindLinksResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindLinksResponse) ProtoMessage() {}
-
-func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindLinksResponse.ProtoReflect.Descriptor instead.
-func (*FindLinksResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
-}
-
-func (x *FindLinksResponse) GetPresent() []*Link {
-	if x != nil {
-		return x.Present
-	}
-	return nil
-}
-
-func (x *FindLinksResponse) GetChallenge() *RecordChallenge {
-	if x != nil {
-		return x.Challenge
-	}
-	return nil
-}
-
-// A point in one epoch's sequence of writes of the ownership record. Any write that the epoch
-// prepares after this point meets the challenge.
-type RecordChallenge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         string                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Place         uint64                 `protobuf:"varint,2,opt,name=place,proto3" json:"place,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecordChallenge) Reset() {
-	*x = RecordChallenge{}
-	mi := &file_peer_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecordChallenge) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecordChallenge) ProtoMessage() {}
-
-func (x *RecordChallenge) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecordChallenge.ProtoReflect.Descriptor instead.
-func (*RecordChallenge) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *RecordChallenge) GetEpoch() string {
-	if x != nil {
-		return x.Epoch
+		return x.Holder
 	}
 	return ""
 }
 
-func (x *RecordChallenge) GetPlace() uint64 {
+type RecallHolderResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallHolderResponse) Reset() {
+	*x = RecallHolderResponse{}
+	mi := &file_peer_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallHolderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallHolderResponse) ProtoMessage() {}
+
+func (x *RecallHolderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
-		return x.Place
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return 0
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallHolderResponse.ProtoReflect.Descriptor instead.
+func (*RecallHolderResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 // The node that gets this call answers for itself.
@@ -1917,7 +1654,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +1666,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +1679,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 // The caller has created a probe in each of its buckets. The node that gets this call overwrites it
@@ -1956,7 +1693,7 @@ type AnswerProbeRequest struct {
 
 func (x *AnswerProbeRequest) Reset() {
 	*x = AnswerProbeRequest{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +1705,7 @@ func (x *AnswerProbeRequest) String() string {
 func (*AnswerProbeRequest) ProtoMessage() {}
 
 func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +1718,7 @@ func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeRequest.ProtoReflect.Descriptor instead.
 func (*AnswerProbeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AnswerProbeRequest) GetProbe() string {
@@ -2005,7 +1742,7 @@ type AnswerProbeResponse struct {
 
 func (x *AnswerProbeResponse) Reset() {
 	*x = AnswerProbeResponse{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +1754,7 @@ func (x *AnswerProbeResponse) String() string {
 func (*AnswerProbeResponse) ProtoMessage() {}
 
 func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +1767,7 @@ func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeResponse.ProtoReflect.Descriptor instead.
 func (*AnswerProbeResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AnswerProbeResponse) GetValue() string {
@@ -2069,7 +1806,7 @@ type WitnessRequest struct {
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +1818,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +1831,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WitnessRequest) GetKeys() []string {
@@ -2127,7 +1864,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +1876,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +1889,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{34}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WitnessResponse) GetFound() bool {
@@ -2174,7 +1911,7 @@ type ReadReferencesRequest struct {
 
 func (x *ReadReferencesRequest) Reset() {
 	*x = ReadReferencesRequest{}
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +1923,7 @@ func (x *ReadReferencesRequest) String() string {
 func (*ReadReferencesRequest) ProtoMessage() {}
 
 func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +1936,7 @@ func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ReadReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{35}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadReferencesRequest) GetShard() uint32 {
@@ -2225,7 +1962,7 @@ type ReadReferencesResponse struct {
 
 func (x *ReadReferencesResponse) Reset() {
 	*x = ReadReferencesResponse{}
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +1974,7 @@ func (x *ReadReferencesResponse) String() string {
 func (*ReadReferencesResponse) ProtoMessage() {}
 
 func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +1987,7 @@ func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ReadReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{36}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadReferencesResponse) GetReferences() []*References {
@@ -2272,7 +2009,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2021,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2034,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{37}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *References) GetRelative() *Relative {
@@ -2338,7 +2075,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2087,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2100,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{38}
+	return file_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -2389,7 +2126,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2138,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2151,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{39}
+	return file_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -2434,7 +2171,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2183,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2196,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{40}
+	return file_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -2486,7 +2223,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2235,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2248,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{41}
+	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -2540,7 +2277,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2289,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2302,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{42}
+	return file_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -2595,7 +2332,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2344,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2357,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{43}
+	return file_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Intent) GetSnapshot() string {
@@ -2652,7 +2389,7 @@ type IntentResponse struct {
 
 func (x *IntentResponse) Reset() {
 	*x = IntentResponse{}
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2401,7 @@ func (x *IntentResponse) String() string {
 func (*IntentResponse) ProtoMessage() {}
 
 func (x *IntentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2414,7 @@ func (x *IntentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentResponse.ProtoReflect.Descriptor instead.
 func (*IntentResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{44}
+	return file_peer_proto_rawDescGZIP(), []int{42}
 }
 
 // Asks shard 0 whether a holder still sends heartbeats. Repeat it until the answer is specified.
@@ -2690,7 +2427,7 @@ type ReadLivenessRequest struct {
 
 func (x *ReadLivenessRequest) Reset() {
 	*x = ReadLivenessRequest{}
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2439,7 @@ func (x *ReadLivenessRequest) String() string {
 func (*ReadLivenessRequest) ProtoMessage() {}
 
 func (x *ReadLivenessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2452,7 @@ func (x *ReadLivenessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLivenessRequest.ProtoReflect.Descriptor instead.
 func (*ReadLivenessRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{45}
+	return file_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReadLivenessRequest) GetHolder() uint32 {
@@ -2734,7 +2471,7 @@ type ReadLivenessResponse struct {
 
 func (x *ReadLivenessResponse) Reset() {
 	*x = ReadLivenessResponse{}
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2483,7 @@ func (x *ReadLivenessResponse) String() string {
 func (*ReadLivenessResponse) ProtoMessage() {}
 
 func (x *ReadLivenessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2496,7 @@ func (x *ReadLivenessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLivenessResponse.ProtoReflect.Descriptor instead.
 func (*ReadLivenessResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{46}
+	return file_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReadLivenessResponse) GetLiveness() Liveness {
@@ -2780,7 +2517,7 @@ type DeleteUnnamedSnapshotRequest struct {
 
 func (x *DeleteUnnamedSnapshotRequest) Reset() {
 	*x = DeleteUnnamedSnapshotRequest{}
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2529,7 @@ func (x *DeleteUnnamedSnapshotRequest) String() string {
 func (*DeleteUnnamedSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteUnnamedSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2542,7 @@ func (x *DeleteUnnamedSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteUnnamedSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteUnnamedSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{47}
+	return file_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DeleteUnnamedSnapshotRequest) GetRequest() *DeleteSnapshotRequest {
@@ -2834,7 +2571,7 @@ type MakeRoomRequest struct {
 
 func (x *MakeRoomRequest) Reset() {
 	*x = MakeRoomRequest{}
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2583,7 @@ func (x *MakeRoomRequest) String() string {
 func (*MakeRoomRequest) ProtoMessage() {}
 
 func (x *MakeRoomRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2596,7 @@ func (x *MakeRoomRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeRoomRequest.ProtoReflect.Descriptor instead.
 func (*MakeRoomRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{48}
+	return file_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MakeRoomRequest) GetShard() uint32 {
@@ -2892,7 +2629,7 @@ type MakeRoomResponse struct {
 
 func (x *MakeRoomResponse) Reset() {
 	*x = MakeRoomResponse{}
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +2641,7 @@ func (x *MakeRoomResponse) String() string {
 func (*MakeRoomResponse) ProtoMessage() {}
 
 func (x *MakeRoomResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +2654,7 @@ func (x *MakeRoomResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeRoomResponse.ProtoReflect.Descriptor instead.
 func (*MakeRoomResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{49}
+	return file_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MakeRoomResponse) GetRoomMayCome() bool {
@@ -2943,7 +2680,7 @@ type UsageReport struct {
 
 func (x *UsageReport) Reset() {
 	*x = UsageReport{}
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +2692,7 @@ func (x *UsageReport) String() string {
 func (*UsageReport) ProtoMessage() {}
 
 func (x *UsageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +2705,7 @@ func (x *UsageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
 func (*UsageReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{50}
+	return file_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UsageReport) GetShard() uint32 {
@@ -3024,7 +2761,7 @@ type AccountReport struct {
 
 func (x *AccountReport) Reset() {
 	*x = AccountReport{}
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +2773,7 @@ func (x *AccountReport) String() string {
 func (*AccountReport) ProtoMessage() {}
 
 func (x *AccountReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +2786,7 @@ func (x *AccountReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReport.ProtoReflect.Descriptor instead.
 func (*AccountReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{51}
+	return file_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AccountReport) GetAccount() string {
@@ -3083,7 +2820,7 @@ type UsageWant struct {
 
 func (x *UsageWant) Reset() {
 	*x = UsageWant{}
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +2832,7 @@ func (x *UsageWant) String() string {
 func (*UsageWant) ProtoMessage() {}
 
 func (x *UsageWant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +2845,7 @@ func (x *UsageWant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageWant.ProtoReflect.Descriptor instead.
 func (*UsageWant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{52}
+	return file_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UsageWant) GetAmounts() []int64 {
@@ -3140,7 +2877,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +2889,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +2902,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
+	return file_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UsageReply) GetColdStart() uint64 {
@@ -3221,7 +2958,7 @@ type AccountReply struct {
 
 func (x *AccountReply) Reset() {
 	*x = AccountReply{}
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +2970,7 @@ func (x *AccountReply) String() string {
 func (*AccountReply) ProtoMessage() {}
 
 func (x *AccountReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +2983,7 @@ func (x *AccountReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
 func (*AccountReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
+	return file_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AccountReply) GetCounted() []int64 {
@@ -3281,7 +3018,7 @@ type WantAnswer struct {
 
 func (x *WantAnswer) Reset() {
 	*x = WantAnswer{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3030,7 @@ func (x *WantAnswer) String() string {
 func (*WantAnswer) ProtoMessage() {}
 
 func (x *WantAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3043,7 @@ func (x *WantAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantAnswer.ProtoReflect.Descriptor instead.
 func (*WantAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WantAnswer) GetGranted() bool {
@@ -3344,7 +3081,7 @@ type AccountPolicy struct {
 
 func (x *AccountPolicy) Reset() {
 	*x = AccountPolicy{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3093,7 @@ func (x *AccountPolicy) String() string {
 func (*AccountPolicy) ProtoMessage() {}
 
 func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3106,7 @@ func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPolicy.ProtoReflect.Descriptor instead.
 func (*AccountPolicy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AccountPolicy) GetAccount() string {
@@ -3424,7 +3161,7 @@ type SyncUsageRequest struct {
 
 func (x *SyncUsageRequest) Reset() {
 	*x = SyncUsageRequest{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3173,7 @@ func (x *SyncUsageRequest) String() string {
 func (*SyncUsageRequest) ProtoMessage() {}
 
 func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3186,7 @@ func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageRequest.ProtoReflect.Descriptor instead.
 func (*SyncUsageRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SyncUsageRequest) GetShard() uint32 {
@@ -3467,7 +3204,7 @@ type SyncUsageResponse struct {
 
 func (x *SyncUsageResponse) Reset() {
 	*x = SyncUsageResponse{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3216,7 @@ func (x *SyncUsageResponse) String() string {
 func (*SyncUsageResponse) ProtoMessage() {}
 
 func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3229,7 @@ func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageResponse.ProtoReflect.Descriptor instead.
 func (*SyncUsageResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 type ReadRetentionRequest struct {
@@ -3504,7 +3241,7 @@ type ReadRetentionRequest struct {
 
 func (x *ReadRetentionRequest) Reset() {
 	*x = ReadRetentionRequest{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3253,7 @@ func (x *ReadRetentionRequest) String() string {
 func (*ReadRetentionRequest) ProtoMessage() {}
 
 func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3266,7 @@ func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ReadRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReadRetentionRequest) GetNamespace() string {
@@ -3554,7 +3291,7 @@ type ReadRetentionResponse struct {
 
 func (x *ReadRetentionResponse) Reset() {
 	*x = ReadRetentionResponse{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3566,7 +3303,7 @@ func (x *ReadRetentionResponse) String() string {
 func (*ReadRetentionResponse) ProtoMessage() {}
 
 func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3579,7 +3316,7 @@ func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ReadRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReadRetentionResponse) GetNamespace() string {
@@ -3640,7 +3377,7 @@ type ReadClockRequest struct {
 
 func (x *ReadClockRequest) Reset() {
 	*x = ReadClockRequest{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3389,7 @@ func (x *ReadClockRequest) String() string {
 func (*ReadClockRequest) ProtoMessage() {}
 
 func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3402,7 @@ func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
 func (*ReadClockRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 type ReadClockResponse struct {
@@ -3677,7 +3414,7 @@ type ReadClockResponse struct {
 
 func (x *ReadClockResponse) Reset() {
 	*x = ReadClockResponse{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3426,7 @@ func (x *ReadClockResponse) String() string {
 func (*ReadClockResponse) ProtoMessage() {}
 
 func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3439,7 @@ func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockResponse.ProtoReflect.Descriptor instead.
 func (*ReadClockResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadClockResponse) GetNowUnixMs() int64 {
@@ -3726,7 +3463,7 @@ type CheckKeptRequest struct {
 
 func (x *CheckKeptRequest) Reset() {
 	*x = CheckKeptRequest{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3475,7 @@ func (x *CheckKeptRequest) String() string {
 func (*CheckKeptRequest) ProtoMessage() {}
 
 func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3488,7 @@ func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CheckKeptRequest) GetShard() uint32 {
@@ -3786,7 +3523,7 @@ type CheckKeptResponse struct {
 
 func (x *CheckKeptResponse) Reset() {
 	*x = CheckKeptResponse{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3798,7 +3535,7 @@ func (x *CheckKeptResponse) String() string {
 func (*CheckKeptResponse) ProtoMessage() {}
 
 func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3811,7 +3548,7 @@ func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptResponse.ProtoReflect.Descriptor instead.
 func (*CheckKeptResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CheckKeptResponse) GetKept() []string {
@@ -3847,7 +3584,7 @@ type ReportLossesRequest struct {
 
 func (x *ReportLossesRequest) Reset() {
 	*x = ReportLossesRequest{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3859,7 +3596,7 @@ func (x *ReportLossesRequest) String() string {
 func (*ReportLossesRequest) ProtoMessage() {}
 
 func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3872,7 +3609,7 @@ func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesRequest.ProtoReflect.Descriptor instead.
 func (*ReportLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReportLossesRequest) GetShard() uint32 {
@@ -3904,7 +3641,7 @@ type ReportLossesResponse struct {
 
 func (x *ReportLossesResponse) Reset() {
 	*x = ReportLossesResponse{}
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +3653,7 @@ func (x *ReportLossesResponse) String() string {
 func (*ReportLossesResponse) ProtoMessage() {}
 
 func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +3666,7 @@ func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesResponse.ProtoReflect.Descriptor instead.
 func (*ReportLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{66}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 // Asks which of a shard's own layers are still missing or damaged.
@@ -3943,7 +3680,7 @@ type ConfirmLossesRequest struct {
 
 func (x *ConfirmLossesRequest) Reset() {
 	*x = ConfirmLossesRequest{}
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3955,7 +3692,7 @@ func (x *ConfirmLossesRequest) String() string {
 func (*ConfirmLossesRequest) ProtoMessage() {}
 
 func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3968,7 +3705,7 @@ func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{67}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ConfirmLossesRequest) GetShard() uint32 {
@@ -3994,7 +3731,7 @@ type ConfirmLossesResponse struct {
 
 func (x *ConfirmLossesResponse) Reset() {
 	*x = ConfirmLossesResponse{}
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +3743,7 @@ func (x *ConfirmLossesResponse) String() string {
 func (*ConfirmLossesResponse) ProtoMessage() {}
 
 func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +3756,7 @@ func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{68}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ConfirmLossesResponse) GetLayers() []string {
@@ -4040,7 +3777,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +3789,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +3802,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{69}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -4092,7 +3829,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +3841,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +3854,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{70}
+	return file_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -4150,7 +3887,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +3899,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +3912,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{71}
+	return file_peer_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -4238,7 +3975,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +3987,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4000,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{72}
+	return file_peer_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -4289,7 +4026,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4038,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4051,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{73}
+	return file_peer_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4333,7 +4070,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4082,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4095,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{74}
+	return file_peer_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -4378,7 +4115,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4127,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4140,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{75}
+	return file_peer_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -4431,7 +4168,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4443,7 +4180,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4456,7 +4193,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{76}
+	return file_peer_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -4485,7 +4222,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4497,7 +4234,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4510,7 +4247,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{77}
+	return file_peer_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -4547,7 +4284,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4559,7 +4296,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4572,7 +4309,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{78}
+	return file_peer_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -4665,16 +4402,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x05loads\x18\x02 \x03(\v2\x16.tidemark.v1.ShardLoadR\x05loads\"K\n" +
 	"\x10JoinShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
-	"\fafter_holder\x18\x02 \x01(\rR\vafterHolder\"\x8f\x02\n" +
+	"\fafter_holder\x18\x02 \x01(\rR\vafterHolder\"\xf8\x01\n" +
 	"\x11JoinShardResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12&\n" +
 	"\x0fhorizon_unix_ms\x18\x03 \x01(\x03R\rhorizonUnixMs\x12\x16\n" +
-	"\x06fenced\x18\x04 \x03(\rR\x06fenced\x12\x1b\n" +
-	"\tgone_back\x18\x05 \x01(\bR\bgoneBack\x12(\n" +
+	"\x06fenced\x18\x04 \x03(\rR\x06fenced\x12(\n" +
 	"\x10horizon_trail_ms\x18\a \x01(\x03R\x0ehorizonTrailMs\x12'\n" +
 	"\x0foperators_pause\x18\b \x01(\tR\x0eoperatorsPause\x12\x1a\n" +
-	"\brestored\x18\t \x01(\bR\brestored\"O\n" +
+	"\brestored\x18\t \x01(\bR\brestoredJ\x04\b\x05\x10\x06\"O\n" +
 	"\x13RefuseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holderJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x16\n" +
@@ -4686,57 +4422,24 @@ const file_peer_proto_rawDesc = "" +
 	"\x11ListHostsResponse\x12%\n" +
 	"\x0eforeign_number\x18C \x01(\bR\rforeignNumber\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x80\x01\n" +
-	"\x13RecoverShardRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06repair\x18\x03 \x01(\bR\x06repair\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1b\n" +
-	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAtJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xf5\x01\n" +
-	"\x14RecoverShardResponse\x12\x1e\n" +
-	"\n" +
-	"recovering\x18\x01 \x01(\bR\n" +
-	"recovering\x12\x16\n" +
-	"\x06shards\x18\x02 \x01(\rR\x06shards\x12.\n" +
-	"\adropped\x18\x04 \x01(\v2\x14.tidemark.v1.DroppedR\adropped\x12\x12\n" +
-	"\x04next\x18\x05 \x01(\fR\x04next\x12\x1b\n" +
-	"\tunder_way\x18\x06 \x01(\bR\bunderWay\x12\x18\n" +
-	"\amissing\x18\t \x01(\x03R\amissing\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversionJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\fJ\x04\b3\x104\"d\n" +
-	"\x04Link\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
-	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +
-	"\rparent_serial\x18\x03 \x01(\x04R\fparentSerial\"\xc8\x02\n" +
-	"\rResyncRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
-	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12\x14\n" +
-	"\x05named\x18\x03 \x03(\x04R\x05named\x12\x16\n" +
-	"\x06intent\x18\x04 \x01(\x04R\x06intent\x12\x16\n" +
-	"\x06fenced\x18\x05 \x03(\rR\x06fenced\x12\x18\n" +
-	"\aholders\x18\x06 \x03(\rR\aholders\x12H\n" +
-	"\n" +
-	"holder_ids\x18\b \x03(\v2).tidemark.v1.ResyncRequest.HolderIdsEntryR\tholderIds\x1a<\n" +
-	"\x0eHolderIdsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\t\x10\n" +
-	"J\x04\b\n" +
-	"\x10\v\"\xde\x01\n" +
-	"\x0eResyncResponse\x12)\n" +
-	"\x06unheld\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\x06unheld\x12)\n" +
-	"\x06broken\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x06broken\x12\x12\n" +
-	"\x04gone\x18\x03 \x03(\x04R\x04gone\x124\n" +
-	"\fparents_gone\x18\x04 \x03(\v2\x11.tidemark.v1.LinkR\vparentsGone\x12&\n" +
-	"\x0fpresent_unix_ms\x18\x05 \x01(\x03R\rpresentUnixMsJ\x04\b\x06\x10\t\"\x8d\x01\n" +
-	"\x10FindLinksRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
-	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12:\n" +
-	"\tchallenge\x18\x03 \x01(\v2\x1c.tidemark.v1.RecordChallengeR\tchallenge\"|\n" +
-	"\x11FindLinksResponse\x12+\n" +
-	"\apresent\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\apresent\x12:\n" +
-	"\tchallenge\x18\x02 \x01(\v2\x1c.tidemark.v1.RecordChallengeR\tchallenge\"=\n" +
-	"\x0fRecordChallenge\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\tR\x05epoch\x12\x14\n" +
-	"\x05place\x18\x02 \x01(\x04R\x05place\"\x15\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"e\n" +
+	"\x15DropDependentsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\aparents\x18\x02 \x03(\tR\aparents\x12\x1c\n" +
+	"\tsnapshots\x18\x03 \x03(\tR\tsnapshots\"J\n" +
+	"\x16DropDependentsResponse\x12\x1a\n" +
+	"\bunlinked\x18\x01 \x03(\tR\bunlinked\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"*\n" +
+	"\x12CountLossesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x9f\x01\n" +
+	"\x13CountLossesResponse\x12\x18\n" +
+	"\amissing\x18\x01 \x01(\x03R\amissing\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
+	"\x0emay_lack_holds\x18\x03 \x01(\bR\fmayLackHolds\x12.\n" +
+	"\adropped\x18\x04 \x01(\v2\x14.tidemark.v1.DroppedR\adropped\"-\n" +
+	"\x13RecallHolderRequest\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\"\x16\n" +
+	"\x14RecallHolderResponse\"\x15\n" +
 	"\x13DescribeNodeRequest\"*\n" +
 	"\x12AnswerProbeRequest\x12\x14\n" +
 	"\x05probe\x18\x01 \x01(\tR\x05probe\"X\n" +
@@ -4918,7 +4621,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
-	"\x0fLIVENESS_SILENT\x10\x022\xdc!\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\xfa!\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -4941,10 +4644,10 @@ const file_peer_proto_rawDesc = "" +
 	"\vReportDoubt\x12\x1f.tidemark.v1.ReportDoubtRequest\x1a .tidemark.v1.ReportDoubtResponse\x12J\n" +
 	"\tVoidLinks\x12\x1d.tidemark.v1.VoidLinksRequest\x1a\x1e.tidemark.v1.VoidLinksResponse\x12H\n" +
 	"\fGetOwnership\x12 .tidemark.v1.GetOwnershipRequest\x1a\x16.tidemark.v1.Ownership\x12_\n" +
-	"\x10WriteFinalRecord\x12$.tidemark.v1.WriteFinalRecordRequest\x1a%.tidemark.v1.WriteFinalRecordResponse\x12S\n" +
-	"\fRecoverShard\x12 .tidemark.v1.RecoverShardRequest\x1a!.tidemark.v1.RecoverShardResponse\x12A\n" +
-	"\x06Resync\x12\x1a.tidemark.v1.ResyncRequest\x1a\x1b.tidemark.v1.ResyncResponse\x12J\n" +
-	"\tFindLinks\x12\x1d.tidemark.v1.FindLinksRequest\x1a\x1e.tidemark.v1.FindLinksResponse\x12P\n" +
+	"\x10WriteFinalRecord\x12$.tidemark.v1.WriteFinalRecordRequest\x1a%.tidemark.v1.WriteFinalRecordResponse\x12Y\n" +
+	"\x0eDropDependents\x12\".tidemark.v1.DropDependentsRequest\x1a#.tidemark.v1.DropDependentsResponse\x12P\n" +
+	"\vCountLosses\x12\x1f.tidemark.v1.CountLossesRequest\x1a .tidemark.v1.CountLossesResponse\x12S\n" +
+	"\fRecallHolder\x12 .tidemark.v1.RecallHolderRequest\x1a!.tidemark.v1.RecallHolderResponse\x12P\n" +
 	"\vAnswerProbe\x12\x1f.tidemark.v1.AnswerProbeRequest\x1a .tidemark.v1.AnswerProbeResponse\x12D\n" +
 	"\aWitness\x12\x1b.tidemark.v1.WitnessRequest\x1a\x1c.tidemark.v1.WitnessResponse\x12I\n" +
 	"\fDescribeNode\x12 .tidemark.v1.DescribeNodeRequest\x1a\x17.tidemark.v1.NodeStatus\x12Y\n" +
@@ -4989,7 +4692,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -5014,254 +4717,242 @@ var file_peer_proto_goTypes = []any{
 	(*RefuseHolderResponse)(nil),         // 20: tidemark.v1.RefuseHolderResponse
 	(*ListHostsRequest)(nil),             // 21: tidemark.v1.ListHostsRequest
 	(*ListHostsResponse)(nil),            // 22: tidemark.v1.ListHostsResponse
-	(*RecoverShardRequest)(nil),          // 23: tidemark.v1.RecoverShardRequest
-	(*RecoverShardResponse)(nil),         // 24: tidemark.v1.RecoverShardResponse
-	(*Link)(nil),                         // 25: tidemark.v1.Link
-	(*ResyncRequest)(nil),                // 26: tidemark.v1.ResyncRequest
-	(*ResyncResponse)(nil),               // 27: tidemark.v1.ResyncResponse
-	(*FindLinksRequest)(nil),             // 28: tidemark.v1.FindLinksRequest
-	(*FindLinksResponse)(nil),            // 29: tidemark.v1.FindLinksResponse
-	(*RecordChallenge)(nil),              // 30: tidemark.v1.RecordChallenge
-	(*DescribeNodeRequest)(nil),          // 31: tidemark.v1.DescribeNodeRequest
-	(*AnswerProbeRequest)(nil),           // 32: tidemark.v1.AnswerProbeRequest
-	(*AnswerProbeResponse)(nil),          // 33: tidemark.v1.AnswerProbeResponse
-	(*WitnessRequest)(nil),               // 34: tidemark.v1.WitnessRequest
-	(*WitnessResponse)(nil),              // 35: tidemark.v1.WitnessResponse
-	(*ReadReferencesRequest)(nil),        // 36: tidemark.v1.ReadReferencesRequest
-	(*ReadReferencesResponse)(nil),       // 37: tidemark.v1.ReadReferencesResponse
-	(*References)(nil),                   // 38: tidemark.v1.References
-	(*FindHoldsRequest)(nil),             // 39: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),            // 40: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),           // 41: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),          // 42: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),          // 43: tidemark.v1.WeighHoldersRequest
-	(*Intent)(nil),                       // 44: tidemark.v1.Intent
-	(*IntentResponse)(nil),               // 45: tidemark.v1.IntentResponse
-	(*ReadLivenessRequest)(nil),          // 46: tidemark.v1.ReadLivenessRequest
-	(*ReadLivenessResponse)(nil),         // 47: tidemark.v1.ReadLivenessResponse
-	(*DeleteUnnamedSnapshotRequest)(nil), // 48: tidemark.v1.DeleteUnnamedSnapshotRequest
-	(*MakeRoomRequest)(nil),              // 49: tidemark.v1.MakeRoomRequest
-	(*MakeRoomResponse)(nil),             // 50: tidemark.v1.MakeRoomResponse
-	(*UsageReport)(nil),                  // 51: tidemark.v1.UsageReport
-	(*AccountReport)(nil),                // 52: tidemark.v1.AccountReport
-	(*UsageWant)(nil),                    // 53: tidemark.v1.UsageWant
-	(*UsageReply)(nil),                   // 54: tidemark.v1.UsageReply
-	(*AccountReply)(nil),                 // 55: tidemark.v1.AccountReply
-	(*WantAnswer)(nil),                   // 56: tidemark.v1.WantAnswer
-	(*AccountPolicy)(nil),                // 57: tidemark.v1.AccountPolicy
-	(*SyncUsageRequest)(nil),             // 58: tidemark.v1.SyncUsageRequest
-	(*SyncUsageResponse)(nil),            // 59: tidemark.v1.SyncUsageResponse
-	(*ReadRetentionRequest)(nil),         // 60: tidemark.v1.ReadRetentionRequest
-	(*ReadRetentionResponse)(nil),        // 61: tidemark.v1.ReadRetentionResponse
-	(*ReadClockRequest)(nil),             // 62: tidemark.v1.ReadClockRequest
-	(*ReadClockResponse)(nil),            // 63: tidemark.v1.ReadClockResponse
-	(*CheckKeptRequest)(nil),             // 64: tidemark.v1.CheckKeptRequest
-	(*CheckKeptResponse)(nil),            // 65: tidemark.v1.CheckKeptResponse
-	(*ReportLossesRequest)(nil),          // 66: tidemark.v1.ReportLossesRequest
-	(*ReportLossesResponse)(nil),         // 67: tidemark.v1.ReportLossesResponse
-	(*ConfirmLossesRequest)(nil),         // 68: tidemark.v1.ConfirmLossesRequest
-	(*ConfirmLossesResponse)(nil),        // 69: tidemark.v1.ConfirmLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),     // 70: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),    // 71: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),             // 72: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                   // 73: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),            // 74: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),        // 75: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),       // 76: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),        // 77: tidemark.v1.ListShardHoldsRequest
-	(*ListShardNamespacesRequest)(nil),   // 78: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),    // 79: tidemark.v1.ListShardSnapshotsRequest
-	nil,                                  // 80: tidemark.v1.ResyncRequest.HolderIdsEntry
-	nil,                                  // 81: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),             // 82: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 83: tidemark.v1.Terms
-	(*Dropped)(nil),                      // 84: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 85: tidemark.v1.Relative
-	(*Hold)(nil),                         // 86: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 87: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 88: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 89: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 90: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 91: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),        // 92: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 93: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 94: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 95: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 96: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 97: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 98: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 99: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 100: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 101: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 102: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 103: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 104: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 105: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 106: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 107: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 108: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 109: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 110: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 111: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 112: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 113: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 114: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 115: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 116: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 117: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 118: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 119: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 120: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 121: tidemark.v1.ListNamespacesResponse
+	(*DropDependentsRequest)(nil),        // 23: tidemark.v1.DropDependentsRequest
+	(*DropDependentsResponse)(nil),       // 24: tidemark.v1.DropDependentsResponse
+	(*CountLossesRequest)(nil),           // 25: tidemark.v1.CountLossesRequest
+	(*CountLossesResponse)(nil),          // 26: tidemark.v1.CountLossesResponse
+	(*RecallHolderRequest)(nil),          // 27: tidemark.v1.RecallHolderRequest
+	(*RecallHolderResponse)(nil),         // 28: tidemark.v1.RecallHolderResponse
+	(*DescribeNodeRequest)(nil),          // 29: tidemark.v1.DescribeNodeRequest
+	(*AnswerProbeRequest)(nil),           // 30: tidemark.v1.AnswerProbeRequest
+	(*AnswerProbeResponse)(nil),          // 31: tidemark.v1.AnswerProbeResponse
+	(*WitnessRequest)(nil),               // 32: tidemark.v1.WitnessRequest
+	(*WitnessResponse)(nil),              // 33: tidemark.v1.WitnessResponse
+	(*ReadReferencesRequest)(nil),        // 34: tidemark.v1.ReadReferencesRequest
+	(*ReadReferencesResponse)(nil),       // 35: tidemark.v1.ReadReferencesResponse
+	(*References)(nil),                   // 36: tidemark.v1.References
+	(*FindHoldsRequest)(nil),             // 37: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),            // 38: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),           // 39: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),          // 40: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),          // 41: tidemark.v1.WeighHoldersRequest
+	(*Intent)(nil),                       // 42: tidemark.v1.Intent
+	(*IntentResponse)(nil),               // 43: tidemark.v1.IntentResponse
+	(*ReadLivenessRequest)(nil),          // 44: tidemark.v1.ReadLivenessRequest
+	(*ReadLivenessResponse)(nil),         // 45: tidemark.v1.ReadLivenessResponse
+	(*DeleteUnnamedSnapshotRequest)(nil), // 46: tidemark.v1.DeleteUnnamedSnapshotRequest
+	(*MakeRoomRequest)(nil),              // 47: tidemark.v1.MakeRoomRequest
+	(*MakeRoomResponse)(nil),             // 48: tidemark.v1.MakeRoomResponse
+	(*UsageReport)(nil),                  // 49: tidemark.v1.UsageReport
+	(*AccountReport)(nil),                // 50: tidemark.v1.AccountReport
+	(*UsageWant)(nil),                    // 51: tidemark.v1.UsageWant
+	(*UsageReply)(nil),                   // 52: tidemark.v1.UsageReply
+	(*AccountReply)(nil),                 // 53: tidemark.v1.AccountReply
+	(*WantAnswer)(nil),                   // 54: tidemark.v1.WantAnswer
+	(*AccountPolicy)(nil),                // 55: tidemark.v1.AccountPolicy
+	(*SyncUsageRequest)(nil),             // 56: tidemark.v1.SyncUsageRequest
+	(*SyncUsageResponse)(nil),            // 57: tidemark.v1.SyncUsageResponse
+	(*ReadRetentionRequest)(nil),         // 58: tidemark.v1.ReadRetentionRequest
+	(*ReadRetentionResponse)(nil),        // 59: tidemark.v1.ReadRetentionResponse
+	(*ReadClockRequest)(nil),             // 60: tidemark.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),            // 61: tidemark.v1.ReadClockResponse
+	(*CheckKeptRequest)(nil),             // 62: tidemark.v1.CheckKeptRequest
+	(*CheckKeptResponse)(nil),            // 63: tidemark.v1.CheckKeptResponse
+	(*ReportLossesRequest)(nil),          // 64: tidemark.v1.ReportLossesRequest
+	(*ReportLossesResponse)(nil),         // 65: tidemark.v1.ReportLossesResponse
+	(*ConfirmLossesRequest)(nil),         // 66: tidemark.v1.ConfirmLossesRequest
+	(*ConfirmLossesResponse)(nil),        // 67: tidemark.v1.ConfirmLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),     // 68: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),    // 69: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),             // 70: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                   // 71: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),            // 72: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),        // 73: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),       // 74: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),        // 75: tidemark.v1.ListShardHoldsRequest
+	(*ListShardNamespacesRequest)(nil),   // 76: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),    // 77: tidemark.v1.ListShardSnapshotsRequest
+	nil,                                  // 78: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),             // 79: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 80: tidemark.v1.Terms
+	(*Dropped)(nil),                      // 81: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 82: tidemark.v1.Relative
+	(*Hold)(nil),                         // 83: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 84: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 85: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 86: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 87: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 88: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),        // 89: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 90: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 91: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 92: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 93: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 94: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 95: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 96: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 97: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 98: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 99: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 100: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 101: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 102: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 103: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 104: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 105: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 106: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 107: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 108: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 109: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 110: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 111: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 112: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 113: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 114: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 115: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 116: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 117: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 118: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	82,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	83,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	83,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	79,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	80,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	80,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	15,  // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	84,  // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	25,  // 5: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
-	80,  // 6: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
-	25,  // 7: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
-	25,  // 8: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
-	25,  // 9: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
-	25,  // 10: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	30,  // 11: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
-	25,  // 12: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	30,  // 13: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
-	38,  // 14: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	85,  // 15: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	86,  // 16: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	81,  // 17: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	0,   // 18: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	87,  // 19: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
-	52,  // 20: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	53,  // 21: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	55,  // 22: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	57,  // 23: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	56,  // 24: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	57,  // 25: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	88,  // 26: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	89,  // 27: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	73,  // 28: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	90,  // 29: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	73,  // 30: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	44,  // 31: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	91,  // 32: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	92,  // 33: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	93,  // 34: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	94,  // 35: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	1,   // 36: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	6,   // 37: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 38: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 39: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	95,  // 40: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	96,  // 41: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	97,  // 42: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	98,  // 43: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	99,  // 44: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	100, // 45: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	101, // 46: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 47: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 48: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	17,  // 49: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	19,  // 50: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	21,  // 51: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	46,  // 52: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	102, // 53: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	103, // 54: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 55: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 56: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	23,  // 57: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	26,  // 58: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	28,  // 59: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	32,  // 60: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	34,  // 61: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	31,  // 62: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	36,  // 63: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	39,  // 64: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	41,  // 65: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	43,  // 66: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 67: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 68: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 69: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	44,  // 70: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	44,  // 71: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	87,  // 72: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	48,  // 73: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	104, // 74: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	49,  // 75: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	51,  // 76: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	58,  // 77: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	60,  // 78: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	62,  // 79: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	64,  // 80: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	70,  // 81: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	66,  // 82: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	68,  // 83: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	72,  // 84: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	75,  // 85: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	77,  // 86: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	79,  // 87: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	78,  // 88: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	105, // 89: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 90: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	106, // 91: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	107, // 92: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 93: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	108, // 94: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	108, // 95: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	109, // 96: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	110, // 97: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	111, // 98: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	106, // 99: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 100: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	16,  // 101: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	18,  // 102: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	20,  // 103: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	22,  // 104: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	47,  // 105: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	112, // 106: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	113, // 107: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	114, // 108: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 109: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	24,  // 110: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	27,  // 111: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	29,  // 112: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	33,  // 113: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	35,  // 114: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	115, // 115: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	37,  // 116: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	40,  // 117: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	42,  // 118: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	116, // 119: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	90,  // 120: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	90,  // 121: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 122: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	45,  // 123: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	45,  // 124: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	117, // 125: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	117, // 126: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	118, // 127: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	50,  // 128: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	54,  // 129: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	59,  // 130: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	61,  // 131: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	63,  // 132: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	65,  // 133: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	71,  // 134: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	67,  // 135: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	69,  // 136: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	74,  // 137: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	76,  // 138: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	119, // 139: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	120, // 140: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	121, // 141: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	89,  // [89:142] is the sub-list for method output_type
-	36,  // [36:89] is the sub-list for method input_type
-	36,  // [36:36] is the sub-list for extension type_name
-	36,  // [36:36] is the sub-list for extension extendee
-	0,   // [0:36] is the sub-list for field type_name
+	81,  // 4: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	36,  // 5: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	82,  // 6: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	83,  // 7: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	78,  // 8: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	0,   // 9: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
+	84,  // 10: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	50,  // 11: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	51,  // 12: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	53,  // 13: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	55,  // 14: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	54,  // 15: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	55,  // 16: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	85,  // 17: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	86,  // 18: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	71,  // 19: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	87,  // 20: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	71,  // 21: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	42,  // 22: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	88,  // 23: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	89,  // 24: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	90,  // 25: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	91,  // 26: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	1,   // 27: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	6,   // 28: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 29: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 30: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	92,  // 31: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	93,  // 32: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	94,  // 33: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	95,  // 34: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	96,  // 35: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	97,  // 36: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	98,  // 37: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 38: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 39: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	17,  // 40: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	19,  // 41: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	21,  // 42: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	44,  // 43: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	99,  // 44: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	100, // 45: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 46: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 47: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	23,  // 48: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	25,  // 49: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	27,  // 50: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	30,  // 51: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	32,  // 52: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	29,  // 53: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	34,  // 54: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	37,  // 55: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	39,  // 56: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	41,  // 57: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 58: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 59: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 60: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	42,  // 61: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	42,  // 62: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	84,  // 63: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	46,  // 64: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	101, // 65: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	47,  // 66: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	49,  // 67: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	56,  // 68: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	58,  // 69: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	60,  // 70: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	62,  // 71: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	68,  // 72: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	64,  // 73: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	66,  // 74: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	70,  // 75: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	73,  // 76: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	75,  // 77: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	77,  // 78: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	76,  // 79: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	102, // 80: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 81: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	103, // 82: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	104, // 83: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 84: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	105, // 85: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	105, // 86: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	106, // 87: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	107, // 88: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	108, // 89: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	103, // 90: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 91: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	16,  // 92: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	18,  // 93: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	20,  // 94: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	22,  // 95: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	45,  // 96: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	109, // 97: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	110, // 98: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	111, // 99: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 100: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	24,  // 101: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	26,  // 102: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	28,  // 103: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	31,  // 104: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	33,  // 105: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	112, // 106: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	35,  // 107: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	38,  // 108: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	40,  // 109: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	113, // 110: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	87,  // 111: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	87,  // 112: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 113: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	43,  // 114: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	43,  // 115: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	114, // 116: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	114, // 117: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	115, // 118: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	48,  // 119: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	52,  // 120: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	57,  // 121: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	59,  // 122: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	61,  // 123: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	63,  // 124: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	69,  // 125: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	65,  // 126: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	67,  // 127: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	72,  // 128: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	74,  // 129: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	116, // 130: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	117, // 131: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	118, // 132: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	80,  // [80:133] is the sub-list for method output_type
+	27,  // [27:80] is the sub-list for method input_type
+	27,  // [27:27] is the sub-list for extension type_name
+	27,  // [27:27] is the sub-list for extension extendee
+	0,   // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5276,14 +4967,14 @@ func file_peer_proto_init() {
 	file_sandbox_peer_proto_init()
 	file_tenants_proto_init()
 	file_ticket_peer_proto_init()
-	file_peer_proto_msgTypes[50].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   81,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

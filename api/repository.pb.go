@@ -2231,7 +2231,7 @@ type GetHoldResponse struct {
 	// The hold is in force, but a layer of its chain is missing or damaged. If an operator accepts that loss, the
 	// hold ends, and the layers above the missing one are deleted too. Save their data before deletion resumes.
 	Missing       bool   `protobuf:"varint,7,opt,name=missing,proto3" json:"missing,omitempty"`
-	Recovering    bool   `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`                            // the shard is still finding out which layers are missing, so ask again soon
+	Recovering    bool   `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`                            // the shard is still dropping what rests on an accepted loss, so ask again soon
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"` // as in PinResponse; never if it is unconfirmed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4025,7 +4025,7 @@ type ListSnapshotsRequest struct {
 	Trashed     bool                   `protobuf:"varint,63,opt,name=trashed,proto3" json:"trashed,omitempty"`                                                                       // lists the namespace's trash instead
 	WithMissing bool                   `protobuf:"varint,15,opt,name=with_missing,json=withMissing,proto3" json:"with_missing,omitempty"`                                            // also list the snapshots that are `missing`
 	// Set this if you delete all but the newest snapshots. The listing waits while a shard is
-	// recovering or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
+	// dropping lost layers or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
 	// snapshots that cannot be restored.
 	OnlyIfIntact bool `protobuf:"varint,16,opt,name=only_if_intact,json=onlyIfIntact,proto3" json:"only_if_intact,omitempty"`
 	// Says that the caller needs to know which writers are open, which is not recorded. Together with `with_missing`, or with

@@ -29,6 +29,7 @@ type ReportDoubtRequest struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Group         uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	WentBack      bool                   `protobuf:"varint,150,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // it may have lost holds that were settled
+	Drop          uint64                 `protobuf:"varint,120,opt,name=drop,proto3" json:"drop,omitempty"`                         // rises whenever it has dropped an accepted loss
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +83,13 @@ func (x *ReportDoubtRequest) GetWentBack() bool {
 		return x.WentBack
 	}
 	return false
+}
+
+func (x *ReportDoubtRequest) GetDrop() uint64 {
+	if x != nil {
+		return x.Drop
+	}
+	return 0
 }
 
 type ReportDoubtResponse struct {
@@ -289,11 +297,12 @@ var File_ticket_peer_proto protoreflect.FileDescriptor
 
 const file_ticket_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11ticket_peer.proto\x12\vtidemark.v1\"^\n" +
+	"\x11ticket_peer.proto\x12\vtidemark.v1\"r\n" +
 	"\x12ReportDoubtRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1c\n" +
-	"\twent_back\x18\x96\x01 \x01(\bR\bwentBack\"P\n" +
+	"\twent_back\x18\x96\x01 \x01(\bR\bwentBack\x12\x12\n" +
+	"\x04drop\x18x \x01(\x04R\x04drop\"P\n" +
 	"\x13ReportDoubtResponse\x12!\n" +
 	"\fall_answered\x18\x01 \x01(\bR\vallAnswered\x12\x16\n" +
 	"\x06silent\x18\x02 \x03(\tR\x06silent\"i\n" +

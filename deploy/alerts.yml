@@ -23,7 +23,13 @@ groups:
         expr: max by (job, shard) (tidemark_unclean_stop) == 1
         labels: {severity: critical}
         annotations:
-          summary: "Shard {{ $labels.shard }} deletes nothing since an unclean stop. If its disks were not rolled back, run tidemark gc resume --unclean-stop."
+          summary: "Shard {{ $labels.shard }} keeps all layers from before an unclean stop. If its disks were not rolled back, run tidemark gc resume --unclean-stop."
+      - alert: TidemarkDoubtLasts
+        expr: max by (job, shard) (tidemark_doubting) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} still keeps all layers from before an unclean stop; tidemark status names the hosts that it waits for."
       - alert: TidemarkMarkStalled
         expr: max by (job, shard) (tidemark_marks_total) == max by (job, shard) (tidemark_marks_total offset 1h)
         labels: {severity: warning}

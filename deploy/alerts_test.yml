@@ -9,6 +9,8 @@ tests:
       - {series: 'tidemark_collector_paused{shard="1"}', values: 1+0x70}
       - {series: 'tidemark_unclean_stop{shard="0"}', values: 0+0x70}
       - {series: 'tidemark_unclean_stop{shard="1"}', values: 0+0x60 1+0x9}
+      - {series: 'tidemark_doubting{shard="0"}', values: 0+0x60 1+0x9}
+      - {series: 'tidemark_doubting{shard="1"}', values: 1+0x70}
       - {series: 'tidemark_marks_total{shard="0"}', values: 0+1x70}
       - {series: 'tidemark_marks_total{shard="1", instance="a"}', values: 7+0x30}
       - {series: 'tidemark_marks_total{shard="1", instance="b"}', values: _x30 7+0x40}
@@ -49,6 +51,7 @@ tests:
           - {value: 1, labels: '{alertname="TidemarkGarbageIsOverdue", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkCollectorPaused", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkPausedAfterUncleanStop", shard="1"}'}
+          - {value: 1, labels: '{alertname="TidemarkDoubtLasts", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkMarkStalled", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkSilentHostsPinBytes"}'}
           - {value: 1, labels: '{alertname="TidemarkGrantsAreSlow", method="AddLayers"}'}

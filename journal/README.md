@@ -17,6 +17,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [Racing the store's conditions](racing-the-stores-conditions.md)
 - [What an answer waits for](early-answers.md)
 - [The doubt](doubt.md)
+- [Doing without rounds](without-rounds.md)
 - [Holders with tickets](tickets.md)
 - [A collector that keeps up](collector-pace.md)
 

@@ -9,10 +9,10 @@ The operator cannot know more than the shard does. The holders can.
 
 | Option | What became of it |
 |---|---|
-| Pause, and repeat all links, names and fences in rounds | It is what runs today. Every power cut needs an operator. |
+| Pause, and repeat all links, names and fences in rounds | It ran until the doubt replaced it. Every power cut needed an operator. |
 | Answer no grant early | It stays as `wait_for_store = "always"`. Pins then fail in an outage. |
 | A roster of holders on each shard | The model `tail` still has it. Each holder's first call on each shard would need the bucket. |
-| Tickets from shard 0, receipts, and a roll call | **Chosen.** It is behind `testing.doubt`. [The holders' side](tickets.md) came next. |
+| Tickets from shard 0, receipts, and a roll call | **Chosen.** It began behind a switch. [The holders' side](tickets.md) came next, and then [the rounds went](without-rounds.md). |
 
 [The log's page](../docs/internals/log.md#the-doubt) has the rules.
 

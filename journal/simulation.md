@@ -146,7 +146,7 @@ It keeps the tree of all commits of all histories, and knows which commit prepar
 
 - No layer, snapshot, hold or holder number is issued twice, by any two histories.
 - A DELETE is for a layer that this history issued or an operator was shown, and in every bucket a record has named a commit of this history in which that layer is condemned.
-- No history that contains the record has a reference to that layer, or a link whose hold is released. [The documented cases](../docs/reference/guarantees.md#a-second-history) are excused.
+- No history that contains the record has a reference to that layer, or a link whose hold is released. [The documented cases](../docs/reference/guarantees.md#what-can-still-go-wrong) are excused.
 - A write replaces only a record of its own history, or the very value that an operator saw. A missing one is made again only on an operator's word.
 - Nothing is granted after a cold start under a foreign record, after reading one, or after a final record.
 - A snapshot or hold goes only if its end was asked for, or an operator was shown a missing layer of its chain.

@@ -261,17 +261,18 @@ func TestAttachOutlastsARecoveryThatLosesItsHold(t *testing.T) {
 	w := enter(t, localtest.Start(t, local.Options{Shards: 1, Front: tap.Front}))
 	a := pushDisk(w)
 	w.copyRunningDirs(".old")
+	a.launcher = []string{"env", "-u", "TIDEMARK_HOLDER"} // A salvage ends a holder that attach was given.
 	a.start()
-	lost := w.holds(w.host)[0]
+	lost := w.holdsOfAll()[0]
 	w.goBackToOldDisks()
 	w.cli(0, "fsck")
 	var holds []string
 	eventually(w, "attach has pinned again, with no read", func() bool {
-		holds = w.holds(w.host)
+		holds = w.holdsOfAll()
 		return len(holds) > 0
 	})
 	w.expect(len(holds) == 1 && holds[0] != lost, holds)
-	w.cli(0, "gc", "resume")
+	w.resumeSalvaged()
 
 	urls.now()
 	w.run(a.compare(), identical)

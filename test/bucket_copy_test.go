@@ -82,10 +82,10 @@ func TestAStaleBucketIsUsedOnlyOnAnOperatorsWord(t *testing.T) {
 	_, err := w.host.AddLayers(w.within(time.Second), late.Head, client.Bytes("disk", []byte("x")))
 	w.wantError(err, api.Unavailable)
 
-	w.recover("--from-disks")
+	w.salvageDisks(w.cluster.Nodes()...)
 	w.wantText(w.cli(5, "fsck"), late.Head)
 	w.cli(0, "gc", "accept-loss", "--yes")
-	w.cli(0, "gc", "resume")
+	w.resumeSalvaged()
 	w.waitForStatus(0, "All is well")
 	for _, s := range append(copied, w.publish(copied[0].Head, 1)) {
 		w.restore(s)

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -10,8 +9,8 @@ import (
 	"github.com/tidemark/tidemark/internal/local"
 )
 
-// With the heads damaged too, old disks do lose commits. What those made must stay until the operator accepts the loss.
-func TestOldDisksTakeOverOnlyOnAnOperatorsWord(t *testing.T) {
+// With the logs lost too, old disks do lose commits. What those made must stay until the operator accepts the loss.
+func TestOldDisksAreSalvagedOnlyOnAnOperatorsWord(t *testing.T) {
 	t.Parallel()
 	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
 	kept := w.publishOnEveryShard()
@@ -26,13 +25,11 @@ func TestOldDisksTakeOverOnlyOnAnOperatorsWord(t *testing.T) {
 	w.waitUntilGone(returned.layers...)
 	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
 	w.killAll()
-	for _, shard := range []string{"0", "1"} {
-		w.check(os.WriteFile(w.recordPath(shard), nil, 0o600))
-	}
+	w.loseLogs()
 	w.rollBack(".old")
 	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_MISSING)
-	w.wantText(w.cli(1, "recover", "--from-disks"), "nothing was changed")
-	w.recover("--from-disks")
+	w.wantText(w.cli(1, "recover", "--yes"), "tidemark salvage")
+	w.salvageDisks(w.cluster.Nodes()...)
 
 	// The snapshot that has come back has no bytes, and is neither listed nor pinned.
 	w.wantText(w.cli(5, "fsck"), returned.layers[0].Id, returned.layers[1].Id)
@@ -41,7 +38,7 @@ func TestOldDisksTakeOverOnlyOnAnOperatorsWord(t *testing.T) {
 	}
 	_, err := w.sdk.Raw().Pin(w.within(time.Second), &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: returned.Id}})
 	w.wantError(err, api.Unavailable)
-	w.wantText(w.cli(2, "gc", "resume"), "accept-loss")
+	w.wantText(w.cli(2, "gc", "resume", "--restored", "--yes"), "accept-loss")
 	w.waitForStatus(1, "never issued", "missing")
 
 	// No ID is issued twice.
@@ -55,7 +52,7 @@ func TestOldDisksTakeOverOnlyOnAnOperatorsWord(t *testing.T) {
 	w.cli(0, "gc", "accept-loss", "--yes")
 	outlastTheWait()
 	w.wantStored(lost...)
-	w.cli(0, "gc", "resume")
+	w.resumeSalvaged()
 	for _, s := range lost {
 		w.waitUntilGone(s.layers...)
 	}

@@ -61,6 +61,7 @@ func TestAttachReplacesALostHoldBeforeDeletionResumes(t *testing.T) {
 	w := startWithExpiringURLs(t, &urls)
 	a := pushDisk(w)
 	w.copyRunningDirs(".old")
+	a.launcher = []string{"env", "-u", "TIDEMARK_HOLDER"} // A salvage ends a holder that attach was given.
 	a.start()
 	w.goBackToOldDisks()
 	w.cli(0, "fsck")
@@ -68,10 +69,10 @@ func TestAttachReplacesALostHoldBeforeDeletionResumes(t *testing.T) {
 
 	urls.now() // this stands for the renewal that comes every four minutes
 	w.run(a.compare(), identical)
-	eventually(w, "attach has pinned again", func() bool { return len(w.holds(w.host)) == 1 })
+	eventually(w, "attach has pinned again", func() bool { return len(w.holdsOfAll()) == 1 })
 
 	w.check(w.sdk.DeleteSnapshot(w.ctx, a.snapshot))
-	w.cli(0, "gc", "resume")
+	w.resumeSalvaged()
 	w.waitForMarks()
 	urls.now()
 	w.run(a.compare(), identical)

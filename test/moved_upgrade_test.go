@@ -94,7 +94,7 @@ func TestOldDisksOfAShardThatMovedBeforeTheUpgradeWait(t *testing.T) {
 			test.hide(m)
 			m.switchTo(localtest.Binary(m), m.founders...)
 			m.waitForStatus(1, test.why)
-			m.wantText(m.cli(1, "recover", "--yes"), "bring back the others", "--from-disks")
+			m.wantText(m.cli(1, "recover", "--yes"), "bring back the others", "tidemark salvage")
 
 			m.swapWithOld(m.founders)
 			for name, data := range latest { // The real disks know that they wrote the record, and after a crash they need the list.
@@ -107,13 +107,13 @@ func TestOldDisksOfAShardThatMovedBeforeTheUpgradeWait(t *testing.T) {
 	}
 }
 
-// If the later disks are gone for good, one command must still start the old ones.
-func TestOldDisksFromBeforeTheUpgradeCanTakeOver(t *testing.T) {
+// If the later disks are gone for good, a salvage must still start the old ones.
+func TestOldDisksFromBeforeTheUpgradeCanBeSalvaged(t *testing.T) {
 	t.Parallel()
 	m := moveBeforeTheUpgrade(t, 1)
 	m.switchTo(localtest.Binary(m), m.founders...)
 	m.waitForStatus(1, "names a commit that no voter's disk has")
-	m.cli(0, "recover", "--from-disks", "--yes")
+	m.salvageDisks(m.founders...)
 	m.restore(m.before)
 	m.founders[0].Kill()
 	m.restart(m.founders[0])

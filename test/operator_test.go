@@ -157,12 +157,19 @@ func TestEndingAnOperatorsPauseEndsNoAlarm(t *testing.T) {
 	w.goBackToOldDisks()
 	w.cli(0, "fsck")
 
-	w.wantText(w.cli(2, "gc", "resume"), "took the bucket over", "--alarm")
+	w.wantText(w.cli(2, "gc", "resume"), "was salvaged", "--restored")
 	w.cli(0, "gc", "pause") // as the script's next run does
 	w.cli(2, "gc", "resume")
 	w.wantStored(held)
-	w.cli(0, "gc", "resume", "--alarm")
+	w.resumeSalvaged()
 	w.waitUntilGone(held.layers...)
+
+	lost := w.publish("", 1)
+	w.cli(0, "gc", "pause")
+	w.check(os.Remove(objectPath(w.store, lost.layers[0].Key)))
+	w.cli(5, "fsck")
+	w.wantText(w.cli(2, "gc", "resume"), "missing or damaged", "--alarm")
+	w.cli(0, "gc", "resume", "--alarm")
 }
 
 // The restore loses the hold of an attach, and takes its name back to an earlier snapshot.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -224,7 +223,7 @@ func TestTheLossOfAMajorityOfDisksDeletesNothing(t *testing.T) {
 	const lost = ": most replicas have lost their logs"
 	w.waitForStatus(1, "shard 0 on "+nodes[0].URL+lost, "shard 1 on "+nodes[0].URL+lost, "run `tidemark recover`")
 	w.recover()
-	w.waitForStatus(1, "deletion is paused")
+	w.waitForStatus(1, endsThePause)
 	w.cli(0, "fsck")
 	w.cli(0, "gc", "resume", "--unclean-stop")
 	w.waitForMarks()
@@ -307,25 +306,31 @@ func TestOnlyOneOfTwinFoundersServes(t *testing.T) {
 
 func TestFalse404sDuringARecoveryLoseNothing(t *testing.T) {
 	t.Parallel()
-	w, store := startOwned(t, local.Options{Nodes: 3, Shards: 1})
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 1})
 	all := w.publishMany(100)
 	w.killAll()
-	w.check(os.WriteFile(w.recordPath("0"), nil, 0o600)) // Only a shard that may have gone back looks for its layers.
+	w.check(os.WriteFile(w.recordPath("0"), nil, 0o600))
 	w.startAll()
 	w.waitForStatus(1, "is damaged")
-	store.deny(func(req *http.Request) bool { return strings.Contains(req.URL.Path, "/layers/") && rand.N(4) > 0 })
-	w.recover("--from-disks")
-	eventually(w, "some layers seem to be missing", func() bool { return w.collector(0).Losses.MissingLayers > 0 })
-	store.stop()
+	hidden := all[:75] // Their listing and their HEAD are both false.
+	move := func(from, to string) {
+		for _, s := range hidden {
+			w.check(os.Rename(objectPath(w.store, s.layers[0].Key)+from, objectPath(w.store, s.layers[0].Key)+to))
+		}
+	}
+	move("", ".hidden")
+	w.salvageDisks(w.cluster.Nodes()...)
+	eventually(w, "some layers seem to be missing", func() bool { return w.collector(0).Losses.MissingLayers == int64(len(hidden)) })
+	move(".hidden", "")
 	w.cli(0, "fsck")
-	w.cli(0, "gc", "resume")
+	w.resumeSalvaged()
 	w.waitForMarks()
 	for _, s := range all {
 		w.restore(s)
 	}
 }
 
-func TestADeletedRecordStopsDeletionUntilATakeover(t *testing.T) {
+func TestADeletedRecordStopsDeletionUntilASalvage(t *testing.T) {
 	t.Parallel()
 	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1, Configure: neverWaitForStore})
 	kept := w.publish("", 1)
@@ -343,10 +348,10 @@ func TestADeletedRecordStopsDeletionUntilATakeover(t *testing.T) {
 	w.wantError(w.sdk.DeleteSnapshot(w.within(time.Second), kept.Id), api.Unavailable)
 	w.restore(kept)
 	w.wantStored(garbage)
-	w.wantText(w.cli(1, "recover", "--yes"), "--from-disks")
-	w.recover("--from-disks")
+	w.wantText(w.cli(1, "recover", "--yes"), "tidemark salvage")
+	w.salvageDisks(w.cluster.Nodes()...)
 	w.cli(0, "fsck")
-	w.cli(0, "gc", "resume")
+	w.resumeSalvaged()
 	w.waitUntilGone(garbage.layers...)
 	w.restore(kept)
 }

@@ -52,8 +52,8 @@ func TestADamagedHeadIsNamedAndTheDisksCanGoOnBesideADeadNode(t *testing.T) {
 	for _, node := range w.cluster.Nodes()[:2] {
 		w.start(node)
 	}
-	w.wantText(w.cli(1, w.recoverArgs("--yes")...), "owners/0", "damaged or cut short", "--from-disks")
-	w.recover("--from-disks")
+	w.wantText(w.cli(1, w.recoverArgs("--yes")...), "owners/0", "damaged or cut short", "tidemark salvage")
+	w.salvageDisks(w.cluster.Nodes()[:2]...)
 	w.restore(kept)
 }
 
@@ -113,7 +113,7 @@ func TestTheOldDatabaseCanBeRecoveredAfterAnotherWasLoaded(t *testing.T) {
 	w.restore(w.publish("", 1))
 }
 
-func TestFromDisksDiscardsNoLogThatIsWhole(t *testing.T) {
+func TestAnOldDatabaseDiscardsNoLogThatIsWhole(t *testing.T) {
 	t.Parallel()
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Engine: config.EnginePostgres}))
 	w.publish("", 1)
@@ -121,7 +121,7 @@ func TestFromDisksDiscardsNoLogThatIsWhole(t *testing.T) {
 	kept := w.publish("", 1)
 	w.execSQL("BEGIN", "UPDATE tidemark.shards SET token = 0", "TRUNCATE tidemark.rows_0", "INSERT INTO tidemark.rows_0 TABLE dump", "COMMIT")
 	eventually(w, "the shard has stopped", func() bool { return w.collector(0).Ownership.State == api.OwnershipState_OWNERSHIP_STATE_FOREIGN })
-	w.wantText(w.cli(2, "recover", "--from-disks", "--yes"), "--config", "nothing was changed")
+	w.wantText(w.cli(1, "recover", "--yes"), "--config")
 	w.cli(0, "recover", "--config", w.cluster.Nodes()[0].Config, "--yes")
 	w.restore(kept)
 }

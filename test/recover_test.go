@@ -13,9 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/lab/storetap"
@@ -206,13 +208,41 @@ func (w *world) waitUntilStalled(survivor string) {
 	})
 }
 
-// goBackToOldDisks puts the copies of the disks back, with a head that cannot be loaded, and has the
-// operator go on from those. Only that still loses what the bucket had.
+// goBackToOldDisks loses the logs, and salvages the copies of the disks. Only that loses what the bucket had.
 func (w *world) goBackToOldDisks() {
 	w.Helper()
 	w.killAll()
-	w.check(os.WriteFile(w.recordPath("0"), nil, 0o600))
-	w.rollBack(".old")
-	w.waitForStatus(1, "is damaged")
-	w.recover("--from-disks")
+	w.loseLogs()
+	w.swapDirs(".old")
+	w.salvageDisks(w.cluster.Nodes()...)
 }
+
+// loseLogs empties every shard's head, and removes the rest of its log.
+func (w *world) loseLogs() {
+	heads, _ := filepath.Glob(objectPath(w.store, "tidemark/*/owners/*"))
+	for _, path := range heads {
+		w.check(os.WriteFile(path, nil, 0o600))
+	}
+	objects, _ := filepath.Glob(objectPath(w.store, "tidemark/*/log/*/*/*"))
+	for _, path := range objects {
+		w.check(os.Remove(path))
+	}
+}
+
+// salvageDisks salvages the cluster with some nodes' disks, and registers the test's host again.
+func (w *world) salvageDisks(nodes ...*local.Process) {
+	w.Helper()
+	var flags []string
+	for _, node := range nodes {
+		flags = append(flags, "--disk", node.Dir)
+	}
+	localtest.Salvage(w, w.cluster, flags...)
+	before, _ := ids.ParseHolder(w.host.ID())
+	for _, h := range ask(w, w.sdk.Raw().ListHolders, &api.ListHoldersRequest{}).Holders {
+		if id, _ := ids.ParseHolder(h.Id); id.Number == before.Number {
+			w.host = w.register(h.Host, h.BootId)
+		}
+	}
+}
+
+func (w *world) resumeSalvaged() { w.cli(0, "gc", "resume", "--restored", "--yes") }

@@ -207,11 +207,11 @@ func TestOneCopyAnswersNothingWithoutItsRecord(t *testing.T) {
 		return w.collector(0).Ownership.State == api.OwnershipState_OWNERSHIP_STATE_MISSING
 	})
 	w.wantError(w.pinOnce(kept.Id), api.Unavailable)
-	w.recover("--from-disks")
+	w.salvageDisks(w.cluster.Nodes()...)
 	w.restore(kept)
 }
 
-// Three replicas grant while the record cannot be written, so their old disks win it, and pause.
+// Three replicas grant while the record cannot be written, so their old disks win it, and are in doubt.
 func TestThreeSlightlyOldDisksDeleteNothing(t *testing.T) {
 	t.Parallel()
 	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 1})
@@ -225,7 +225,7 @@ func TestThreeSlightlyOldDisksDeleteNothing(t *testing.T) {
 	w.rollBack(".old")
 
 	w.delete(base)
-	w.waitForStatus(1, "deletion is paused", endsThePause)
+	w.waitForStatus(1, "doubting", endsThePause)
 	outlastTheWait()
 	w.wantStored(base)
 }
@@ -303,7 +303,7 @@ func TestASlowStopPausesNoDeletion(t *testing.T) {
 }
 
 // A clean stop needs no operator. After a crash the shards answer nothing before they have replaced
-// their records, and then grant, but delete nothing until an operator ends that one pause.
+// their records, and then grant, but delete nothing older until an operator vouches for the caller with no ticket.
 func TestOnlyAnUncleanStopPausesDeletion(t *testing.T) {
 	t.Parallel()
 	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2})
@@ -328,7 +328,7 @@ func TestOnlyAnUncleanStopPausesDeletion(t *testing.T) {
 	refusing.Store(false)
 	w.delete(garbage[1])
 	w.restore(w.publish("", 1))
-	w.waitForStatus(1, "shard 0: deletion is paused", "shard 1: deletion is paused", endsThePause)
+	w.waitForStatus(1, "shard 0: it may have lost holds", "shard 1: it may have lost holds", endsThePause)
 	eventually(w, "the alert has something to fire on", func() bool { return w.metrics()["tidemark_unclean_stop"] == 2 })
 	outlastTheWait()
 	w.wantStored(garbage[1])
@@ -389,7 +389,7 @@ func TestShardsAgreeAgainAfterLostCommits(t *testing.T) {
 	w.check(errors.Join(os.RemoveAll(machine.Dir), os.Rename(machine.Dir+".old", machine.Dir)))
 	w.start(machine)
 
-	w.waitForStatus(1, "deletion is paused", endsThePause)
+	w.waitForStatus(1, "doubting", endsThePause)
 	w.cli(0, "fsck")
 	w.name("keep:this", named)
 	w.setExpiry(named.Id, time.Second)
@@ -402,8 +402,8 @@ func TestShardsAgreeAgainAfterLostCommits(t *testing.T) {
 	w.wantError(err, api.HolderFenced)
 }
 
-// Whenever status speaks of the ownership record, recover --from-disks takes the bucket over.
-func TestADamagedRecordCanBeTakenOver(t *testing.T) {
+// Whenever status speaks of the ownership record, a salvage from the disks helps.
+func TestADamagedRecordCanBeSalvaged(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func([]byte) []byte{
 		"OneBit":  func(text []byte) []byte { return slices.Concat(text[:1], []byte{text[1] ^ 1}, text[2:]) },
@@ -419,9 +419,9 @@ func TestADamagedRecordCanBeTakenOver(t *testing.T) {
 			w.check(err)
 			w.check(os.WriteFile(w.recordPath("0"), damage(text), 0o600))
 			w.startAll()
-			w.waitForStatus(1, "is damaged", "recover --from-disks")
+			w.waitForStatus(1, "is damaged", "salvage --disk")
 			w.wantError(w.pinOnce(kept.Id), api.Unavailable)
-			w.recover("--from-disks")
+			w.salvageDisks(w.cluster.Nodes()...)
 			w.restore(kept)
 		})
 	}

@@ -206,10 +206,6 @@ func (r *Router) Settle(ctx context.Context, req *api.SettleRequest) (*api.Settl
 	return call(ctx, r, target{shard: anyShard.shard, long: true}, admin(api.AdminServiceClient.Settle), req)
 }
 
-func (r *Router) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.TakeOverResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.TakeOver), req)
-}
-
 func (r *Router) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, admin(api.AdminServiceClient.AcceptLoss), req)
 }

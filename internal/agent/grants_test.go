@@ -108,33 +108,20 @@ func TestAVolumeInheritsItsGrantsTerms(t *testing.T) {
 	w.eventually("all holds are released", func() bool { return w.holds(h.Status().Holder) == 0 })
 }
 
-// The node goes back to disks that have a grant's hold, and not its release. The agent will release that
+// A salvage brings back a grant's hold, and loses its release. The agent will release that
 // hold again, so it must not give it to another volume.
 func TestAGrantStaysUsedWhenItsHoldComesBack(t *testing.T) {
 	s := newScheduler(t)
 	w := s.w
-	node := w.cluster.Nodes()[0]
 	grant := s.grant(w.push(files{"disk": noise(page)}), "1")
 	_, err := s.host.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Grant: grant})
 	w.check(err)
 	holder := s.host.Status().Holder
-	oldDisk := filepath.Join(t.TempDir(), "disk")
-	node.Stop()
-	w.check(os.CopyFS(oldDisk, os.DirFS(node.Dir)))
-	w.check(node.Start())
+	withTheHold := w.backUp()
 	s.host.close("vm")
 	w.eventually("the hold is released", func() bool { return w.holds(holder) == 0 })
 
-	node.Stop()
-	store := w.cluster.File().Stores()[0]
-	heads, err := filepath.Glob(filepath.Join(store.Dir, store.Bucket, "tidemark/*/owners/0"))
-	w.check(errors.Join(err, os.WriteFile(heads[0], nil, 0o600))) // or the bucket's log would have the release
-	w.check(errors.Join(os.RemoveAll(node.Dir), os.Rename(oldDisk, node.Dir), node.Start()))
-	w.eventually("the shard finds that it has gone back", func() bool {
-		status, err := w.sdk.Raw().GetCollector(w.ctx, &api.GetCollectorRequest{})
-		return err == nil && status.Ownership.State == api.OwnershipState_OWNERSHIP_STATE_MISSING
-	})
-	w.run("recover", "--from-disks", "--yes")
+	w.startFrom(withTheHold)
 
 	_, err = s.host.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "twin", Grant: grant})
 	w.wantError("a second use of the grant", err, api.NotGranted)

@@ -2,7 +2,6 @@ package agent_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -353,22 +352,14 @@ func TestUndoingARestoreWaitsForTheVolumes(t *testing.T) {
 	lost := w.chainOf(h.checkpoint("vm"))[1]
 	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), page)
 
-	node.Kill()
-	store := w.cluster.File().Stores()[0]
-	restores, err := filepath.Glob(filepath.Join(store.Dir, store.Bucket, "tidemark/*/restores/1.json"))
-	w.check(errors.Join(err, os.Remove(restores[0]), os.RemoveAll(node.Dir), os.Rename(node.Dir+".old", node.Dir)))
-	w.check(node.Start())
-	w.eventually("the old cluster takes the bucket back", func() bool {
-		output, err := w.tidemark("recover", "--from-disks", "--yes")
-		return err == nil && strings.Contains(output, "takes over the bucket")
-	})
+	localtest.Salvage(w, w.cluster, "--disk", node.Dir+".old")
 	w.run("fsck")
 	h.awaitAtRisk("abandoned", "vm")
 	w.run("gc", "accept-loss", "--yes")
-	w.wantResumeRefused()
+	w.wantResumeRefused("--restored", "--yes")
 	h.checkpoint("vm")
 	h.awaitAtRisk("abandoned")
-	w.run("gc", "resume", "--abandon-volumes")
+	w.run("gc", "resume", "--restored", "--yes", "--abandon-volumes")
 	w.eventually("the lost layer is deleted", func() bool { return !w.isStored(lost) })
 	w.wantSnapshot(h.checkpoint("vm"), content)
 }

@@ -67,7 +67,7 @@ func TestALayerIsCondemnedOnlyOnceItsLastReleaseIsCommitted(t *testing.T) {
 	proposals := o.Committed().Proposals(schema.From(0), 10)
 	var hold schema.Hold
 	o.commit(func(tx *catalog.Tx) {
-		hold, _ = tx.PinForLink(catalog.LinkPin{Parent: layer, Token: ids.LinkTokenAt(tx.Env.Now, 1, 1)})
+		hold, _ = tx.AnswerLink(catalog.LinkRequest{LinkPin: catalog.LinkPin{Parent: layer, Token: ids.LinkTokenAt(tx.Env.Now, 1, 1)}})
 	})
 	_ = o.decide(func(tx *catalog.Tx) { tx.ReleaseLink(hold.ID, 0) })
 

@@ -52,7 +52,7 @@ func (c Committed) Proposals(span schema.Span, limit int) []Proposal {
 // comes after (I3, I5). While the collector is paused, or the shard has yet to replace its record
 // after a cold start (I15), or some shard has no base yet (C3), Condemn does nothing, and returns false.
 func (tx *Tx) Condemn(proposals []Proposal) bool {
-	if tx.State.Ownership.Waiting {
+	if tx.State.Mode.Starting() {
 		return false
 	}
 	if tx.State.AwaitsBases() {

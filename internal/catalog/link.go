@@ -156,10 +156,13 @@ type LinkRequest struct {
 	EarlyHold       uint64 // as in NeedLink
 }
 
-// AnswerLink is PinForLink for a pin that another shard has sent. For a link's first child, it grants
-// nothing on a chain with a missing layer. A lost hold stands in for its token's age (L2).
+// AnswerLink grants the hold of another shard's link. A chain with a missing layer keeps its links (I13),
+// and gets no new one. A lost hold stands in for its token's age (L2).
 func (tx *Tx) AnswerLink(req LinkRequest) (schema.Hold, error) {
 	if req.ForChild {
+		if tx.State.Drop.UnderWay && tx.IsDropped(req.Parent.Serial) { // Its hold may not have ended yet.
+			return schema.Hold{}, schema.LayerCondemned
+		}
 		if _, err := tx.UsableLayer(req.Parent); err == nil && !tx.Whole(tx.State, req.Parent) {
 			return schema.Hold{}, schema.ErrMissing
 		}
@@ -171,10 +174,6 @@ func (tx *Tx) AnswerLink(req LinkRequest) (schema.Hold, error) {
 	lost := lostInThisDoubt(&tx.View, tx.State, req.EarlyHold) && !tx.Has(schema.BarredLinkKey(req.Token))
 	return tx.pinForLink(req.LinkPin, Request{Caller: req.Caller, hasReceipt: lost})
 }
-
-// PinForLink grants the hold of another shard's link. It does so even on a chain
-// with a missing layer, which must keep its references (I13).
-func (tx *Tx) PinForLink(pin LinkPin) (schema.Hold, error) { return tx.pinForLink(pin, Request{}) }
 
 func (tx *Tx) pinForLink(pin LinkPin, req Request) (schema.Hold, error) {
 	if tx.IsVoid(pin.Token) {

@@ -8,7 +8,7 @@ import (
 )
 
 // ErrHoldInDoubt is not a refusal, so the caller goes on as if the shard were down.
-var ErrHoldInDoubt = errors.New("the shard has gone back in time and has no such hold, but deletes nothing until it is resumed")
+var ErrHoldInDoubt = errors.New("the shard has gone back in time and has no such hold, but keeps its layers for now")
 
 // existingHold reads a hold so that its URLs can be renewed. A hold that has no row counts as
 // released, unless the shard may have lost the row.
@@ -20,7 +20,7 @@ func (tx *Tx) existingHold(id ids.Hold) (schema.Hold, error) {
 	if h, live := tx.LiveHold(id); live {
 		return h, nil
 	}
-	if mayHaveLost(&tx.View, tx.State.Recovery, id) || restorable(&tx.View, tx.State, id) {
+	if mayHaveLost(&tx.View, tx.State, id) || restorable(&tx.View, tx.State, id) {
 		return schema.Hold{}, ErrHoldInDoubt
 	}
 	return schema.Hold{ID: id, Released: true}, nil
@@ -29,13 +29,13 @@ func (tx *Tx) existingHold(id ids.Hold) (schema.Hold, error) {
 // MayHaveLost reports whether a hold that has no row may have been lost, and not ended.
 func (c Committed) MayHaveLost(id ids.Hold) bool {
 	state := c.State()
-	lost := mayHaveLost(c.View, state.Recovery, id) || restorable(c.View, &state, id)
+	lost := mayHaveLost(c.View, &state, id) || restorable(c.View, &state, id)
 	return lost && c.Err() == nil
 }
 
 // mayHaveLost is false for a fenced holder, because a fence ends the holds that were lost too (I9).
-func mayHaveLost(v *schema.View, r schema.Recovery, id ids.Hold) bool {
-	return r.NotResumed() && !v.Has(schema.Table(schema.TableFenced).Holder(id.Holder))
+func mayHaveLost(v *schema.View, s *schema.State, id ids.Hold) bool {
+	return s.MayLackHolds() && !v.Has(schema.Table(schema.TableFenced).Holder(id.Holder))
 }
 
 // SealedHold reads a hold on a sealed layer, to renew its download URLs. It never makes a hold.

@@ -70,11 +70,6 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 	if err := tx.State.Serving(); err != nil {
 		return rec, err
 	}
-	// A recovering shard does not even answer a retry, because the hold or snapshot may be
-	// about to be dropped. It does answer links, which the recovery needs (I12).
-	if tx.State.Recovery.StopsGrants() && req.Holder.Number != schema.LinkHolder {
-		return rec, schema.ErrRecovering
-	}
 	fingerprint := tx.fingerprint(req)
 	key, decided, err := tx.findRecord(req, &rec)
 	switch {
@@ -175,13 +170,8 @@ func (tx *Tx) LatestTime() int64 {
 // monotonic time, so a clock that jumps cannot expire fresh tokens. That alone would never make
 // up for time without an arbiter, so the horizon may also jump to a time that has passed
 // according to both this node and every caller of a whole window.
-//
-// It stands still while a recovery looks for layers, which takes it for a time before the lost commits.
 func (tx *Tx) AdvanceHorizon() {
 	s := tx.State
-	if !s.Recovery.Scanned() {
-		return
-	}
 	p := &tx.State.HorizonPace
 	env := tx.Env
 	reached := s.Reached(env.Window)

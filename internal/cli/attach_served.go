@@ -18,7 +18,7 @@ import (
 )
 
 // A VM knows its disk by an address, and must never get other bytes there. Its hold
-// usually tells the next attach what those were. But a restore or a forced start can
+// usually tells the next attach what those were. But a salvage can
 // lose the hold, and the name may stand for another snapshot by then. So attach keeps a
 // file that says what it serves at an address, until it knows that the VM is gone.
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
@@ -28,9 +27,7 @@ each object of a random sample of layers. --sample all reads from every layer,
 and --whole reads and hashes every byte of those in the sample.
 
 It reads all that a recovery would load of each shard's log in the bucket. A
-shard mends any damage there by itself, with a new copy of its rows.
-
-After a restore or a recovery it first waits for the shards to settle.`,
+shard mends any damage there by itself, with a new copy of its rows.`,
 		Example: `  tidemark fsck
   tidemark fsck --sample all --whole
   tidemark fsck --json | jq -r '.problems[]'`,
@@ -40,9 +37,6 @@ After a restore or a recovery it first waits for the shards to settle.`,
 		count, err := strconv.ParseUint(sample, 10, 63)
 		if err != nil && sample != "all" {
 			return fmt.Errorf("%w: --sample takes a number of layers, or all", ErrUsage)
-		}
-		if err := recoverIfNeeded(ctx, cmd, r); err != nil {
-			return err
 		}
 		r.heading("SHARD", "LAYERS", "FILLER", "OBJECTS", "STRAYS", "UNACCOUNTED", "READ", "PROBLEMS")
 		checks, err := onEveryShard(ctx, r, func(shard uint32) (*api.CheckResponse, error) {
@@ -68,20 +62,4 @@ After a restore or a recovery it first waits for the shards to settle.`,
 	// journal/plain-objects.md says why only the ends are read by default.
 	cmd.Flags().BoolVar(&whole, "whole", false, "read every byte of those layers, and check their checksums")
 	root.AddCommand(cmd)
-}
-
-func recoverIfNeeded(ctx context.Context, cmd *cobra.Command, r *remote) error {
-	if _, err := countShards(ctx, r); err != nil {
-		return err
-	}
-	recovered, err := r.Raw().Settle(ctx, &api.SettleRequest{})
-	if err != nil {
-		return fmt.Errorf("waiting for the catalog to settle, in case it was restored or forced: %w", err)
-	}
-	for shard, s := range recovered.Shards {
-		fmt.Fprintf(cmd.ErrOrStderr(), "shard %d is settled, and dropped %s, %s, %s and %s\n", shard,
-			english.Plural(int(s.Layers), "layer", ""), english.Plural(int(s.Snapshots), "snapshot", ""),
-			english.Plural(int(s.Holds), "hold", ""), english.Plural(int(s.Names), "name", ""))
-	}
-	return nil
 }

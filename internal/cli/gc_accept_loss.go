@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
@@ -21,7 +22,7 @@ func init() {
 		Use:   "accept-loss",
 		Short: "Give up missing layers, and delete objects that the catalog never issued",
 		Long: `When the catalog and the bucket disagree, Tidemark drops and deletes nothing by
-itself. After a restore or recover --from-disks, the bucket has objects from the lost
+itself. After a salvage, the bucket has objects from the lost
 commits, and lacks those that the lost commits deleted. Run fsck, which finds
 them all, and then this. It shows what was found, and gives up only that.`,
 		Example: `  tidemark fsck; tidemark gc accept-loss`,
@@ -57,7 +58,7 @@ them all, and then this. It shows what was found, and gives up only that.`,
 					return fmt.Errorf("shard %d: %w", shard, err)
 				}
 			}
-			return recoverIfNeeded(ctx, cmd, r)
+			return awaitDrops(ctx, cmd, r)
 		})
 	})
 	r.addYesFlag(cmd)
@@ -76,4 +77,17 @@ func acceptLoss(ctx context.Context, r *remote, shard uint32, shown *api.Losses)
 		}
 		req.From = reply.Next
 	}
+}
+
+func awaitDrops(ctx context.Context, cmd *cobra.Command, r *remote) error {
+	settled, err := r.Raw().Settle(ctx, &api.SettleRequest{})
+	if err != nil {
+		return fmt.Errorf("waiting for the shards to drop what rests on those layers: %w", err)
+	}
+	for shard, s := range settled.Shards {
+		fmt.Fprintf(cmd.ErrOrStderr(), "shard %d is settled, and dropped %s, %s, %s and %s\n", shard,
+			english.Plural(int(s.Layers), "layer", ""), english.Plural(int(s.Snapshots), "snapshot", ""),
+			english.Plural(int(s.Holds), "hold", ""), english.Plural(int(s.Names), "name", ""))
+	}
+	return nil
 }

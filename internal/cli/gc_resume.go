@@ -8,10 +8,10 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-const resumePlan = `Every layer that the restored catalog knows and does not keep will be deleted for good.
-That includes those that were kept only by holds and snapshots made after the backup.
+const resumePlan = `Every layer that the salvaged catalog knows and does not keep will be deleted for good.
+That includes those that were kept only by holds and snapshots that the salvage lost.
 Stop every VM that has not pinned its layers again.
-Retention goes on too, with the rules, expiries and names of the backup: see "retention plan".`
+Retention goes on too, with the rules, expiries and names that it brought back: see "retention plan".`
 
 func init() {
 	cmd := &cobra.Command{
@@ -19,23 +19,24 @@ func init() {
 		Short: "Let the collector delete again",
 		Long: `Resume ends a pause, also one that an alarm began. See gc status for the reason
 first. While an alarm still rings, as it does while replicas differ, it waits.
-After recover --from-disks or a restore, run fsck first, and gc accept-loss if it finds
+After a salvage, run fsck first, and gc accept-loss if it finds
 missing layers. It then waits until every agent has checked its volumes or is fenced,
 and while one reports a volume at risk, which a checkpoint on that host saves.
 
 A shard that both gc pause and an alarm have paused needs --alarm, so that a script
 which only means to end its own pause cannot end the alarm's.
 
-After a power cut, or a crash of most of a shard's nodes, the shard cannot tell whether
-its disks were rolled back, and pauses. If you know that they were not, use
---unclean-stop. That ends this pause, and leaves every other pause and alarm.`,
+After a power cut, or a crash of most of a shard's nodes, the shard may lack its last
+holds, and keeps its older layers. Agents restore their holds by themselves. If status
+says that other callers may have lost some, let those renew theirs, and then use
+--unclean-stop. That leaves every other pause and alarm.`,
 		Example: `  tidemark gc resume
   tidemark gc resume --unclean-stop`,
 		Args: cobra.NoArgs,
 	}
-	restored := cmd.Flags().Bool("restored", false, "end the pause that a restore began")
+	restored := cmd.Flags().Bool("restored", false, "end the pause that a salvage began")
 	alarm := cmd.Flags().Bool("alarm", false, "end an alarm's pause together with that of gc pause")
-	uncleanStop := cmd.Flags().Bool("unclean-stop", false, "end only the pause that follows an unclean stop")
+	uncleanStop := cmd.Flags().Bool("unclean-stop", false, "vouch for the callers with no ticket after an unclean stop, and end no other pause")
 	// This frees space again while a host that has reported a volume at risk is dead or cannot save it, which is not a
 	// gain that was measured. It is off because resuming deletes the layers of such volumes. Use it only if you do not
 	// need them. See journal/bugs/a-volume-whose-ancestor-was-lost-was-not-reported.md.
@@ -44,7 +45,7 @@ its disks were rolled back, and pauses. If you know that they were not, use
 	cmd.MarkFlagsMutuallyExclusive("unclean-stop", "alarm")
 	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		if *uncleanStop {
-			return resumeAfterUncleanStop(ctx, r, *abandon)
+			return resumeAfterUncleanStop(ctx, r)
 		}
 		resume := func(ctx context.Context) error {
 			r.heading("SHARD", "COLLECTOR")
@@ -62,14 +63,11 @@ its disks were rolled back, and pauses. If you know that they were not, use
 	gcGroup.AddCommand(cmd)
 }
 
-// resumeAfterUncleanStop waits until the shards agree, ends that one pause, and shows what is left.
-func resumeAfterUncleanStop(ctx context.Context, r *remote, abandonVolumes bool) error {
-	if _, err := r.Raw().Settle(ctx, &api.SettleRequest{}); err != nil {
-		return err
-	}
+// resumeAfterUncleanStop vouches for the stop, and shows what still holds deletion up.
+func resumeAfterUncleanStop(ctx context.Context, r *remote) error {
 	r.heading("SHARD", "COLLECTOR")
 	_, err := onEveryShard(ctx, r, func(shard uint32) (*api.GetCollectorResponse, error) {
-		if _, err := r.Raw().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: shard, UncleanStop: true, AbandonVolumes: abandonVolumes}); err != nil {
+		if _, err := r.Raw().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: shard, UncleanStop: true}); err != nil {
 			return nil, err
 		}
 		return r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})

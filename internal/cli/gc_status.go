@@ -34,5 +34,8 @@ func collectorState(c *api.GetCollectorResponse) string {
 	if c.Paused != "" {
 		return "paused: " + c.Paused
 	}
+	if c.Mode == api.ShardMode_SHARD_MODE_DOUBTING {
+		return "running, but keeps the layers from before an unclean stop; see tidemark status"
+	}
 	return "running"
 }

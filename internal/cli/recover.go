@@ -39,8 +39,6 @@ With PostgreSQL, give --config instead. The command then loads the database itse
 	flags := cmd.Flags()
 	only := flags.UintSlice("shard", nil, "recover only this shard; repeat it to name more (default all)")
 	flags.StringSliceVar(&order.Without, "without", nil, "the `URL` of a node that you have turned off; repeat it to name more")
-	flags.BoolVar(&order.FromDisks, "from-disks", false,
-		"go on from the disks where the bucket's log is gone, damaged or rolled back; this can lose acknowledged writes")
 	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, _ []string) error {
 		for _, shard := range *only {
 			if shard >= ids.MaxShards {
@@ -59,7 +57,7 @@ With PostgreSQL, give --config instead. The command then loads the database itse
 	root.AddCommand(cmd, &cobra.Command{
 		Use: "force-start", Hidden: true, DisableFlagParsing: true,
 		RunE: func(*cobra.Command, []string) error {
-			return fmt.Errorf("%w: run `tidemark recover` instead, which loses nothing that was acknowledged", ErrUsage)
+			return fmt.Errorf("%w: run `tidemark recover` instead, which loses nothing that was acknowledged, or `tidemark salvage --disk` in place of a takeover", ErrUsage)
 		},
 	})
 }
@@ -85,13 +83,12 @@ func (r *remote) recover(cmd *cobra.Command, order raft.Order) error {
 			return err
 		}
 	}
-	tookOver, err := r.takeOver(cmd, order, recovered)
-	switch {
-	case err != nil:
+	if err := r.requireOwners(cmd, order, recovered); err != nil {
 		return err
-	case tookOver || len(recovered) > 0:
+	}
+	if len(recovered) > 0 {
 		fmt.Fprintln(cmd.ErrOrStderr(), afterRecovery)
-	default:
+	} else {
 		r.row("no shard needs a recovery; nothing was changed")
 	}
 	return nil
@@ -170,12 +167,9 @@ func recoveryPlan(order raft.Order, shards []raft.ShardRecovery) (string, error)
 		return "", nil
 	}
 	plan := fmt.Sprintf("The shards %v are recovered. They keep all that was acknowledged, but for the holds of their\n"+
-		"last seconds, so their deletion may pause.", waiting)
+		"last seconds, which their holders restore.", waiting)
 	if len(order.Without) > 0 {
 		plan += fmt.Sprintf("\nYou vouch that these nodes are off: %s. If they are not, they may give stale answers.", strings.Join(order.Without, ", "))
-	}
-	if order.FromDisks {
-		plan += "\nA shard that has no log in the bucket goes on from the disks in reach, and LOSES whatever those lack."
 	}
 	return plan, nil
 }

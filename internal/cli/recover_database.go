@@ -29,7 +29,7 @@ A cluster that uses another database for this repository stops.`
 // addDatabaseFlag gives recover the flag with which it runs recoverDatabase, and calls no node.
 func (r *remote) addDatabaseFlag(cmd *cobra.Command) {
 	path := cmd.Flags().String("config", "", "with PostgreSQL, the configuration `file` of a node, whose database is to be loaded")
-	for _, other := range []string{"shard", "without", "from-disks"} {
+	for _, other := range []string{"shard", "without"} {
 		cmd.MarkFlagsMutuallyExclusive("config", other)
 	}
 	throughNodes := cmd.RunE
@@ -107,5 +107,5 @@ func hasRecordOf(head bucketlog.Head, get func(key []byte) []byte) bool {
 		return false
 	}
 	var state schema.State
-	return state.Decode(get(schema.Table(schema.TableState))) == nil && !state.Ownership.Foreign
+	return state.Decode(get(schema.Table(schema.TableState))) == nil && state.Mode != schema.ModeSuperseded
 }

@@ -51,8 +51,11 @@ there is any, it exits with 1.`,
 // stoppedByRecord reports whether a shard may refuse calls until an operator acts, so
 // that status would only wait for it in vain.
 func stoppedByRecord(shard *api.ShardStatus) bool {
-	state := shard.Collector.GetOwnership().GetState()
-	return state == api.OwnershipState_OWNERSHIP_STATE_FOREIGN || state == api.OwnershipState_OWNERSHIP_STATE_STALE
+	switch shard.Collector.GetOwnership().GetState() {
+	case api.OwnershipState_OWNERSHIP_STATE_FOREIGN, api.OwnershipState_OWNERSHIP_STATE_STALE:
+		return true
+	}
+	return shard.Collector.GetMode() == api.ShardMode_SHARD_MODE_STRANDED
 }
 
 func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
@@ -87,11 +90,11 @@ func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
 
 func (r *remote) shardTable(status *api.GetStatusResponse) (troubles []error) {
 	r.row("")
-	r.heading("SHARD", "LEADER", "SNAPSHOTS", "HOLDS", "LAYERS", "LIVE", "RECLAIMED", "BACKLOG", "OLDEST GARBAGE", "LOG LAG", "NEWEST BASE")
+	r.heading("SHARD", "LEADER", "SNAPSHOTS", "HOLDS", "LAYERS", "LIVE", "RECLAIMED", "BACKLOG", "OLDEST GARBAGE", "LOG LAG", "NEWEST BASE", "MODE")
 	for id, s := range status.Shards {
 		c := s.Collector
 		if c == nil {
-			r.row(id, styled{red, "no answer"}, "-", "-", "-", "-", "-", "-", "-", "-", "-")
+			r.row(id, styled{red, "no answer"}, "-", "-", "-", "-", "-", "-", "-", "-", "-", modeWithoutLeader(status, id))
 			troubles = append(troubles, fmt.Errorf("shard %d: %s; %s", id, s.Error, adviceForSilentShard(status, id)))
 			continue
 		}
@@ -103,9 +106,27 @@ func (r *remote) shardTable(status *api.GetStatusResponse) (troubles []error) {
 		log := c.Ownership.GetLog()
 		lag := time.Duration(log.GetLagMs()) * time.Millisecond
 		r.row(id, cmp.Or(s.Leader, "-"), c.Snapshots, c.Holds, c.Layers, byteCount(c.Bytes), byteCount(c.DeletedBytes), c.Proposed+c.Condemned, oldest,
-			lag, newestBase(log))
+			lag, newestBase(log), modeName(c.Mode))
 	}
 	return troubles
+}
+
+func modeName(mode api.ShardMode) string {
+	if mode == api.ShardMode_SHARD_MODE_UNSPECIFIED {
+		return "-"
+	}
+	return strings.ToLower(strings.TrimPrefix(mode.String(), "SHARD_MODE_"))
+}
+
+// modeWithoutLeader says whether a shard that does not answer has a replica at the start gate.
+func modeWithoutLeader(status *api.GetStatusResponse, id int) string {
+	atGate := func(r *api.ReplicaStatus) bool { return int(r.Shard) == id && r.State == "waiting" }
+	for _, n := range status.Nodes {
+		if slices.ContainsFunc(n.Replicas, atGate) {
+			return "gated"
+		}
+	}
+	return "-"
 }
 
 func newestBase(log *api.LogStatus) string {

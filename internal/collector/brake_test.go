@@ -54,10 +54,6 @@ func (*littered) ReadTails(context.Context, []schema.Layer) (catalog.Verdicts, e
 
 func (*littered) ReadAll(context.Context, []schema.Layer) (catalog.Verdicts, error) { return nil, nil }
 
-func (*littered) VerifyNewer(context.Context, []schema.Layer, int64) (catalog.Verdicts, error) {
-	return nil, nil
-}
-
 func (*littered) Responds(context.Context, ids.Layer) error { return nil }
 
 // A promptOwner writes the record whenever it is asked what that covers.
@@ -103,7 +99,7 @@ func TestWhicheverChoreFirstMeetsAnAlarmPauses(t *testing.T) {
 		tasks := append(c.Tasks(), c.Brake())
 		_, err := tasks[slices.IndexFunc(tasks, func(c task.Task) bool { return c.Name == name })].Step(t.Context())
 		must(t, err)
-		if paused := c.Arbiter.Committed().State().Paused; paused != "alarm: replicas differ" {
+		if paused := c.Arbiter.Committed().State().Pauses.Alarm; paused != "alarm: replicas differ" {
 			t.Errorf("after %s, the pause is %q", name, paused)
 		}
 		must(t, c.do(t.Context(), recovery.Resume))

@@ -60,6 +60,9 @@ func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse)
 		if _, err := c.readBack(ctx, page.own); err != nil {
 			return err
 		}
+		if _, err := c.askAboutParents(ctx, page.links); err != nil {
+			return err
+		}
 		if page.next == (ids.Layer{}) {
 			break
 		}
@@ -136,6 +139,9 @@ func (c *Collector) checkRows(ctx context.Context, report *api.CheckResponse) er
 		suspects, last := inspect.CheckPage(view.View, after, c.Sizes.Page)
 		for _, key := range suspects {
 			problem, err := arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (string, error) {
+				if tx.State.Drop.UnderWay { // Rows then rest on condemned layers.
+					return "", schema.ErrDropping
+				}
 				problem := inspect.CheckRow(&tx.View, key)
 				if problem != "" {
 					recovery.Pause(tx, "alarm: "+problem)
@@ -185,8 +191,9 @@ func (c *Collector) StatusAndState(ctx context.Context) (*api.GetCollectorRespon
 		s := tx.State
 		n := tx.State.Counts
 		status := &api.GetCollectorResponse{
-			Paused: s.WhyPaused(), UncleanStop: s.Recovery.UncleanStop || s.Doubt.NeedsOperator, HorizonUnixMs: s.Horizon,
-			Proposed: int64(backlog.Proposed), Condemned: int64(backlog.Condemned),
+			Paused: s.WhyPaused(), PauseReasons: pauseReasons(s), Mode: modes[s.Mode], HorizonUnixMs: s.Horizon,
+			UncleanStop: s.Doubt.NeedsOperator || s.Pauses.Has(schema.PausedByEarlierVersion),
+			Proposed:    int64(backlog.Proposed), Condemned: int64(backlog.Condemned),
 			DeletedLayers: n.DeletedLayers, DeletedBytes: n.DeletedBytes, ExpiredSnapshots: n.Expired,
 			Layers: n.Layers, Bytes: n.Bytes, Snapshots: n.Snapshots, Holds: n.Holds, Links: n.Links,
 			FullMarks: s.Mark.Finished, LastMarkMs: s.Mark.LastMillis, MarkedLayers: s.Mark.Seen,

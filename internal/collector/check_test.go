@@ -16,7 +16,15 @@ type losingOwner struct{ Owner }
 func (losingOwner) Confirm(context.Context) error { return schema.ErrForeign }
 
 // An emptiedBucket has had every layer deleted.
-type emptiedBucket struct{ denying }
+type emptiedBucket struct{ strewn }
+
+func (*emptiedBucket) Present(_ context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	verdicts := catalog.Verdicts{}
+	for _, l := range layers {
+		verdicts[l.ID] = false
+	}
+	return verdicts, nil
+}
 
 func (b *emptiedBucket) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	return b.Present(ctx, layers)

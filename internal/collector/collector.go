@@ -32,7 +32,6 @@ type Store interface {
 	ListEach(ctx context.Context, from []store.Cursor) []store.Listing
 	Exists(ctx context.Context, id ids.Layer) (bool, error)
 	Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
-	VerifyNewer(ctx context.Context, layers []schema.Layer, since int64) (catalog.Verdicts, error)
 	Responds(ctx context.Context, id ids.Layer) error
 	Reader
 }
@@ -100,7 +99,6 @@ func (c *Collector) Tasks() []task.Task {
 		{Name: "unlink", Step: (&unlink{Collector: c, failedAt: map[ids.Shard]uint64{}}).step},
 		{Name: "reconcile", Step: (&reconcile{Collector: c}).step},
 		{Name: "reconcile recent layers", Step: (&reconcileRecent{Collector: c}).step},
-		{Name: "look for every layer", Step: (&lookForLayers{Collector: c}).step},
 		{Name: "look again for missing layers", Step: (&lookAgain{Collector: c}).step},
 		{Name: "advance the horizon", Step: c.advance},
 		{Name: "expire", Step: c.expire},

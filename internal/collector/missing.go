@@ -20,83 +20,6 @@ import (
 // lookAtOnce is how many layers the store is asked about in parallel.
 const lookAtOnce = 256
 
-// lookForLayers is the first part of a recovery (I12). The lost commits may have deleted any layer,
-// and a listing may still show a deleted object, so the store is asked about each layer. The
-// position is committed after each page, so it survives errors and failovers.
-type lookForLayers struct {
-	*Collector
-	unasked []schema.Layer // the layers of the present page that have no answer yet
-	through uint64         // the last serial of that page, or 0 if it is the last page
-	inPage  bool           // whether there is a present page
-	silence silence
-}
-
-func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
-	if !l.inPage {
-		view := l.Arbiter.Committed()
-		state := view.State()
-		if state.Recovery.Scanned() {
-			return time.Hour, view.Err() // Another recovery can only begin with another epoch.
-		}
-		if !recovery.MayScan(&state) {
-			return pollInterval, nil
-		}
-		layers, last := view.Layers(state.Reconcile.After, l.Sizes.Page)
-		if view.Err() != nil {
-			return 0, view.Err()
-		}
-		l.unasked = slices.DeleteFunc(layers, func(l schema.Layer) bool { return l.State != schema.Sealed || l.Synthetic })
-		l.through = last
-		l.inPage = true
-	}
-	if len(l.unasked) > 0 {
-		return 0, l.askSome(ctx)
-	}
-	l.inPage = false
-	through := l.through
-	return 0, l.do(ctx, func(tx *catalog.Tx) {
-		if tx.State.Recovery.Scanned() || !recovery.MayScan(tx.State) {
-			return // This step is being repeated, or a takeover has begun another recovery.
-		}
-		tx.Checkpoint(&tx.State.Reconcile, through, 0)
-		if through == 0 {
-			recovery.FinishScan(tx)
-		}
-	})
-}
-
-// askSome asks the store about some of the page's layers. Those that get no answer are left for the
-// next step, until it is clear that they will get none.
-//
-// In the lost commits a layer may have been deleted, and a late PUT may then have stored other bytes
-// under its key. So a store that keeps no checksums must send the objects that are new enough for that.
-func (l *lookForLayers) askSome(ctx context.Context) error {
-	some := l.unasked[:min(len(l.unasked), lookAtOnce)]
-	view := l.Arbiter.Committed()
-	beforeLoss := view.State().Reached(l.Config.TokenWindow.Milliseconds())
-	if view.Err() != nil {
-		return view.Err()
-	}
-	asking, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	verdicts, err := l.Store.VerifyNewer(asking, some, beforeLoss)
-	if err := l.reportMissing(ctx, some, verdicts); err != nil {
-		return err
-	}
-	hopeless := l.silence.count(ctx, l.Store, some, verdicts, err)
-	if err := l.report(ctx, hopeless, recovery.ReportUnanswered, "the store gives only errors for a sealed layer, which now counts as missing"); err != nil {
-		return err
-	}
-	l.unasked = slices.DeleteFunc(l.unasked, func(layer schema.Layer) bool {
-		_, answered := verdicts[layer.ID]
-		return answered || slices.Contains(hopeless, layer.ID)
-	})
-	if len(verdicts)+len(hopeless) > 0 || errors.Is(err, store.ErrUnfinished) {
-		return nil
-	}
-	return err
-}
-
 // silence counts, for each layer, the tries in a row in which the store answered other requests but none
 // about that layer. Some stores answer like that for an object that they have lost. The zero value is ready.
 type silence struct{ tries map[ids.Layer]int }
@@ -199,9 +122,10 @@ func (l *lookAgain) step(ctx context.Context) (time.Duration, error) {
 
 // A missingPage is one page of the missing layers.
 type missingPage struct {
-	all  []ids.Layer    // with parents on other shards, which are left to package recoverer
-	own  []schema.Layer // this shard's
-	next ids.Layer      // where the next page begins, or zero at the end
+	all   []ids.Layer
+	own   []schema.Layer    // this shard's
+	links []catalog.LinkPin // to those of other shards
+	next  ids.Layer         // where the next page begins, or zero at the end
 }
 
 // missingAfter returns a page of the missing layers, for its caller to look for them again.
@@ -214,6 +138,8 @@ func (c *Collector) missingAfter(after ids.Layer) (page missingPage, _ error) {
 	for _, id := range page.all {
 		if l, err := view.Layer(id); err == nil {
 			page.own = append(page.own, l)
+		} else if link, linked := recovery.PinOfLink(view.View, id); linked {
+			page.links = append(page.links, link)
 		}
 	}
 	return page, view.Err()
@@ -223,6 +149,7 @@ func (c *Collector) missingAfter(after ids.Layer) (page missingPage, _ error) {
 // where the next page begins. Damaged layers would seem to be there every time, so it leaves them to the scrub.
 func (c *Collector) glance(ctx context.Context, after ids.Layer) (next ids.Layer, _ error) {
 	page, err := c.missingAfter(after)
+	_, _ = c.askAboutParents(ctx, page.links) // A parent that gets no answer stays missing.
 	view := c.Arbiter.Committed()
 	layers := slices.DeleteFunc(page.own, func(l schema.Layer) bool { return recovery.Damaged(view.View, l.ID) })
 	if err != nil || len(layers) == 0 {
@@ -253,46 +180,39 @@ func (c *Collector) readBack(ctx context.Context, layers []schema.Layer) (unansw
 			return p.intact || p.denials+p.unanswered > 0
 		})
 	}
-	if len(intact) == 0 {
-		return unanswered, ctx.Err()
-	}
-	err := c.do(ctx, func(tx *catalog.Tx) {
-		for _, id := range intact {
-			recovery.ReportIntact(tx, id)
-		}
-	})
-	return unanswered, cmp.Or(err, ctx.Err())
+	return unanswered, cmp.Or(c.reportIntact(ctx, intact), ctx.Err())
 }
 
-// confirmLosses reads one page of the missing layers again, because an object may have been put back since
-// the operator was shown it. It fails if the store gives no answer about one, unless that is its finding.
-func (c *Collector) confirmLosses(ctx context.Context, after ids.Layer) (checked []ids.Layer, _ error) {
+// confirmLosses looks for one page of the missing layers again, because an object may have been put back since
+// the operator was shown it. It fails if it gets no answer about one, unless that is its finding.
+func (c *Collector) confirmLosses(ctx context.Context, after ids.Layer) (checked, parentsGone []ids.Layer, _ error) {
 	page, err := c.missingAfter(after)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	unanswered, err := c.readBack(ctx, page.own)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	view := c.Arbiter.Committed()
 	for _, p := range unanswered {
 		finding, _ := recovery.FindingOf(view.View, p.layer.ID)
 		if !finding.Unanswered || c.Store.Responds(ctx, p.layer.ID) != nil {
-			return nil, fmt.Errorf("layer %v may be back, and is given up only once the store answers for it or its object is removed: %v", p.layer.ID, p.err)
+			return nil, nil, fmt.Errorf("layer %v may be back, and is given up only once the store answers for it or its object is removed: %v", p.layer.ID, p.err)
 		}
 	}
-	return page.all, nil
+	parentsGone, err = c.askAboutParents(ctx, page.links)
+	return page.all, parentsGone, err
 }
 
 // AcceptLoss gives up one page of the missing layers and unaccounted objects that an operator has
 // been shown.
 func (c *Collector) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	after, amongMissing := recovery.MissingAfter(req.From)
-	var checked []ids.Layer
+	var checked, parentsGone []ids.Layer
 	if amongMissing {
 		var err error
-		checked, err = c.confirmLosses(ctx, after)
+		checked, parentsGone, err = c.confirmLosses(ctx, after)
 		if err != nil {
 			return nil, err
 		}
@@ -302,16 +222,13 @@ func (c *Collector) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) 
 		if err := tx.State.Serving(); err != nil {
 			return nil, err
 		}
-		if !tx.State.Recovery.Scanned() {
-			return nil, schema.ErrRecovering
-		}
 		if !recovery.Showed(tx.State, req.FoundBefore) {
-			return nil, api.Errorf(api.InvalidArgument, "the shard was not settled when it showed its findings, or has restarted since; run the command again")
+			return nil, api.Errorf(api.InvalidArgument, "the shard was starting when it showed its findings, or has restarted since; run the command again")
 		}
 		if amongMissing && slices.ContainsFunc(recovery.MissingLayers(&tx.View, after, c.Sizes.Batch), isUnchecked) {
 			// So many findings have cleared that the page has moved on.
 			return &api.AcceptLossResponse{Next: schema.MissingKey(after).Tag(0)}, nil
 		}
-		return &api.AcceptLossResponse{Next: recovery.AcceptLoss(tx, req.FoundBefore, req.From, c.Sizes.Batch)}, nil
+		return &api.AcceptLossResponse{Next: recovery.AcceptLoss(tx, req.FoundBefore, parentsGone, req.From, c.Sizes.Batch)}, nil
 	})
 }

@@ -24,7 +24,7 @@ func (r *reconcileRecent) step(ctx context.Context) (time.Duration, error) {
 		view := r.Arbiter.Committed()
 		state := view.State()
 		// A young shard has few objects, and the pass over all of them is quick.
-		if state.Recent.From == 0 || state.Serving() != nil || !state.Recovery.Scanned() {
+		if state.Recent.From == 0 || state.Serving() != nil {
 			return interval, view.Err()
 		}
 		r.bucketScan = newBucketScan(r.Collector, state.Recent.From-1, state)

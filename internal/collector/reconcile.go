@@ -24,7 +24,7 @@ func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
 	if view.Err() != nil {
 		return 0, view.Err()
 	}
-	if state.Serving() != nil || !state.Recovery.Scanned() {
+	if state.Serving() != nil {
 		return 4 * pollInterval, nil
 	}
 	if r.bucketScan == nil {

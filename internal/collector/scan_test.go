@@ -14,51 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// A denying store lists many objects, and says that no layer's is as it was declared.
-type denying struct {
-	strewn
-}
-
-func (*denying) Present(_ context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
-	verdicts := catalog.Verdicts{}
-	for _, l := range layers {
-		verdicts[l.ID] = false
-	}
-	return verdicts, nil
-}
-
-func (d *denying) VerifyNewer(ctx context.Context, layers []schema.Layer, _ int64) (catalog.Verdicts, error) {
-	return d.Present(ctx, layers)
-}
-
-// The listing has the layer, so only a question about it finds the loss. The objects
-// of the lost commits are many, and recovering must not wait for questions about them.
-func TestARecoveryAsksAboutAListedLayerAndNoOtherObject(t *testing.T) {
-	c := withGarbage(t, nil)
-	view := c.Arbiter.Committed()
-	layers, _ := view.Layers(0, 1)
-	layers[0].Synthetic = false
-	bucket := &denying{}
-	for serial := range uint64(5000) {
-		bucket.serials = append(bucket.serials, layers[0].ID.Serial+serial)
-	}
-	c.Store = bucket
-	must(t, c.do(t.Context(), func(tx *catalog.Tx) {
-		recovery.EnterEra(tx, 1)
-		catalogtest.Own(tx)
-	}))
-	reconcileOnce(t, c, func() {})
-	look := &lookForLayers{Collector: c, unasked: layers, inPage: true}
-	for range 2 {
-		_, err := look.step(t.Context())
-		must(t, err)
-	}
-	state := view.State()
-	if bucket.asked != 0 || !state.Recovery.Scanned() || state.Losses.Missing != 1 || state.Recovery.Layers != 0 {
-		t.Errorf("after %d questions about other objects, the state is %+v", bucket.asked, state)
-	}
-}
-
 // A strewn store has only objects that no row knows, and counts the questions about them.
 type strewn struct {
 	littered
@@ -124,11 +79,9 @@ func TestObjectsThatThisHistoryNeverIssuedStayUntilTheirLossIsAccepted(t *testin
 	state := view.State()
 	bucket := &strewn{serials: []uint64{7, state.NextSerial(), schema.FirstSerial(9) + 1}}
 	c.Store = bucket
-	must(t, c.do(t.Context(), func(tx *catalog.Tx) { // The copy takes the bucket over, and an operator resumes deletion.
-		recovery.TakeOver(tx, nil)
+	must(t, c.do(t.Context(), func(tx *catalog.Tx) { // The copy is salvaged, and an operator resumes deletion.
+		recovery.BeginSalvage(tx, schema.FirstSerial(state.Serials.Block()+1))
 		catalogtest.Own(tx)
-		tx.State.Recovery = schema.Recovery{}
-		recovery.Resume(tx)
 	}))
 	doomed := func() int { return len(view.Doomed(c.Owner.Covered(), schema.From(0), 100).Doomed) }
 	reconcileOnce(t, c, func() {})

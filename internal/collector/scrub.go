@@ -87,13 +87,9 @@ func try(ctx context.Context, read readFunc, probes []*probe) {
 }
 
 // reportLost records that a layer's bytes are missing or damaged. It returns false, and records
-// nothing, if the layer has been condemned since it was chosen or a recovery is scanning the
-// bucket.
+// nothing, if the layer has been condemned since it was chosen.
 func (s *Scrubber) reportLost(ctx context.Context, id ids.Layer) (bool, error) {
-	lost, err := s.ask(ctx, func(tx *catalog.Tx) bool {
-		// After a restore, missing layers are expected, and recovery deals with them.
-		return tx.State.Recovery.Scanned() && recovery.ReportLost(tx, id)
-	})
+	lost, err := s.ask(ctx, func(tx *catalog.Tx) bool { return recovery.ReportLost(tx, id) })
 	if lost {
 		s.Log.Error("alarm: the bytes of a sealed layer are missing or damaged", "layer", id)
 	}

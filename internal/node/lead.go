@@ -24,7 +24,6 @@ import (
 	"github.com/tidemark/tidemark/internal/hosts"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
-	"github.com/tidemark/tidemark/internal/recoverer"
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/shard"
 )
@@ -71,7 +70,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	defer shipper.Close()
 	claimer, claims := rows.(engine.Claimer)
 	owner := ownership.New(ownership.Options{
-		AwaitPoll: n.question.await, AskQuestion: heads{n}.Ask, Claimed: claims && claimer.Claimed(), HasLog: heads{n}.hasLog,
+		AwaitPoll: n.question.await, AskQuestion: heads{n}.Ask, Claimed: claims && claimer.Claimed(),
 		Shipper: shipper, AnswerSpacing: n.config.Log.OrDefaults().Spacing,
 		Shard: id, Arbiter: loop, Store: n.layers, Clock: &n.clock, Log: log,
 		Period: cmp.Or(n.config.Testing.RecordEvery, ownership.DefaultPeriod), Epoch: name, EndEpoch: endEpoch,
@@ -90,10 +89,6 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			Shard: id, Arbiter: loop, Store: n.layers, Owner: owner, Peers: n.router.Peers(), Clock: &n.clock,
 			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log, SideBySide: task.SideBySide,
 			Trouble: func() error { return n.engine.Trouble(id) },
-		},
-		Recoverer: &recoverer.Shard{
-			ID: id, Arbiter: loop, Store: n.layers, Owner: owner, Peers: n.router.Peers(),
-			Config: n.config.Collector, Batch: collector.DefaultSizes.Batch, Log: log, EngineShards: n.engine.Shards,
 		},
 	}
 	local.BucketFull = n.layers.AnyFull
@@ -120,7 +115,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		defer n.question.lead(id, owner)()
 		defer n.router.Lead(local)()
 		task.Run(ctx, log, slices.Concat(
-			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.DoubtTasks(collector.DefaultSizes.Batch), local.Recoverer.Tasks(),
+			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.DoubtTasks(collector.DefaultSizes.Batch), []task.Task{local.Dropping(collector.DefaultSizes.Batch, log)},
 			local.SandboxTasks(n.router.Clocks().Now, n.config.Collector.TokenWindow),
 			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.Migration(), local.KeyScan(), local.LossReports()},
 			[]task.Task{local.FinishUpgrade(heads{n}, log), shipper.ReadBack()},

@@ -5,15 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/store"
 )
 
 // GetOwnership says whether this history owns the shard. It answers even if the shard grants
@@ -32,38 +29,44 @@ func (o *Owner) Describe(state schema.State) *api.Ownership {
 	defer o.mu.Unlock()
 	reply := &api.Ownership{Shards: uint32(state.Shards), Records: o.values}
 	switch {
-	case state.Ownership.Foreign:
+	case state.Mode == schema.ModeSuperseded:
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_FOREIGN
 	case errors.Is(o.failure, recovery.ErrRecordStale):
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_STALE
 	case errors.Is(o.failure, recovery.ErrRecordMissing):
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_MISSING
-	case state.Ownership.Unchecked, !state.Ownership.Founded:
+	case state.Mode.Starting() && state.Ownership.Wait.Time == 0, !state.Ownership.Founded, state.Mode == schema.ModeStranded:
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_UNCHECKED
-	case state.Ownership.Waiting:
+	case state.Mode.Starting():
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_WAITING
 	default:
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_OWNER
 	}
-	reply.Problem = o.problem(reply.State, state.Ownership.Waiting)
+	reply.Problem = o.problem(reply.State, state.Mode)
 	o.describeLog(reply, state)
 	return reply
 }
 
 // problem returns what an operator should know, or nil. It reports neither a single failure of the
 // store nor the normal wait after a cold start.
-func (o *Owner) problem(state api.OwnershipState, waiting bool) *api.Problem {
-	const takeOver = "run tidemark recover --from-disks, which takes the bucket over (docs/how-to/operations.md, \"Another history owns the bucket\")"
+func (o *Owner) problem(state api.OwnershipState, mode schema.Mode) *api.Problem {
+	const salvage = "turn all nodes off, and run tidemark salvage --disk (docs/how-to/salvage.md)"
 	unwritten := (o.Clock.Monotonic() - o.writtenAt).Round(time.Second)
 	failure := cmp.Or(o.failure, o.confirmFailure)
 	effect := "it deletes nothing"
 	if o.failure != nil {
 		effect = "it deletes nothing, and answers only the calls that need no bucket"
 	}
-	if waiting || o.WaitsForStore() && o.failure != nil {
+	if mode.Starting() || o.WaitsForStore() && o.failure != nil {
 		effect = "it answers no call and deletes nothing"
 	}
 	switch {
+	case mode == schema.ModeStranded:
+		return &api.Problem{
+			Kind:   "stranded",
+			What:   "it neither grants nor deletes, because it was upgraded before it had settled after a restore, a forced start or an accepted loss",
+			Advice: salvage,
+		}
 	case state == api.OwnershipState_OWNERSHIP_STATE_FOREIGN:
 		return &api.Problem{
 			Kind:   "foreign_record",
@@ -74,7 +77,7 @@ func (o *Owner) problem(state api.OwnershipState, waiting bool) *api.Problem {
 		return &api.Problem{
 			Kind:   "record_stale",
 			What:   "it makes and deletes no layer, because its leader's bucket lacks an ownership record that was confirmed: that bucket is a copy, or has been rolled back",
-			Advice: "give every node the right bucket, or finish the copy; if this one is the best that is left, " + takeOver,
+			Advice: "give every node the right bucket, or finish the copy; if this one is the best that is left, " + salvage,
 		}
 	case state == api.OwnershipState_OWNERSHIP_STATE_UNCHECKED:
 		return &api.Problem{
@@ -88,7 +91,7 @@ func (o *Owner) problem(state api.OwnershipState, waiting bool) *api.Problem {
 		return &api.Problem{
 			Kind:   "record_missing",
 			What:   "its ownership record is gone from a bucket or is damaged, so " + effect + "; after a cold start it grants nothing",
-			Advice: "find out who deleted or changed it, make sure that no other cluster uses the bucket, and " + takeOver,
+			Advice: "find out who deleted or changed it, and put it back; if you cannot, " + salvage,
 		}
 	case !errors.Is(o.failure, recovery.ErrMustWait):
 		return &api.Problem{
@@ -105,7 +108,7 @@ func (o *Owner) reason() error {
 }
 
 // EnsureRecord succeeds if the buckets have a record of this shard, whichever history wrote it. It
-// also succeeds if a record has gone missing, because only a takeover can repair that, and waiting
+// also succeeds if a record has gone missing, because only an operator can repair that, and waiting
 // would not help.
 func (o *Owner) EnsureRecord(ctx context.Context) error {
 	// A new shard whose leaders keep changing would never get beyond this step if each had to repeat it.
@@ -113,71 +116,13 @@ func (o *Owner) EnsureRecord(ctx context.Context) error {
 		return nil
 	}
 	err := o.round(ctx)
-	if errors.Is(err, recovery.ErrMustWait) || errors.Is(err, schema.ErrForeign) || errors.Is(err, recovery.ErrRecordMissing) {
+	if errors.Is(err, recovery.ErrMustWait) || schema.IsHalt(err) || errors.Is(err, recovery.ErrRecordMissing) {
 		return nil
 	}
 	if err == nil {
 		_, err = o.confirmLatest(ctx)
 	}
 	return err
-}
-
-// NeedsTakeover reports whether a shard in this state needs an operator's order before it may
-// replace its records.
-func NeedsTakeover(state api.OwnershipState) bool {
-	switch state {
-	case api.OwnershipState_OWNERSHIP_STATE_FOREIGN, api.OwnershipState_OWNERSHIP_STATE_MISSING, api.OwnershipState_OWNERSHIP_STATE_STALE:
-		return true
-	}
-	return false
-}
-
-var errTakenOver = errors.New("an operator has had the shard take over the bucket")
-
-// TakeOver lets the shard replace exactly the records that an operator has seen.
-func (o *Owner) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.TakeOverResponse, error) {
-	now, err := o.GetOwnership(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	// This makes a repeated call harmless.
-	if !NeedsTakeover(now.State) {
-		return &api.TakeOverResponse{}, nil
-	}
-	if len(now.Records) == 0 {
-		return nil, errors.New("the shard has yet to read its records")
-	}
-	if !slices.Equal(req.Records, now.Records) || strings.Contains(strings.Join(req.Records, ""), "\n") {
-		return nil, api.Errorf(api.InvalidArgument, "the records have changed, so the other history is still running; turn it off, and run the command again")
-	}
-	if err := o.checkNoLaterLog(ctx, now.Records); err != nil {
-		return nil, err
-	}
-	// The epoch ends whatever the outcome, because everything that it has in memory may be from
-	// before the takeover.
-	defer o.EndEpoch(errTakenOver)
-	o.Log.Warn("taking over the bucket, on an operator's word", "records", req.Records)
-	return decide(ctx, o, func(tx *catalog.Tx) (*api.TakeOverResponse, error) {
-		recovery.TakeOver(tx, req.Records)
-		return &api.TakeOverResponse{}, nil
-	})
-}
-
-// checkNoLaterLog refuses a takeover that would discard commits which a recovery can load.
-func (o *Owner) checkNoLaterLog(ctx context.Context, records []string) error {
-	if o.HasLog == nil {
-		return nil
-	}
-	head := records[store.LogBucket(o.Shard, len(records))]
-	behind, err := decide(ctx, o, func(tx *catalog.Tx) (bool, error) { return recovery.Lacks(tx, head), nil })
-	if err != nil || !behind {
-		return err
-	}
-	if hasLog, err := o.HasLog(ctx, o.Shard); err != nil || !hasLog {
-		return err
-	}
-	return api.Errorf(api.InvalidArgument, "the bucket's log has commits that these disks lack, so nothing was changed; "+
-		"run tidemark recover without --from-disks, and with --config for PostgreSQL. If that refuses the log, see tidemark salvage --help")
 }
 
 // WriteFinalRecord is called before a clean stop that will leave the shard without a majority. The
@@ -230,5 +175,5 @@ func (o *Owner) firstFinal(record recovery.RecordWrite) recovery.RecordWrite {
 func (o *Owner) mayNotWrite() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return errors.Is(o.failure, recovery.ErrMustWait) || errors.Is(o.failure, schema.ErrForeign)
+	return errors.Is(o.failure, recovery.ErrMustWait) || schema.IsHalt(o.failure)
 }

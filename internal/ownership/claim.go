@@ -7,8 +7,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/store"
 )
 
 // If the bucket is rolled back together with the catalog, so are the claims, and nothing remembers
@@ -46,7 +44,7 @@ func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 		if state.Serials.Inherited && state.Serials.Block() != 0 {
 			lowest += o.RandomBelow(skippedBlocks)
 		}
-		return 0, o.claimSerials(ctx, max(lowest, o.FirstBlock), state.Recovery.Recovering())
+		return 0, o.claimSerials(ctx, max(lowest, o.FirstBlock))
 	}
 	if lowest, due := state.WantsHolders(); due && o.Shard == 0 && o.hasBlock {
 		return 0, o.claimHolders(ctx, lowest)
@@ -54,13 +52,7 @@ func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 	return interval, nil
 }
 
-func (o *Owner) claimSerials(ctx context.Context, lowest uint64, recovering bool) (err error) {
-	if recovering {
-		lowest, err = o.aboveAllObjects(ctx, lowest)
-		if err != nil {
-			return err
-		}
-	}
+func (o *Owner) claimSerials(ctx context.Context, lowest uint64) error {
 	block, err := o.Store.ClaimSerials(ctx, o.Shard, lowest)
 	if err != nil {
 		return err
@@ -76,34 +68,10 @@ func (o *Owner) claimSerials(ctx context.Context, lowest uint64, recovering bool
 	}
 	skip := o.RandomBelow(skippedSerials)
 	taken, err := decide(ctx, o, func(tx *catalog.Tx) (bool, error) {
-		return recovery.TakeSerials(tx, reservation, block, skip, o.FirstBlock), nil
+		return recovery.TakeSerials(tx, block, skip, o.FirstBlock), nil
 	})
 	o.hasBlock = o.hasBlock || taken
 	return err
-}
-
-// aboveAllObjects returns the first block, from lowest on, that is above every layer in the bucket.
-// Normally the stored claims already ensure that, so it matters only if somebody has deleted them.
-func (o *Owner) aboveAllObjects(ctx context.Context, lowest uint64) (uint64, error) {
-	for {
-		from := make([]store.Cursor, ids.HashPrefixes)
-		for hashPrefix := range from {
-			from[hashPrefix] = store.Cursor{After: ids.Layer{Shard: o.Shard, Serial: schema.FirstSerial(lowest) - 1}, HashPrefix: hashPrefix}
-		}
-		above := lowest
-		for _, page := range o.Store.ListEach(ctx, from) {
-			if page.Err != nil {
-				return 0, page.Err
-			}
-			for _, object := range page.Listed {
-				above = max(above, schema.BlockOf(object.ID.Serial)+1)
-			}
-		}
-		if above == lowest {
-			return lowest, nil
-		}
-		lowest = above
-	}
 }
 
 // claimHolders also claims the blocks that it leaves out. Otherwise a history that has lost this

@@ -62,7 +62,6 @@ type Store interface {
 	NoteStale(shard ids.Shard, read []store.Record)
 	NoteMissing(shard ids.Shard, missing bool)
 	ClaimSerials(ctx context.Context, shard ids.Shard, lowest uint64) (block uint64, err error)
-	ListEach(ctx context.Context, from []store.Cursor) []store.Listing
 	ClaimHolders(ctx context.Context, lowest uint32) (block uint32, err error)
 }
 
@@ -212,7 +211,7 @@ func (o *Owner) keepRecord(ctx context.Context) (time.Duration, error) {
 func (o *Owner) runRound(ctx context.Context) (time.Duration, error) {
 	err := o.round(ctx)
 	switch {
-	case errors.Is(err, recovery.ErrMustWait), errors.Is(err, schema.ErrForeign), errors.Is(err, shipper.ErrAwaitsBase):
+	case errors.Is(err, recovery.ErrMustWait), schema.IsHalt(err), errors.Is(err, shipper.ErrAwaitsBase):
 		err = nil // These states last for a while, and GetOwnership reports them.
 	}
 	return o.Period / triesPerPeriod, err
@@ -229,7 +228,7 @@ func (o *Owner) beginRoundIfDue() time.Duration {
 		return o.Period
 	}
 	interval := o.Period
-	if o.failure != nil && !errors.Is(o.failure, schema.ErrForeign) {
+	if o.failure != nil && !schema.IsHalt(o.failure) {
 		interval = o.Period / triesPerPeriod
 	} else if o.wanted {
 		interval = o.Spacing
@@ -290,7 +289,6 @@ func (o *Owner) readRecords(ctx context.Context) ([]store.Record, recovery.Readi
 	o.mu.Unlock()
 	wait := o.Arbiter.Committed().State().Ownership.Wait
 	waited := o.timeWaited(wait)
-	hasAsked := o.Claimed && o.Arbiter.Committed().State().Ownership.Accepted == "" // A takeover begins a wait of its own.
 	read, err := o.Store.ReadRecords(ctx, o.Shard)
 	if err != nil {
 		return nil, recovery.Reading{}, err
@@ -298,7 +296,7 @@ func (o *Owner) readRecords(ctx context.Context) ([]store.Record, recovery.Readi
 	reading := recovery.Reading{
 		Writer: o.writer(), Values: Values(read),
 		WrittenBefore: written, HeadBefore: inHead, LogBucket: store.LogBucket(o.Shard, len(read)),
-		Wait: wait.Number, Waited: waited, LongEnough: hasAsked || waited >= periodsToWait*o.Period,
+		Wait: wait.Number, Waited: waited, LongEnough: o.Claimed || waited >= periodsToWait*o.Period,
 	}
 	o.mu.Lock()
 	o.values = reading.Values
@@ -397,7 +395,7 @@ func onlyStale(read []store.Record, reading recovery.Reading) []store.Record {
 }
 
 // Values returns what each bucket said, with "" where it has no record. A damaged record may be any
-// bytes, so its hash stands for it. That can be shown to an operator, and be taken over.
+// bytes, so its hash stands for it.
 func Values(records []store.Record) []string {
 	values := make([]string, len(records))
 	for i, r := range records {

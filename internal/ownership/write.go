@@ -100,7 +100,6 @@ func (o *Owner) ship(ctx context.Context, old []store.Record, record recovery.Re
 	found := shipper.Found{
 		Head:        old[bucket].Head,
 		PlainRecord: old[bucket].Head == nil && old[bucket].Data != nil,
-		TakenOver:   recovery.Accepts(&state.Ownership, bucket, Values(old)[bucket]),
 	}
 	head, err := o.Shipper.Next(ctx, found, shipper.Facts{Record: record.String(), Counter: state.NextSerial(), Others: state.OthersMayHoldEarly(), Final: record.Final})
 	if err != nil {

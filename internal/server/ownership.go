@@ -20,14 +20,12 @@ func (c calls) WriteFinalRecord(ctx context.Context, req *api.WriteFinalRecordRe
 	}, (*peer).WriteFinalRecord).on(ctx, c, req.Shard, req)
 }
 
-func (c calls) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.TakeOverResponse, error) {
-	return via(func(l *Local, ctx context.Context, req *api.TakeOverRequest) (*api.TakeOverResponse, error) {
-		return l.Owner.TakeOver(ctx, req)
-	}, (*peer).TakeOver).on(ctx, c, req.Shard, req)
-}
-
 func (c calls) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	return via(func(l *Local, ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
-		return l.Collector.AcceptLoss(ctx, req)
+		reply, err := l.Collector.AcceptLoss(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		return reply, l.AwaitRecord(ctx)
 	}, (*peer).AcceptLoss).on(ctx, c, req.Shard, req)
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/tidemark/tidemark/internal/hosts"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
-	"github.com/tidemark/tidemark/internal/recoverer"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/security/proof"
 	"github.com/tidemark/tidemark/internal/server/auth"
@@ -45,7 +44,6 @@ type Local struct {
 	Collector  *collector.Collector
 	Scrubber   *collector.Scrubber
 	Owner      *ownership.Owner
-	Recoverer  *recoverer.Shard
 	Accountant *quota.Accountant
 	Retention  *retention.Worker
 	Detector   *hosts.Detector // only on shard 0

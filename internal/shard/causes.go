@@ -15,6 +15,7 @@ var causes = []struct {
 }{
 	{schema.ErrFutureToken, api.FutureToken},
 	{catalog.ErrHoldInDoubt, api.HoldInDoubt},
+	{schema.ErrMissing, api.MissingLayer},
 	{schema.UnknownHolder, api.UnknownHolder},
 	{schema.UnknownSnapshot, api.UnknownSnapshot},
 	{schema.UnknownSandbox, api.UnknownSandbox},

@@ -31,8 +31,8 @@ func (s *Shard) endDoubt(ctx context.Context, batch int) (time.Duration, error) 
 	view := s.Arbiter.Committed()
 	state := view.State()
 	switch {
-	case view.Err() != nil, state.Serving() != nil:
-	case state.InDoubt(), state.Recovery.NotResumed():
+	case view.Err() != nil, state.Serving() != nil, state.Drop.UnderWay:
+	case state.InDoubt(), state.MayLackHolds():
 		_, err := s.callRoll(ctx)
 		return doubtInterval, err
 	case state.Doubt.Unvoided != 0:
@@ -47,7 +47,10 @@ func (s *Shard) callRoll(ctx context.Context) (*api.ReportDoubtResponse, error) 
 		if tx.State.Serials.Inherited { // The rows still name the last group, for which all may have answered.
 			return nil, schema.ErrNoBlock
 		}
-		return &api.ReportDoubtRequest{Shard: uint32(s.ID), Group: tx.State.Doubt.Group, WentBack: tx.State.Recovery.NotResumed()}, nil
+		if tx.State.Drop.UnderWay { // A holder could answer before its hold has ended.
+			return nil, schema.ErrDropping
+		}
+		return &api.ReportDoubtRequest{Shard: uint32(s.ID), Group: tx.State.Doubt.Group, WentBack: tx.State.MayLackHolds(), Drop: tx.State.Drop.Version}, nil
 	}))
 	if err != nil {
 		return nil, err

@@ -95,7 +95,7 @@ func (s *Shard) keepNumber(ctx context.Context, holder ids.Holder) (host string,
 	if host, listed := s.KnownHosts.Known(holder.Number); listed || err != nil {
 		return host, err
 	}
-	_, err = s.Peers.Resync(ctx, &api.ResyncRequest{Holders: []uint32{holder.Number}, HolderIds: map[uint32]string{holder.Number: holder.String()}})
+	_, err = s.Peers.RecallHolder(ctx, &api.RecallHolderRequest{Holder: holder.String()})
 	if err != nil {
 		return "", err
 	}
@@ -104,6 +104,16 @@ func (s *Shard) keepNumber(ctx context.Context, holder ids.Holder) (host string,
 		s.keptNumbers.Store(holder, true)
 	}
 	return host, err
+}
+
+// RecallHolder keeps the number of a holder that the catalog has lost from being issued again. It runs on shard 0.
+func (s *Shard) RecallHolder(ctx context.Context, req *api.RecallHolderRequest) (*api.RecallHolderResponse, error) {
+	f := newForm("recall")
+	holder := field(f, "holder", req.Holder, ids.ParseHolder)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return &api.RecallHolderResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.RecallHolder(holder) })
 }
 
 // ListHolders lists the holders of a host, or of all hosts. It runs on shard 0. A page takes too

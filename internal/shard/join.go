@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/doubt"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -23,7 +24,6 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 	do := func(f func(*catalog.Tx)) error { return s.Arbiter.Do(ctx, arbiter.Grant, f) }
 	ready, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (bool, error) {
 		recovery.NoteColdStart(tx, s.ColdStart, s.KeptSince)
-		recovery.EnterEra(tx, s.Era)
 		recovery.SkipSerials(tx)
 		doubt.ApplyOthersPolicy(tx)
 		s.noteForeignLosses(tx)
@@ -52,9 +52,6 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 			return do(func(tx *catalog.Tx) {
 				registry.LearnHorizon(tx, page.HorizonUnixMs, page.HorizonTrailMs)
 				registry.Join(tx, string(page.Secret), int(page.Shards), page.HorizonUnixMs)
-				if page.GoneBack {
-					recovery.NoteGoingBack(tx)
-				}
 				recovery.InheritPauses(tx, page.OperatorsPause, page.Restored)
 			})
 		}
@@ -105,8 +102,8 @@ func (s *Shard) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.
 		registry.ListShard(tx, ids.Shard(req.Shard))
 		return &api.JoinShardResponse{
 			Secret: []byte(tx.State.Secret), Shards: uint32(tx.State.Shards), HorizonUnixMs: tx.State.Horizon, HorizonTrailMs: tx.State.Trail,
-			Fenced: tx.Fenced(req.AfterHolder, maxPage), GoneBack: tx.State.Recovery.GoneBack(),
-			OperatorsPause: tx.State.OperatorsPause, Restored: tx.State.Recovery.Restored,
+			Fenced:         tx.Fenced(req.AfterHolder, maxPage),
+			OperatorsPause: tx.State.Pauses.Operator, Restored: tx.State.Pauses.Has(schema.PausedBySalvage),
 		}, nil
 	})
 }

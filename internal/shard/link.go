@@ -89,7 +89,7 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.NeedLink, caller cat
 	})
 	switch api.ReasonOf(err) {
 	case "":
-	case api.LayerCondemned, api.NotFound, api.LayerNotSealed: // the last only after a forced start
+	case api.LayerCondemned, api.NotFound, api.LayerNotSealed: // the last only after a salvage
 		answer.ParentGone = true
 		return answer, nil
 	case api.TokenExpired:

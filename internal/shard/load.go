@@ -20,7 +20,7 @@ func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.Comp
 	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.CompareLoadsResponse, error) {
 		tx.Housekeeping()
-		registry.ListShard(tx, ids.Shard(req.Shard)) // in case a forced start has lost the record of its joining
+		registry.ListShard(tx, ids.Shard(req.Shard)) // in case a salvage has lost the record of its joining
 		policy.HearLoad(&tx.Tx, parseLoad(req))
 		reply := &api.CompareLoadsResponse{Shards: uint32(tx.State.Shards)}
 		for _, l := range policy.Loads(&tx.Tx) {

@@ -136,20 +136,19 @@ func (s *Shard) ReportLosses(ctx context.Context, req *api.ReportLossesRequest) 
 	return &api.ReportLossesResponse{}, err
 }
 
-// ConfirmLosses returns those of some layers of this shard that are still missing.
+// ConfirmLosses returns those of some layers of this shard that are still missing, or have been dropped.
 func (s *Shard) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
 	asked, err := parseLayers(req.Layers)
 	if err != nil {
 		return nil, err
 	}
 	return peek(ctx, s, func(view catalog.Committed) (*api.ConfirmLossesResponse, error) {
-		// A shard that has gone back in time may have forgotten a loss. One that has given a layer
-		// up no longer lists it, although the other shards have yet to drop its descendants.
-		state := view.State()
-		if err := state.Recovery.Err(); err != nil {
-			return nil, err
-		}
-		lost := slices.DeleteFunc(asked, func(id ids.Layer) bool { return !view.Has(schema.MissingKey(id)) })
+		hasDropped := view.State().Drop.Version != 0
+		// A dropped layer stays until the other shards have deleted its descendants.
+		lost := slices.DeleteFunc(asked, func(id ids.Layer) bool {
+			dropped := hasDropped && view.IsDropped(id.Serial)
+			return !dropped && !view.Has(schema.MissingKey(id))
+		})
 		return &api.ConfirmLossesResponse{Layers: formatLayers(lost)}, nil
 	})
 }

@@ -70,9 +70,6 @@ func (s *Shard) trySetName(ctx context.Context, naming names.Request, prepared n
 // PrepareSnapshot is the step of setting a name that runs on the snapshot's shard (I11).
 func (s *Shard) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
 	return s.withIntent(ctx, req, func(tx *catalog.Tx, id ids.Snapshot) (*api.IntentResponse, error) {
-		if err := tx.State.Recovery.Answering(); err != nil {
-			return nil, err
-		}
 		return &api.IntentResponse{}, names.Prepare(tx, id, req.Intent)
 	})
 }
@@ -103,7 +100,7 @@ func (s *Shard) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetN
 	if f.err != nil {
 		return nil, f.err
 	}
-	snapshot, err := readSettled(ctx, s, early(func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Resolve(tx, text), nil }))
+	snapshot, err := decide(ctx, s, early(func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Resolve(tx, text), nil }))
 	if err == nil && snapshot.Serial == 0 {
 		err = schema.UnknownName
 	}
@@ -120,7 +117,7 @@ func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.
 	if f.err != nil {
 		return nil, f.err
 	}
-	names, err := readSettled(ctx, s, func(tx *catalog.Tx) ([]schema.Name, error) {
+	names, err := decide(ctx, s, func(tx *catalog.Tx) ([]schema.Name, error) {
 		return names.List(&tx.View, of, prefix, after, size+1), nil
 	})
 	reply := &api.ListNamesResponse{}

@@ -52,7 +52,7 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 	}
 	state := view.State()
 	_, reply.Missing = s.findingIn(view.View, &state, hold.Layer)
-	reply.Recovering = state.Recovery.StopsGrants()
+	reply.Recovering = state.Drop.UnderWay
 	if req.CountShared {
 		reply.SharedLayers = int32(inspect.SharedLayers(view.View, entries))
 	}

@@ -39,7 +39,7 @@ func (s *Shard) lookUpSuccessors(ctx context.Context, snapshots []ids.Snapshot) 
 		for i, id := range snapshots {
 			found[i] = s.lookUpSuccessor(view, &state, id)
 		}
-		return &found, state.Recovery.Err()
+		return &found, nil
 	})
 	if err != nil {
 		return nil, err

@@ -117,7 +117,7 @@ func (s *Shard) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*ap
 	if f.err != nil {
 		return nil, f.err
 	}
-	return s.sandboxResponse(readSettled(ctx, s, func(tx *catalog.Tx) (*api.Sandbox, error) {
+	return s.sandboxResponse(decide(ctx, s, func(tx *catalog.Tx) (*api.Sandbox, error) {
 		box, err := sandbox.Get(&tx.View, id, readAccess(req.Caller))
 		return showSandbox(tx, box, err)
 	}))
@@ -145,9 +145,6 @@ func (s *Shard) ListShardSandboxes(ctx context.Context, shardReq *api.ListShardS
 		return nil, f.err
 	}
 	return look(ctx, s, func(view catalog.Committed) (*api.ListSandboxesResponse, error) {
-		if err := view.State().Recovery.Answering(); err != nil {
-			return nil, err
-		}
 		reply := &api.ListSandboxesResponse{}
 		page, next := sandbox.List(view.View, namespace, req.GetDeleted(), after, size)
 		if next.Serial != 0 {
@@ -185,8 +182,7 @@ func (s *Shard) ListCheckpoints(ctx context.Context, req *api.ListCheckpointsReq
 	}
 	return look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
 		state := view.State()
-		_, unknown := sandbox.Get(view.View, id, readAccess(req.Caller))
-		if err := cmp.Or(state.Recovery.Answering(), unknown); err != nil {
+		if _, err := sandbox.Get(view.View, id, readAccess(req.Caller)); err != nil {
 			return nil, err
 		}
 		reply := &api.ListSnapshotsResponse{}

@@ -45,7 +45,7 @@ func (s *Shard) FindSandbox(ctx context.Context, req *api.FindSandboxRequest) (*
 	if f.err != nil {
 		return nil, f.err
 	}
-	found, err := readSettled(ctx, s, func(tx *catalog.Tx) (*api.Sandbox, error) {
+	found, err := decide(ctx, s, func(tx *catalog.Tx) (*api.Sandbox, error) {
 		box, err := sandbox.Find(&tx.View, name, readAccess(req.Request.Caller))
 		return showSandbox(tx, box, err)
 	})
@@ -136,7 +136,7 @@ func (s *Shard) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) 
 	if f.err != nil {
 		return nil, f.err
 	}
-	return readSettled(ctx, s, func(tx *catalog.Tx) (*api.SandboxSource, error) {
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.SandboxSource, error) {
 		source, err := sandbox.SourceOfSnapshot(&tx.View, id.snapshot)
 		if id.sandbox.Serial != 0 {
 			source, err = sandbox.SourceOfFork(&tx.View, id.sandbox)

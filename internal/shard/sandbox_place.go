@@ -82,7 +82,7 @@ func (s *Shard) ConfirmSandbox(ctx context.Context, req *api.ConfirmSandboxReque
 	if err != nil {
 		return nil, err
 	}
-	provisional, err := readSettled(ctx, s, early(func(tx *catalog.Tx) (bool, error) { return sandbox.Confirm(tx, place) }))
+	provisional, err := decide(ctx, s, early(func(tx *catalog.Tx) (bool, error) { return sandbox.Confirm(tx, place) }))
 	if err != nil {
 		return nil, err
 	}

@@ -126,7 +126,7 @@ func (s *Shard) FindVacantNames(ctx context.Context, req *api.FindVacantNamesReq
 	if f.err != nil {
 		return nil, f.err
 	}
-	return readSettled(ctx, s, func(tx *catalog.Tx) (*api.FindVacantNamesResponse, error) {
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.FindVacantNamesResponse, error) {
 		reply := &api.FindVacantNamesResponse{HorizonUnixMs: tx.State.Horizon}
 		for _, name := range likely {
 			if sandbox.IsVacant(&tx.View, name) {

@@ -58,13 +58,10 @@ type Shard struct {
 	// Grants is nil on a node with no credential, and then all is allowed.
 	Grants    *grants.Checker
 	Admission Admission
-	// These come from the engine. Era counts the times that the shard has gone back in time, and
-	// ColdStart identifies its last cold start. KeptSince is an earlier one since which it has
-	// certainly lost no commit, or 0.
-	Era, ColdStart, KeptSince uint64
-	// Announce makes sure that the bucket shows that this shard exists. Shard 0 may accept this
-	// shard's request to join and then lose that commit, and its recovery must still find this
-	// shard (I12).
+	// These come from the engine. ColdStart identifies the shard's last cold start. KeptSince is an
+	// earlier one since which it has certainly lost no commit, or 0.
+	ColdStart, KeptSince uint64
+	// Announce makes sure that the bucket shows that this shard exists. A salvage finds it by that.
 	Announce func(context.Context) error
 	// StoreTime returns a time that the store's clock has reached. It may be nil.
 	StoreTime func() time.Time
@@ -121,16 +118,6 @@ func (s *Shard) do(ctx context.Context, f func(*catalog.Tx)) error {
 		return struct{}{}, nil
 	})
 	return err
-}
-
-// readSettled runs a caller's read of snapshots or names as a decision, unless a recovery may yet change them.
-func readSettled[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
-	return decide(ctx, s, func(tx *catalog.Tx) (none T, err error) {
-		if err := tx.State.Recovery.Answering(); err != nil {
-			return none, err
-		}
-		return f(tx)
-	})
 }
 
 // look runs a read outside the arbiter's order, so that no grant waits for it. An empty decision

@@ -144,9 +144,6 @@ func (s *Shard) deleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 		cleared := last
 		checkSuccessors, done := s.prepareDeletion(ctx, d) // again each time, since shard 0 may have been slow
 		intent, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) {
-			if err := tx.State.Recovery.Err(); err != nil { // the shard may have lost the record that the snapshot is named
-				return 0, err
-			}
 			if err := sandbox.MayDelete(&tx.View, id, req.ReplacedBy != ""); err != nil {
 				return 0, err
 			}
@@ -226,7 +223,7 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 		chain    []schema.Entry
 		missing  bool
 	}
-	w, err := readSettled(ctx, s, func(tx *catalog.Tx) (w whole, err error) {
+	w, err := decide(ctx, s, func(tx *catalog.Tx) (w whole, err error) {
 		w.snapshot, err = tx.Snapshot(id)
 		tx.AllowEarly()
 		tx.RestsOn(w.snapshot.Stamp)
@@ -270,9 +267,6 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 }
 
 func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
-	if err := view.State().Recovery.Answering(); err != nil {
-		return nil, err
-	}
 	if req.GetTrashed() {
 		return s.trashReply(view, query, req.Sizes)
 	}
@@ -329,5 +323,8 @@ func (s *Shard) checkIntact(state schema.State) error {
 	if state.Losses.Alarms > 0 {
 		return api.Errorf(api.LayerCondemned, "shard %d has missing or damaged layers, so the newest snapshots may not be restorable; run tidemark fsck", s.ID)
 	}
-	return state.Recovery.Err()
+	if state.Drop.UnderWay {
+		return schema.ErrDropping
+	}
+	return nil
 }

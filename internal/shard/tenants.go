@@ -92,9 +92,6 @@ func (s *Shard) ListShardNamespaces(ctx context.Context, req *api.ListShardNames
 		return nil, f.err
 	}
 	return look(ctx, s, func(view catalog.Committed) (*api.ListNamespacesResponse, error) {
-		if err := view.State().Recovery.Answering(); err != nil {
-			return nil, err
-		}
 		var found []string
 		err := s.Admission.listInTurn(ctx, req.Share, func() { found = names.FindNamespaces(view.View, prefix, after, req.Request.GetTrashed(), size) })
 		reply := &api.ListNamespacesResponse{}

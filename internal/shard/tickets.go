@@ -96,7 +96,7 @@ func (s *Shard) ReportDoubt(ctx context.Context, req *api.ReportDoubtRequest) (*
 		return nil, err
 	}
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.ReportDoubtResponse, error) {
-		silent, err := doubt.Report(tx, ids.Shard(req.Shard), req.Group, req.WentBack, named)
+		silent, err := doubt.Report(tx, ids.Shard(req.Shard), req.Group, req.Drop, req.WentBack, named)
 		if err != nil {
 			return nil, err
 		}

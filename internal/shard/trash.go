@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,9 +49,6 @@ func (s *Shard) UndeleteSnapshot(ctx context.Context, req *api.UndeleteSnapshotR
 		return nil, f.err
 	}
 	snapshot, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) {
-		if err := cmp.Or(tx.State.Serving(), tx.State.Recovery.Err()); err != nil {
-			return schema.Snapshot{}, err
-		}
 		return tx.Undelete(id, req.Undeletions, formerNames)
 	})
 	if errors.Is(err, schema.SnapshotDeleted) {
@@ -74,7 +70,7 @@ var errNotInTrash = fmt.Errorf("%w for good, and is not in the trash", schema.Sn
 // getEvenIfTrashed is GetSnapshot for a snapshot that may be in the trash.
 func (s *Shard) getEvenIfTrashed(ctx context.Context, id ids.Snapshot) (*api.GetSnapshotResponse, error) {
 	s.replacements.beforeShowing(id, "", s.Admission.readersWait)
-	return readSettled(ctx, s, func(tx *catalog.Tx) (*api.GetSnapshotResponse, error) {
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.GetSnapshotResponse, error) {
 		snapshot, err := tx.Snapshot(id)
 		found := snapshotReply(snapshot)
 		if t, trashed := tx.Trashed(id.Serial); trashed {

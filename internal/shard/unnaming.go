@@ -41,9 +41,6 @@ func (s *Shard) DeleteNamedSnapshot(ctx context.Context, req *api.DeleteSnapshot
 		return nil, err
 	}
 	begun, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Unnaming, error) {
-		if err := cmp.Or(tx.State.Serving(), tx.State.Recovery.Err()); err != nil {
-			return schema.Unnaming{}, err
-		}
 		return names.BeginUnnaming(tx, id, allowed, string(encoded))
 	})
 	if err != nil {

@@ -36,8 +36,6 @@ type Found struct {
 	Head []byte
 	// PlainRecord says that it is this history's ownership record, from a version that shipped no log.
 	PlainRecord bool
-	// TakenOver says that an operator has had this history replace whatever is there.
-	TakenOver bool
 }
 
 // draftFor returns a draft that follows from what is in the bucket (G14).
@@ -53,16 +51,13 @@ func (s *Shipper) draftFor(ctx context.Context, found Found) (*draft, error) {
 		return s.begin(ctx, old, found)
 	}
 	head, err := s.Archive.OpenHead(found.Head)
-	_, damaged := errors.AsType[*bucketlog.DamageError](err)
 	switch {
-	case damaged && found.TakenOver, errors.Is(err, bucketlog.ErrKey):
+	case errors.Is(err, bucketlog.ErrKey):
 		// Its record shows that the head is ours to replace, and the rows have all that it led to.
 		s.Log.Error("alarm: the log in the bucket cannot be continued, so it begins anew", "error", err)
 		return s.begin(ctx, old, found)
 	case err != nil:
 		return nil, err
-	case found.TakenOver:
-		return s.install(old, &draft{head: nextLineage(head), origin: found.Head, awaitsBase: true})
 	case head.Group > engine.Group(s.term), head.End.Term > s.term:
 		return nil, fmt.Errorf("%w: the head is of group %d and term %d, and this leader of group %d and term %d",
 			ErrSuperseded, head.Group, head.End.Term, engine.Group(s.term), s.term)
@@ -95,7 +90,7 @@ func (s *Shipper) begin(ctx context.Context, old *draft, found Found) (*draft, e
 		return nil, err
 	}
 	d := &draft{head: bucketlog.Head{Lineage: lineage}, origin: found.Head, awaitsBase: true}
-	if !found.PlainRecord || found.TakenOver {
+	if !found.PlainRecord {
 		return s.install(old, d)
 	}
 	// The shard has served without a log until now, so its calls need not wait for a base, which may take minutes (C3).

@@ -177,22 +177,6 @@ func TestAfterAHoleTheHeadStandsStillUntilABaseCoversIt(t *testing.T) {
 	}
 }
 
-func TestAnotherHistorysLogIsNotContinued(t *testing.T) {
-	w := newWorld(t)
-	w.elect().run(1, 2)
-	// This history has the same positions, with other entries.
-	w.shard = memory.New()
-	l := w.elect()
-	l.found.TakenOver = true
-	l.run(1, 4)
-
-	// These disks have lost the last entries that were shipped.
-	disks := w.shard.Copy()
-	l.run(1, 2)
-	w.shard = disks
-	w.elect().run(1, 4)
-}
-
 func TestAnUpgradedShardShipsWhileItsFirstBaseIsWritten(t *testing.T) {
 	w := newWorld(t)
 	w.elect().commit(100)

@@ -157,7 +157,7 @@ func (r *ownershipChecker) issue(c *shardHistory, was *schema.View, id string) {
 	case c.gated: // These are the decisions that a deposed leader had not committed.
 	case c.shippedIn != c.ledger.coldStart:
 		w.breach("granted without the record: %s has written no head since its cold start, and issues %s", c.name, id)
-	case was.State().Ownership.Foreign:
+	case was.State().Mode == schema.ModeSuperseded:
 		w.breach("granted without the record: %s has read a foreign record, and issues %s", c.name, id)
 	case c.finalEpoch == c.ledger.guard.Epoch:
 		w.breach("granted after the final record: %s issues %s", c.name, id)
@@ -249,8 +249,8 @@ func (r *ownershipChecker) ended(name string) {
 // record may still have that link (I15).
 func (r *ownershipChecker) linkReleased(is *schema.View, hold schema.Hold) {
 	from := hold.Token.Shard()
-	sameLink := func(h recovery.LinkHold) bool { return h.Parent == hold.Layer && h.Token.Shard() == from }
-	if stateIn(is, hold.Layer) >= schema.Condemned || slices.ContainsFunc(recovery.LinkHolds(is, 0, maxSteps), sameLink) {
+	sameLink := func(h schema.Hold) bool { return h.Layer == hold.Layer && h.Token.Shard() == from }
+	if stateIn(is, hold.Layer) >= schema.Condemned || slices.ContainsFunc(is.Holds(schema.LinkHolder, 0, maxSteps), sameLink) {
 		return
 	}
 	for _, c := range r.w.histories {
@@ -289,10 +289,10 @@ func (r *ownershipChecker) registered(v *schema.View) {
 
 func (r *ownershipChecker) stateWritten(c *shardHistory, before, now schema.State) {
 	w := r.w
-	w.reachIf(now.Ownership.Foreign, foreignNoticed)
+	w.reachIf(now.Mode == schema.ModeSuperseded, foreignNoticed)
 	w.reachIf(now.Losses.Alarms < before.Losses.Alarms, alarmEnded)
 	w.reachIf(before.InDoubt() && now.Ownership.ColdStart != before.Ownership.ColdStart, doubtInherited)
-	if now.Ownership.Foreign && c.mustKeepRecord {
+	if now.Mode == schema.ModeSuperseded && c.mustKeepRecord {
 		w.breach("owner lost its record: %s had no rival that could win", c.name)
 	}
 	if now.InDoubt() && !before.InDoubt() && !c.mayDoubt {

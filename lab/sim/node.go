@@ -52,7 +52,7 @@ type shardHistory struct {
 
 func (c *shardHistory) state() schema.State { return c.ledger.view(c.id).State() }
 
-func (c *shardHistory) isForeign() bool { return c.state().Ownership.Foreign }
+func (c *shardHistory) isForeign() bool { return c.state().Mode == schema.ModeSuperseded }
 
 // A node is one epoch of a shard. It has the parts that package node puts together in the product,
 // and it takes the place of arbiter.Loop itself.
@@ -291,13 +291,13 @@ func (n *node) decide(priority arbiter.Priority, decide func(*catalog.Tx), done 
 	n.w.oracle.deciding(n)
 	n.decideInOrder(priority, func(tx *catalog.Tx) {
 		decide(tx)
-		paused = tx.State.Paused
+		paused = tx.State.Pauses.Alarm
 		if tx.State.Losses.Alarms > 0 {
 			paused = tx.State.WhyPaused()
 		}
-		onlyLosses = tx.State.Paused == ""
+		onlyLosses = tx.State.Pauses.Alarm == ""
 	}, func(err error) {
-		if err == nil && paused != "" && paused != operatorsPause && !(onlyLosses && n.missesOnlyWhatTheWinnerDeleted()) {
+		if err == nil && paused != "" && !(onlyLosses && n.missesOnlyWhatTheWinnerDeleted()) {
 			n.w.oracle.alarm(n.shardHistory.id, paused)
 		}
 		done(err)
@@ -417,8 +417,7 @@ func (n *node) mostlyIdle(c task.Task) bool {
 // keepsItsInterval reports whether a task's next interval must keep its real length.
 func (n *node) keepsItsInterval(c task.Task, err error) bool {
 	if c.Name == "write the ownership record" {
-		own := n.shardHistory.state().Ownership
-		answersWait := own.Waiting && !own.Foreign && err == nil
+		answersWait := n.shardHistory.state().Mode.Starting() && err == nil
 		return n.w.punctual || answersWait
 	}
 	return err == nil && n.w.freshLoads && c.Name == "compare loads"

@@ -83,7 +83,7 @@ func (w *world) fillDisks(c *shardHistory) {
 	}
 	previous := c.ledger.coldStart
 	o := c.state().Ownership
-	inDoubt := o.ColdStart != previous || o.Waiting && !o.LostNothing
+	inDoubt := o.ColdStart != previous || c.state().Mode.Starting() && !o.LostNothing
 	mayDoubt := c.mayDoubt || inDoubt && w.answersEarly
 	w.logf("the disks of %s are full", c.name)
 	w.cutPower(c)

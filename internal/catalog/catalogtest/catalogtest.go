@@ -14,8 +14,8 @@ func Own(tx *catalog.Tx) {
 	Cover(tx)
 	tx.State.Shipping.Below = math.MaxUint64
 	block, _ := tx.State.WantsSerials(false)
-	reservation := recovery.ReserveSerials(tx, recovery.Writer{Epoch: "test"}, block)
-	recovery.TakeSerials(tx, reservation, block, 0, 1)
+	recovery.ReserveSerials(tx, recovery.Writer{Epoch: "test"}, block)
+	recovery.TakeSerials(tx, block, 0, 1)
 	holders, _ := tx.State.WantsHolders()
 	recovery.TakeHolders(tx, holders, 0)
 }

@@ -30,6 +30,7 @@ func Vouch(tx *catalog.Tx) { tx.State.Doubt.NeedsOperator = false }
 func End(tx *catalog.Tx, group uint64) {
 	if d := &tx.State.Doubt; d.Group == group && !d.NeedsOperator {
 		d.From = 0
+		tx.State.Undergo(schema.DoubtEnded)
 	}
 }
 

@@ -38,7 +38,7 @@ func Enrol(tx *catalog.Tx, req catalog.Request, journal string, durable bool) er
 		return err
 	}
 	t := schema.Ticket{Holder: req.Holder.Number, Enrolment: req.Token, Journal: journal, Durable: durable}
-	if !tx.State.Recovery.NotResumed() {
+	if !tx.State.MayLackHolds() {
 		t.Answered = latestCall(&tx.View)
 	}
 	outcome := ErrUnknownTicket // unless the token is new
@@ -156,15 +156,17 @@ func RollCalls(v *schema.View) (calls []schema.RollCall) {
 var errEarlierGroup = errors.New("a later group of that shard has reported a doubt")
 
 // Report calls the roll for a shard's group, unless that has been done. It returns up to limit of the tickets that have yet to answer.
-func Report(tx *catalog.Tx, shard ids.Shard, group uint64, wentBack bool, limit int) (silent []schema.Ticket, _ error) {
+// Each accepted loss has a roll call of its own, which drop names.
+func Report(tx *catalog.Tx, shard ids.Shard, group, drop uint64, wentBack bool, limit int) (silent []schema.Ticket, _ error) {
 	var call schema.RollCall
 	key := schema.RollCallsKey().Shard(shard)
 	tx.Get(key, &call)
 	if group < call.Group {
 		return nil, errEarlierGroup
 	}
-	if group > call.Group || wentBack && !call.WentBack {
-		call = schema.RollCall{Group: group, Number: tx.NewSerial(), WentBack: wentBack}
+	lostMore := !call.WentBack || drop > call.Drop
+	if group > call.Group || wentBack && lostMore {
+		call = schema.RollCall{Group: group, Number: tx.NewSerial(), WentBack: wentBack, Drop: drop}
 		tx.PutRow(key, &call)
 		tx.PutRow(schema.LatestCallKey(), &schema.Pointer{To: call.Number})
 		if wentBack {

@@ -87,15 +87,12 @@ var (
 	ErrRuleChanged     = errors.New("the namespace's retention rule has changed, or has yet to reach this shard")
 )
 
-// MayRetain returns nil if retention may act on what this shard says. A shard that has gone
-// back in time may have forgotten a name, a later expiry or the removal of a rule. It may also
+// MayRetain returns nil if retention may act on what this shard says. A shard that was
+// salvaged may have forgotten a name, a later expiry or the removal of a rule. It may also
 // show snapshots that are deleted or damaged. So retention waits whenever the collector does.
 func MayRetain(s *schema.State) error {
 	if why := s.WhyPaused(); why != "" {
 		return fmt.Errorf("%w with the collector: %s", ErrRetentionPaused, why)
-	}
-	if s.Recovery.NotResumed() || s.Ownership.Waiting {
-		return fmt.Errorf("%w until the shard is sure that it has lost no commits", ErrRetentionPaused)
 	}
 	return s.Serving()
 }

@@ -23,7 +23,7 @@ func reasonText(r schema.Reason, shard ids.Shard) string {
 	case schema.CauseHolderFenced:
 		return fmt.Sprintf("a fence ended hold %v", ids.Hold{Shard: shard, Holder: r.Holder, Serial: r.Serial})
 	case schema.CauseDropped:
-		return "it, or what kept it, did not survive a restore or a forced start"
+		return "it, or what kept it, was given up as lost"
 	case schema.CauseLinkReleased:
 		return "its children on another shard were deleted"
 	}

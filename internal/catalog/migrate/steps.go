@@ -23,6 +23,7 @@ var steps = pass{
 		drop('a'), drop('B'), drop('P'), drop('C'), drop('L'), // followed which writers were open, and where
 		{table: schema.TableSnapshot, visit: dateRelease},
 		drop('Y'), drop('y'), // had the snapshots to which a name could go back, and the last backup that had begun
+		drop('E'), drop('R'), // had the forced starts, and the rounds of a recovery
 		{finish: isCleared},
 		{table: schema.TableAgent, visit: expectTicket},
 		drop('D'), // had the agents' reports of volumes at risk

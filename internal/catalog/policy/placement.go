@@ -73,9 +73,6 @@ func fresh(tx *schema.Tx, l schema.HeardLoad) bool { return tx.Env.Uptime-l.At <
 
 // OwnLoad returns this shard's load.
 func OwnLoad(tx *schema.Tx) schema.ShardLoad {
-	if tx.State.Recovery.StopsGrants() {
-		return Unwell(tx.Shard)
-	}
 	return schema.ShardLoad{Shard: tx.Shard, Layers: tx.State.Counts.Layers, Backlog: tx.Env.Backlog}
 }
 

@@ -23,9 +23,7 @@ func RecordForAnswer(tx *catalog.Tx, w Writer, stamp uint64) RecordWrite {
 // NoteShipped records that the buckets have accepted a write. The answers that wait for the write
 // leave only after this is committed, so the next leader knows of it without asking the bucket (W3).
 func NoteShipped(tx *catalog.Tx, w RecordWrite) {
-	if w.Number > tx.State.Ownership.StartedAt {
-		tx.State.Shipping.Below = max(tx.State.Shipping.Below, w.covers)
-	}
+	tx.State.Shipping.Below = max(tx.State.Shipping.Below, w.covers)
 }
 
 // Covers returns the bound below which the write ships every stamp and serial.

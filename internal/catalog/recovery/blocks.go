@@ -41,13 +41,10 @@ func ReserveSerials(tx *catalog.Tx, w Writer, block uint64) RecordWrite {
 // TakeSerials moves the counter to a block whose reservation is shipped,
 // unless the shard has meanwhile learnt that it may not. firstBlock is the lowest
 // block that any history of the shard can claim. The counter begins skip serials into the block.
-func TakeSerials(tx *catalog.Tx, reservation RecordWrite, block, skip, firstBlock uint64) (taken bool) {
+func TakeSerials(tx *catalog.Tx, block, skip, firstBlock uint64) (taken bool) {
 	s := &tx.State.Serials
 	lowest, due := tx.State.WantsSerials(false)
 	if !due || lowest != block+1 {
-		return false
-	}
-	if reservation.Number <= tx.State.Ownership.StartedAt { // An operator has taken over since.
 		return false
 	}
 	if s.IssuedTo != 0 {

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"slices"
+
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -64,30 +66,20 @@ func report(tx *catalog.Tx, id ids.Layer, f schema.Finding) bool {
 		return false
 	}
 	f.Size = l.Spec.Size
-	f.Alarm = tx.State.Recovery.Scanned()
-	markMissing(tx, id, f)
-	return true
-}
-
-func markMissing(tx *catalog.Tx, id ids.Layer, f schema.Finding) {
-	var known schema.Finding
-	found := tx.Get(schema.MissingKey(id), &known)
-	if found {
-		// What recovery has found stays as it is. If the object comes back with
-		// wrong bytes, the scrub raises an alarm then.
-		if !known.Alarm || f.Alarm && (known.Damaged || !f.Damaged) {
-			return
+	f.Alarm = true
+	// A layer that is missing with no alarm raises none again. Of two alarms, that of damage says more.
+	if known, found := FindingOf(&tx.View, id); found {
+		saysMore := known.Alarm && f.Damaged && !known.Damaged
+		if !saysMore {
+			return true
 		}
 		tx.UnmarkMissing(id)
 	}
 	f.FoundAt = tx.NewSerial()
 	tx.PutRow(schema.MissingKey(id), &f)
-	*tx.State.Losses.CountOf(f)++
-	if f.Alarm {
-		tx.State.Losses.LastAlarm = id
-	} else {
-		noteChange(tx) // Another round must tell the shards that have links to its descendants.
-	}
+	tx.State.Losses.Alarms++
+	tx.State.Losses.LastAlarm = id
+	return true
 }
 
 // ReportIntact records that a layer's bytes have been read, and are right.
@@ -153,10 +145,9 @@ func dismissAlarms(tx *catalog.Tx) {
 }
 
 // FoundBefore returns the serial with which an operator can accept the findings so far.
-// It is 0 while another history may be using the same serials. It is also 0 until the
-// shard has recovered, since old disks may have marked links whose parents are whole again.
+// It is 0 while another history may be using the same serials.
 func FoundBefore(s *schema.State) uint64 {
-	if s.Serving() != nil || s.Recovery.Recovering() {
+	if s.Serving() != nil {
 		return 0
 	}
 	return s.NextSerial()
@@ -172,7 +163,9 @@ func Showed(s *schema.State, foundBefore uint64) bool {
 // It looks at about limit of them, from a key on. A missing layer is dropped with everything that
 // depends on it, and an object that is unaccounted for is condemned. It returns the key to go on
 // from, or nil at the end.
-func AcceptLoss(tx *catalog.Tx, before uint64, from []byte, limit int) (next []byte) {
+//
+// A link is given up only if its parent's shard has just said that the parent is gone. Otherwise that shard decides (see DropLink).
+func AcceptLoss(tx *catalog.Tx, before uint64, parentsGone []ids.Layer, from []byte, limit int) (next []byte) {
 	if len(from) == 0 {
 		from = schema.Table(schema.TableMissing)
 	}
@@ -188,7 +181,7 @@ func AcceptLoss(tx *catalog.Tx, before uint64, from []byte, limit int) (next []b
 			continue
 		}
 		if table == schema.TableMissing {
-			acceptMissing(tx, ids.Layer{Shard: k.ShardAt(1), Serial: k.LastSerial()}, f)
+			acceptMissing(tx, ids.Layer{Shard: k.ShardAt(1), Serial: k.LastSerial()}, parentsGone)
 			continue
 		}
 		tx.DeleteRow(k)
@@ -215,33 +208,12 @@ func MissingAfter(from []byte) (after ids.Layer, missing bool) {
 	return ids.Layer{Shard: schema.Key(from).ShardAt(1), Serial: schema.Key(from).SerialAt(1 + 2)}, from[0] == schema.TableMissing
 }
 
-// acceptMissing gives up a missing layer of this shard. What is known of a link's parent may be out of
-// date, so that is left to the rounds, which ask the parent's shard (see NoteParent).
-func acceptMissing(tx *catalog.Tx, id ids.Layer, f schema.Finding) {
-	if _, linked := tx.LinkTo(id); !linked {
-		giveUp(tx, id)
-		return
-	}
-	f.Accepted = true
-	tx.PutRow(schema.MissingKey(id), &f)
-	beginRepair(tx)
-}
-
-func beginRepair(tx *catalog.Tx) {
-	if !tx.State.Recovery.StopsGrants() {
-		enterPhase(tx, schema.PhaseRepairing, acceptedPause)
-	}
-}
-
-// giveUp drops a missing layer, or the link to it. The shard grants nothing until
-// its passes have dropped what depends on that, and deletes nothing until it is resumed.
-func giveUp(tx *catalog.Tx, id ids.Layer) {
-	tx.UnmarkMissing(id)
-	beginRepair(tx)
-	if link, found := tx.LinkTo(id); found {
-		tx.CondemnRow(link, tx.Env.Now)
-		lose(tx, link.ID.Serial)
-	} else if l, err := tx.UsableLayer(id); err == nil {
-		drop(tx, l)
+func acceptMissing(tx *catalog.Tx, id ids.Layer, parentsGone []ids.Layer) {
+	if l, err := tx.UsableLayer(id); err == nil {
+		giveUp(tx, l)
+	} else if link, linked := tx.LinkTo(id); !linked {
+		tx.UnmarkMissing(id)
+	} else if slices.Contains(parentsGone, id) {
+		giveUp(tx, link)
 	}
 }

@@ -5,11 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/doubt"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
@@ -22,18 +21,14 @@ import (
 // that has reached the records. Package ownership does the reading and writing.
 //
 // Disks that lack only the commits since the last record look like the right ones. So
-// a shard either answers nothing until a record names its commit, and then marks its
-// records as complete, or it pauses deletion when it starts cold under a record that is
-// neither complete nor final. The record decides that, and not the shard's present
-// setting, so the setting may change at any time.
+// a shard begins a doubt when it starts cold, unless the record is complete or final. The
+// record decides that, and not the shard's present setting, so the setting may change at any time.
 
 // These say why a shard may not write its record yet.
 var (
-	ErrRecordMissing = errors.New("a bucket says that the shard's ownership record does not exist, or has a damaged one")
-	ErrRecordStale   = errors.New("a bucket has an older ownership record than the shard has written, so it is a copy or has been rolled back")
+	ErrRecordMissing = errors.New("a bucket says that the shard's ownership record does not exist, or has a damaged one; put it back, or see tidemark salvage --help")
+	ErrRecordStale   = errors.New("a bucket has an older ownership record than the shard has written, so it is a copy or has been rolled back; put it right, or see tidemark salvage --help")
 	ErrMustWait      = errors.New("the shard leaves time for a running original to write first")
-
-	errReadOvertaken = errors.New("the shard has written its ownership record since this read began, so it must read again")
 )
 
 // A Record is the value of an ownership record. No two writes have the same one.
@@ -41,7 +36,7 @@ type Record struct {
 	Epoch      string `json:"epoch"`             // a random value
 	Number     uint64 `json:"number"`            // it rises with each write
 	Block      uint64 `json:"block"`             // of serials, which the writer was using
-	Generation int    `json:"generation"`        // how many restores came before the writer
+	Generation int    `json:"generation"`        // how many salvages came before the writer
 	Final      bool   `json:"final,omitempty"`   // the writer had stopped granting
 	Buckets    int    `json:"buckets,omitempty"` // how many the repository has, in case their markers are lost
 	// Complete says that no later commit is answered until this record has been replaced.
@@ -69,24 +64,17 @@ func (r Record) String() string {
 //
 // Unless keptSince is 0, it is an earlier cold start since which the engine has certainly lost no
 // commit. A copy may still have won the bucket meanwhile, so the shard waits and checks as after
-// any cold start. It only need not pause deletion.
+// any cold start. It only needs no doubt.
 func NoteColdStart(tx *catalog.Tx, coldStart, keptSince uint64) {
 	o := &tx.State.Ownership
 	if o.ColdStart == coldStart {
 		return
 	}
-	doubtsEarlierStart := o.Waiting && !o.LostNothing
-	doubtHistory(tx.State)
+	s := tx.State
+	doubtsEarlierStart := s.Mode.Starting() && !o.LostNothing
+	s.Undergo(schema.StartedCold)
 	o.LostNothing = keptSince != 0 && keptSince == o.ColdStart && !doubtsEarlierStart
 	o.ColdStart = coldStart
-}
-
-// doubtHistory makes the shard assume that another history has got ahead of it.
-func doubtHistory(s *schema.State) {
-	o := &s.Ownership
-	o.Unchecked = true
-	o.Waiting = true
-	o.LostNothing = false
 	// The wait starts afresh, because these disks may be a copy of some that have already waited.
 	o.Wait = schema.Wait{Number: o.Wait.Number + 1}
 	o.StartedAt = o.Number
@@ -95,31 +83,18 @@ func doubtHistory(s *schema.State) {
 	s.Serials.Claimed = false
 }
 
-// TakeOver accepts exactly the values that an operator has seen, one for each
-// bucket and empty where there is no record. The shard has lost whatever their
-// history did, so it must recover (I12). The caller then ends the epoch.
-func TakeOver(tx *catalog.Tx, values []string) {
-	accept(tx.State, values)
-	goBack(tx, takenOverPause)
-}
-
-func accept(s *schema.State, values []string) {
-	// Skip the rest of this block of holder numbers. Even if this catalog is empty, the
-	// history that it replaces may have issued them.
-	s.LastHolder |= schema.HolderBlock - 1
-	s.Ownership.Foreign = false
-	s.Ownership.Accepted = strings.Join(values, "\n") + "\n"
-}
-
-// Accepts reports whether an operator has taken over exactly this value in a bucket.
-func Accepts(o *schema.Ownership, bucket int, value string) bool {
-	lines := slices.Collect(strings.Lines(o.Accepted))
-	return bucket < len(lines) && lines[bucket] == value+"\n"
+// noteUncleanStop records that the shard may have lost early grants (G9).
+func noteUncleanStop(tx *catalog.Tx) {
+	doubt.Begin(tx)
+	grantedOnlyBeforeUpgrade := tx.State.Doubt.Group == 0 && tx.State.Serials.Block() != 0
+	if grantedOnlyBeforeUpgrade {
+		tx.State.Pauses.Reasons |= schema.PausedByEarlierVersion
+	}
 }
 
 // StopGranting ends this epoch's grants, and prepares a final record. Its later records are final too.
 func StopGranting(tx *catalog.Tx, w Writer) RecordWrite {
-	tx.State.Ownership.Stopping = true
+	tx.State.Undergo(schema.StopBegun)
 	return prepareRecord(tx, w)
 }
 
@@ -168,30 +143,26 @@ type RecordWrite struct {
 // and may be replaced, it prepares the next value.
 func JudgeRecords(tx *catalog.Tx, read Reading) (RecordWrite, error) {
 	o := &tx.State.Ownership
-	var absent bool  // Some bucket has no record, and no operator has accepted that.
+	var absent bool  // Some bucket has no record.
 	var old bool     // Some record is from before this start, and its writer may still be running.
 	var stale bool   // Some bucket has an older record than one that it has confirmed.
 	var damaged bool // Some bucket has something else in the record's place.
 	var unclean bool // Commits may have been answered after some record from before this start.
 	for bucket, value := range read.Values {
 		if value == "" {
-			absent = absent || !Accepts(o, bucket, value)
+			absent = true
 			continue
 		}
 		record, err := ParseRecord(value)
-		if err != nil && !Accepts(o, bucket, value) {
+		if err != nil {
 			damaged = true
 			continue
 		}
 		own := inHistory(tx, record)
-		if !own && !Accepts(o, bucket, value) {
-			// It may be the value that a takeover accepted, and that the shard has replaced since.
-			if read.WrittenBefore < o.Written && !o.Foreign {
-				return RecordWrite{}, errReadOvertaken
-			}
-			o.Foreign = true
+		if !own {
+			tx.State.Undergo(schema.ForeignHeadRead)
 		}
-		stale = stale || own && read.IsStale(bucket, record) && !Accepts(o, bucket, value)
+		stale = stale || own && read.IsStale(bucket, record)
 		writtenSinceStart := own && record.Number > o.StartedAt
 		old = old || !writtenSinceStart && !record.Final
 		unclean = unclean || own && !writtenSinceStart && !record.Final && !record.Complete
@@ -199,9 +170,10 @@ func JudgeRecords(tx *catalog.Tx, read Reading) (RecordWrite, error) {
 			tx.State.Serials.LowestBlock = max(tx.State.Serials.LowestBlock, record.Block+1)
 		}
 	}
+	if halt := tx.State.Mode.Halt(); halt != nil {
+		return RecordWrite{}, halt
+	}
 	switch {
-	case o.Foreign:
-		return RecordWrite{}, schema.ErrForeign
 	case stale:
 		return RecordWrite{}, ErrRecordStale
 	case damaged, absent && o.Founded:
@@ -209,16 +181,16 @@ func JudgeRecords(tx *catalog.Tx, read Reading) (RecordWrite, error) {
 	}
 	if !absent {
 		o.Founded = true
-		o.Unchecked = false
 	}
-	if o.Waiting && unclean && !o.LostNothing {
+	starting := tx.State.Mode.Starting()
+	if starting && unclean && !o.LostNothing {
 		noteUncleanStop(tx)
 	}
 	thisWait := read.Wait == o.Wait.Number
-	if o.Waiting && thisWait {
+	if starting && thisWait {
 		o.Wait.Time = max(o.Wait.Time, read.Waited)
 	}
-	if o.Waiting && old && !(thisWait && read.LongEnough) {
+	if starting && old && !(thisWait && read.LongEnough) {
 		return RecordWrite{}, ErrMustWait
 	}
 	return prepareRecord(tx, read.Writer), nil
@@ -230,7 +202,7 @@ func prepareRecord(tx *catalog.Tx, w Writer) RecordWrite {
 	o.Number++
 	tx.PutRow(schema.EpochKey(w.Epoch), &schema.Pointer{To: o.Number})
 	next := Record{
-		Epoch: w.Epoch, Number: o.Number, Block: tx.State.Serials.Block(), Generation: w.Generation, Final: o.Stopping,
+		Epoch: w.Epoch, Number: o.Number, Block: tx.State.Serials.Block(), Generation: w.Generation, Final: tx.State.Mode.Stopping(),
 		Buckets: w.Buckets, Complete: w.Complete,
 	}
 	if next.Complete || next.Final {
@@ -262,13 +234,8 @@ func (r Record) ShownBy(value []byte) bool {
 // what was condemned before that write was prepared to be deleted.
 func RecordWritten(tx *catalog.Tx, w RecordWrite) catalog.Covered {
 	o := &tx.State.Ownership
-	if w.Number <= o.StartedAt { // An operator has taken over since the write was prepared.
-		return catalog.Covered{}
-	}
+	tx.State.Undergo(schema.HeadWritten)
 	o.Founded = true
-	o.Unchecked = false
-	o.Waiting = false
-	o.Accepted = ""
 	o.Written = max(o.Written, w.Number)
 	return catalog.NewCovered(w.covers)
 }

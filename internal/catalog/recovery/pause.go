@@ -1,54 +1,68 @@
 package recovery
 
 import (
-	"cmp"
-	"strings"
+	"errors"
+	"fmt"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/doubt"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
 // Pause stops condemning and deleting, for an alarm. The first alarm's reason stands.
 func Pause(tx *catalog.Tx, reason string) {
-	if s := tx.State; s.Paused == s.OperatorsPause {
-		addPause(s, reason)
+	if p := &tx.State.Pauses; !p.Has(schema.PausedByAlarm) {
+		p.Reasons |= schema.PausedByAlarm
+		p.Alarm = reason
 	}
 }
 
 // PauseForOperator stops condemning and deleting, for an operator. The first reason stands.
 func PauseForOperator(tx *catalog.Tx, reason string) {
-	s := tx.State
-	s.OperatorsPause = cmp.Or(s.OperatorsPause, reason)
-	s.Paused = cmp.Or(s.Paused, reason)
+	if p := &tx.State.Pauses; !p.Has(schema.PausedByOperator) {
+		p.Reasons |= schema.PausedByOperator
+		p.Operator = reason
+	}
 }
 
 // InheritPauses gives a shard that joins those pauses of shard 0 that are meant for the whole
-// repository: an operator's, and a restore's.
-func InheritPauses(tx *catalog.Tx, operatorsPause string, restored bool) {
+// repository: an operator's, and a salvage's.
+func InheritPauses(tx *catalog.Tx, operatorsPause string, salvaged bool) {
 	if operatorsPause != "" {
 		PauseForOperator(tx, operatorsPause)
 	}
-	if restored {
-		r := &tx.State.Recovery
-		r.Restored = true
-		r.Phase = cmp.Or(r.Phase, schema.PhaseRecovered) // A shard that is new has nothing to repair.
-		addPause(tx.State, restoredPause)
+	if salvaged {
+		tx.State.Pauses.Reasons |= schema.PausedBySalvage
 	}
 }
 
-// addPause adds a reason to the earlier ones. One resume ends them all, so the operator must see
-// them all.
-func addPause(s *schema.State, reason string) {
-	if s.Paused == "" {
-		s.Paused = reason
-	} else if !strings.Contains(s.Paused, reason) {
-		s.Paused = reason + "; before that, " + s.Paused
+// MayResume returns nil unless a pause needs an acknowledgement that the operator has not given.
+func MayResume(s *schema.State, alarm, salvage bool) error {
+	switch {
+	case salvage:
+	case s.Pauses.Has(schema.PausedBySalvage):
+		return errors.New("the catalog was salvaged; read docs/how-to/salvage.md, and use gc resume --restored")
+	case alarm, !s.PausedTwice():
+	case s.Doubt.NeedsOperator:
+		return errors.New("it waits after an unclean stop, and is paused by an operator too; see tidemark status, and use gc resume --unclean-stop first")
+	default:
+		return fmt.Errorf("it is paused by an alarm as well as by an operator (%s); deal with that, and then use gc resume --alarm", s.WhyPaused())
 	}
+	return nil
 }
 
-// Resume undoes Pause, and ends the alarms for missing objects.
+// Resume ends every pause and the alarms for missing objects, and vouches for any unclean stop. No drop may be under way.
 func Resume(tx *catalog.Tx) {
-	tx.State.Paused = ""
-	tx.State.OperatorsPause = ""
+	tx.RestsOnItself() // A deposed history may find nothing to change.
+	tx.State.Pauses = schema.Pauses{}
+	tx.State.Drop = schema.Drop{Version: tx.State.Drop.Version}
+	doubt.Vouch(tx)
 	dismissAlarms(tx)
+}
+
+// VouchForStop takes an operator's word that an unclean stop has lost nothing that is still needed. It ends no other pause.
+func VouchForStop(tx *catalog.Tx) {
+	tx.RestsOnItself() // as in Resume
+	doubt.Vouch(tx)
+	tx.State.Pauses.Reasons &^= schema.PausedByEarlierVersion
 }

@@ -20,15 +20,16 @@ func BeginSalvage(tx *catalog.Tx, firstSerial uint64) {
 	s.Ownership = schema.Ownership{Founded: true, Number: s.Ownership.Number}
 	s.Shipping = schema.Shipping{Below: s.Serials.Next}
 	s.Doubt = schema.Doubt{Group: firstSerial, Others: s.Doubt.Others} // The pause takes the place of any doubt.
-	s.Recovery = schema.Recovery{}
+	s.Mode = schema.ModeServing
 	s.Mark.After = 0
 	s.Reconcile.After = 0
 }
 
 // MarkSalvaged pauses deletion until an operator has accepted that the shard has gone back in time (I12).
 func MarkSalvaged(tx *catalog.Tx) {
-	tx.State.Paused = tx.State.OperatorsPause
-	InheritPauses(tx, "", true)
+	operatorsPause := tx.State.Pauses.Operator
+	tx.State.Pauses = schema.Pauses{}
+	InheritPauses(tx, operatorsPause, true)
 }
 
 // NoteMissingAtSalvage records that a layer, or a link's parent, cannot be served. A salvage expects

@@ -22,9 +22,9 @@ func Heard(tx *catalog.Tx, holder ids.Holder) error {
 	}
 	tx.RecallHolder(holder)
 	_, watched := tx.Watched(holder.Number)
-	// Only an unclean stop can have lost a registration and kept the watches. Any other recovery ends them.
-	recovery := tx.State.Recovery
-	if !watched && tx.HolderRow(holder.Number).Host == "" && (recovery.UncleanStop || !recovery.NotResumed()) {
+	// A catalog that was rolled back with its bucket has lost a registration, and kept the watches. A salvage ends them.
+	forgotten := !watched && tx.HolderRow(holder.Number).Host == ""
+	if forgotten && !tx.State.Pauses.Has(schema.PausedBySalvage) {
 		unwatchNamed(tx)
 	}
 	tx.PutRow(schema.WatchedKey(holder.Number), &schema.Watched{})
@@ -72,13 +72,13 @@ func Fenceable(tx *catalog.Tx, holder uint32) (schema.Holder, bool) {
 	if w, _ := tx.Watched(holder); w.SuspectSince == 0 || tx.State.Serving() != nil {
 		return schema.Holder{}, false
 	}
-	if tx.State.Recovery.UncleanStop {
+	if tx.State.Pauses.Has(schema.PausedByEarlierVersion) {
 		NotFenced(tx, holder, "the agent was not run, because the shard may have lost a later boot of the host in an unclean stop; see tidemark status")
 		return schema.Holder{}, false
 	}
 	h := tx.HolderRow(holder)
 	if h.Host == "" {
-		NotFenced(tx, holder, "the agent was not run, because a forced start has lost the host's name")
+		NotFenced(tx, holder, "the agent was not run, because the catalog has lost the host's name")
 		return schema.Holder{}, false
 	}
 	for _, other := range holdersOfMachine(tx, h.Host) {

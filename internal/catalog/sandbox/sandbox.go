@@ -176,9 +176,6 @@ func checkSequence(box schema.Sandbox, expected uint64) error {
 
 // decideOnce decides a request that has no holder, once for each token (I8). It returns the sandbox as it is now.
 func decideOnce(tx *catalog.Tx, req catalog.Request, decide func() (ids.Sandbox, error)) (schema.Sandbox, error) {
-	if err := tx.State.Recovery.Err(); err != nil {
-		return schema.Sandbox{}, err
-	}
 	rec, err := tx.DecideOnce(req, func() (schema.TokenRecord, error) {
 		id, err := decide()
 		return schema.TokenRecord{Outcome: schema.OutcomeSandbox, Serial: id.Serial}, err

@@ -49,7 +49,7 @@ const (
 	byCaller Deleter = iota
 	ByExpiry
 	ByRule
-	ByLoss // a recovery has given it up, because a layer of it is lost
+	ByLoss // an operator has given it up, because a layer of it is lost
 )
 
 // A cause is what proposed a layer. The values are stored.

@@ -141,12 +141,14 @@ type RollCall struct {
 	Number uint64 // a serial of shard 0
 	// WentBack says that the shard may have lost settled holds too, as in a salvage.
 	WentBack bool
+	Drop     uint64 // the shard's Drop.Version
 }
 
 func (r *RollCall) fields(c *codec) {
 	number(c, &r.Group)
 	number(c, &r.Number)
 	c.flags(&r.WentBack)
+	number(c, &r.Drop)
 }
 
 // These are the prefixes of the parts of TableRoll.

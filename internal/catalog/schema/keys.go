@@ -16,9 +16,7 @@ import (
 // Rows that live for seconds (holds, queues) have tables of their own, so
 // that their churn never makes the engine rewrite the big tables.
 const (
-	TableState  = 'm' // → State
-	TableEra    = 'E' // number of a forced start that has made the shard recover
-	TableRounds = 'R' // → Rounds, on a shard that runs them
+	TableState = 'm' // → State
 
 	tableEpoch  = 'O' // an epoch's random value, 0 → the number of its last ownership record
 	tableIssued = 'I' // block of serials → one more than the last ID that was issued from it
@@ -34,7 +32,7 @@ const (
 
 	// A condemned child no longer keeps its parent, but must be deleted before it.
 	TableDyingChild = 'c' // layer or link, serial of a child that is condemned and not yet deleted
-	// So must the children on other shards of a layer that recovery has dropped, although their links' holds have ended.
+	// So must the children on other shards of a dropped layer, although their links' holds have ended.
 	TableDyingAbroad = 'A' // layer, token of such a hold
 
 	TableNamespace = 'n' // namespace, 0, serial of a snapshot that is not deleted
@@ -53,7 +51,8 @@ const (
 	TableProposed  = 'p' // place → QueueEntry
 	TableCondemned = 'd' // place → QueueEntry
 	TableDyingLink = 'e' // place → QueueEntry
-	TableLost      = 'z' // layer or link that recovery has dropped, and that may still have children or snapshots
+	TableLost      = 'z' // dropped layer or link that may still have children or snapshots
+	TableLostNamed = '~' // serial of a dropped snapshot that may still have names
 
 	TableSpared = '%' // serial of a layer or link that a doubt keeps from being condemned → QueueEntry
 	TableBarred = '+' // holder, and the serial of a hold or the token of a link, that must not be restored

@@ -12,7 +12,7 @@ var ErrMissing = errors.New("a layer of this chain is missing or damaged; see ti
 
 // Losses counts the findings that wait for an operator.
 type Losses struct {
-	// Missing layers were found during recovery, which expects some, or an operator has
+	// Missing layers were found by a salvage, which expects some, or an operator has
 	// dismissed their alarm. They and their descendants get no new reference.
 	Missing int64
 	// Alarms are missing layers that were found at any other time. They mean a
@@ -39,15 +39,12 @@ type Finding struct {
 	Damaged bool // its bytes could not be read, so a HEAD cannot clear it
 	// Unanswered says that the store kept failing for this layer alone, and never said that it is missing.
 	Unanswered bool
-	// Accepted is set on a link's parent once an operator has accepted its loss. The link is given
-	// up only if the parent's own shard gives the parent up.
-	Accepted bool
 }
 
 func (f *Finding) fields(c *codec) {
 	number(c, &f.FoundAt)
 	number(c, &f.Size)
-	c.flags(&f.Alarm, &f.Damaged, &f.Unanswered, &f.Accepted) // Formats 9 and 10 had a fifth, which is ignored.
+	c.flags(&f.Alarm, &f.Damaged, &f.Unanswered) // Formats 9 and 10 had a fifth, which is ignored.
 }
 
 // CountOf returns the counter that a missing layer's finding belongs to.
@@ -71,10 +68,10 @@ func (tx *Tx) UnmarkMissing(id ids.Layer) {
 	}
 }
 
-// Whole reports whether a chain may be pinned: no layer of it has been missing since a recovery, or has
+// Whole reports whether a chain may be pinned: no layer of it is missing, or has
 // just been given up. An alarm does not count, so that a false one stops no VM from starting.
 func (v *View) Whole(s *State, head ids.Layer) bool {
-	if s.Losses.Missing == 0 && !s.Recovery.Recovering() {
+	if s.Losses.Missing == 0 && !s.Drop.UnderWay {
 		return true
 	}
 	_, found := v.findIn(head, false)
@@ -84,7 +81,7 @@ func (v *View) Whole(s *State, head ids.Layer) bool {
 // FindingIn returns a finding, even an alarm, that a layer of a chain is missing or damaged. No snapshot
 // is published on such a chain, and none is deleted in its favour.
 func (v *View) FindingIn(s *State, head ids.Layer) (_ Finding, found bool) {
-	if s.Losses.Missing+s.Losses.Alarms == 0 && !s.Recovery.Recovering() {
+	if s.Losses.Missing+s.Losses.Alarms == 0 && !s.Drop.UnderWay {
 		return Finding{}, false
 	}
 	return v.findIn(head, true)
@@ -110,10 +107,7 @@ func (v *View) findIn(head ids.Layer, withAlarms bool) (_ Finding, found bool) {
 	return Finding{}, false
 }
 
-// alarm says why missing layers have stopped deletion, if they have.
+// alarm says why missing layers have stopped deletion.
 func (l *Losses) alarm() string {
-	if l.Alarms == 0 {
-		return ""
-	}
 	return fmt.Sprintf("alarm: the objects of sealed layers are missing or damaged (%d of them, lately %v); run tidemark fsck", l.Alarms, l.LastAlarm)
 }

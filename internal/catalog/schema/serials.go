@@ -93,8 +93,10 @@ func (s *State) EndOfBlock() uint64 { return s.Serials.Next + s.Serials.left() -
 func (s *State) WantsSerials(hasBlock bool) (lowest uint64, due bool) {
 	lowest = max(s.Serials.Block()+1, s.Serials.LowestBlock)
 	due = !hasBlock || s.Serials.Inherited || s.Serials.left() < 1<<(blockShift-1)
-	return lowest, due && s.Ownership.checked()
+	return lowest, due && s.mayClaim()
 }
+
+func (s *State) mayClaim() bool { return s.Ownership.Founded && s.Mode.Halt() == nil }
 
 // NewSerial returns the counter's next value.
 func (tx *Tx) NewSerial() uint64 {

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -52,12 +50,13 @@ type State struct {
 	Secret  string // signs holder IDs
 	Shards  int    // exact on shard 0, and a lower bound elsewhere
 	Horizon int64  // Unix milliseconds; see catalog/token.go
-	Paused  string // why deletion is stopped until an operator resumes it; see WhyPaused
 
 	Mark, Reconcile Pass
 	Counts          Counts
 	Recent          Recent
-	Recovery        Recovery
+	Mode            Mode
+	Pauses          Pauses
+	Drop            Drop
 	Ownership       Ownership
 	Losses          Losses
 	Migration       Migration
@@ -70,12 +69,9 @@ type State struct {
 	ExpiredTo   ids.Token // records below this were dropped, unless their hold or snapshot existed
 	ForgottenTo uint64    // no tombstone is due before this horizon
 
-	// FingerprintKey is the first Secret that the shard had. A restore changes
+	// FingerprintKey is the first Secret that the shard had. A salvage changes
 	// the Secret, but the records of tokens must go on matching their retries.
 	FingerprintKey string
-
-	// OperatorsPause is the reason of an operator's pause. Paused differs from it if there is an alarm too.
-	OperatorsPause string
 
 	// Trail is how far the horizon is behind the time that it has reached, or 0 while it has no horizon. See Reached.
 	Trail int64
@@ -105,8 +101,11 @@ type Counts struct {
 func (s *State) fields(c *codec) {
 	number(c, &s.Version)
 	c.flags(&s.Ready)
-	s.Recovery.fields(c)
-	s.Ownership.fields(c, s.Version)
+	var earlier earlierState
+	isEarlier := s.Version < 11
+	if isEarlier {
+		s.earlierFields(c, &earlier)
+	}
 	s.Losses.fields(c)
 	s.Recent.fields(c)
 	s.Serials.fields(c, s.Version)
@@ -114,8 +113,10 @@ func (s *State) fields(c *codec) {
 	c.text(&s.FingerprintKey)
 	number(c, &s.Shards)
 	number(c, &s.Horizon)
-	c.text(&s.Paused)
-	c.text(&s.OperatorsPause)
+	if isEarlier {
+		c.text(&earlier.paused)
+		c.text(&s.Pauses.Operator)
+	}
 	number(c, &s.LastHolder)
 	c.fixed(s.ExpiredTo[:])
 	number(c, &s.ForgottenTo)
@@ -130,13 +131,20 @@ func (s *State) fields(c *codec) {
 	for _, count := range []*int64{&n.Layers, &n.Bytes, &n.DeletedLayers, &n.DeletedBytes, &n.Snapshots, &n.Holds, &n.Links, &n.Expired} {
 		number(c, count)
 	}
-	if s.Version < 11 {
+	if isEarlier {
 		if c.optional(s.Trail != 0) {
 			number(c, &s.Trail)
+		}
+		if c.reading {
+			earlier.convert(s)
 		}
 		return
 	}
 	number(c, &s.Trail)
+	s.modeField(c)
+	s.Pauses.fields(c)
+	s.Drop.fields(c)
+	s.Ownership.fields(c)
 	s.Migration.fields(c)
 	s.Shipping.fields(c)
 	s.Doubt.fields(c)
@@ -171,18 +179,6 @@ func Load(rows engine.Reader) (State, error) {
 // Save adds the state to a batch.
 func (s *State) Save(batch *engine.Batch) { batch.Add(engine.Put, Table(TableState), Encode(s)) }
 
-// WhyPaused says why nothing may be condemned or deleted, or returns "".
-func (s *State) WhyPaused() string {
-	switch {
-	case s.Ownership.Foreign:
-		return "another history of this shard owns the bucket"
-	case s.Recovery.StopsGrants():
-		return "it is not settled, and grants nothing; " + s.Paused
-	}
-	reasons := []string{s.Losses.alarm(), s.Paused, s.Recovery.uncleanStop()}
-	return strings.Join(slices.DeleteFunc(reasons, func(reason string) bool { return reason == "" }), "; besides, ")
-}
-
 // ErrFormat means that the rows were written in a format that this binary does not read.
 var ErrFormat = errors.New("unreadable format")
 
@@ -209,12 +205,6 @@ func (s *State) Decode(data []byte) error {
 		return errors.New("the row with the shard's state is damaged")
 	}
 	return nil
-}
-
-// PausedTwice reports whether both an operator and an alarm have stopped deletion.
-// Whoever ends the operator's pause, perhaps a script, may not know of the alarm.
-func (s *State) PausedTwice() bool {
-	return s.OperatorsPause != "" && (s.Paused != s.OperatorsPause || s.Losses.Alarms > 0 || s.Recovery.UncleanStop)
 }
 
 // HasState reports whether a shard has served, or has been imported whole.

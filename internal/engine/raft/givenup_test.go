@@ -64,29 +64,6 @@ func leaveOneRealDisk(c *testCluster, coldStarts int) (stale testHead) {
 	return stale
 }
 
-func TestARealDiskIsKeptAfterARecoveryFromOldDisks(t *testing.T) {
-	t.Parallel()
-	for coldStarts := range 3 {
-		t.Run(fmt.Sprint(coldStarts, " cold starts behind"), func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t, 3, 1, 3)
-			latest := c.nodes[2]
-			leaveOneRealDisk(c, coldStarts)
-			c.bucket.set(testHead{})
-			c.start(c.others(latest)...)
-			for _, n := range c.up() {
-				n.wantHeld(latest)
-			}
-			_, err := c.order(Order{Without: []string{latest.url}, FromDisks: true})
-			c.must(err)
-			c.writeShipped(0, "k", "recovered")
-			latest.start()
-			latest.awaitRow("k", "recovered")
-			latest.wantGivenUp("acknowledged")
-		})
-	}
-}
-
 func TestARealDiskIsKeptAfterALoadOfAnOldHead(t *testing.T) {
 	t.Parallel()
 	for coldStarts := range 3 {

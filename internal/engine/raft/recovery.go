@@ -30,8 +30,6 @@ type Order struct {
 	Only []ids.Shard `json:",omitempty"`
 	// Foreign has the shards whose disks are of another history than the bucket's, although they have a leader.
 	Foreign []ids.Shard `json:",omitempty"`
-	// FromDisks lets a shard that has no head start from disks that lack what its ownership record names.
-	FromDisks bool `json:",omitempty"`
 }
 
 // A Step is how far the recovery of a shard has got.

@@ -155,11 +155,12 @@ func (r *shardRecovery) try(ctx context.Context) (Step, error) {
 	if head == nil || err != nil {
 		return StepSkipped, err
 	}
-	view := r.e.peers.View()
-	_, err = view.ProposeOnOrder(r.state.Shard, head.Head())
 	if missing, isMissing := head.(missingHead); isMissing {
-		err = r.keepDisksWithoutHead(ctx, missing, err)
-	} else if err == nil && !r.triedDisks && !r.foreign() {
+		return StepFailed, fmt.Errorf("%w, so nothing shows that the disks in reach have all that was acknowledged; "+
+			"bring back the others, or see `tidemark salvage --help`", missing.why)
+	}
+	_, err = r.e.peers.View().ProposeOnOrder(r.state.Shard, head.Head())
+	if err == nil && !r.triedDisks && !r.foreign() {
 		err = r.keepDisks(ctx, head)
 	} else {
 		err = r.loadAndClaim(ctx, head)
@@ -265,19 +266,6 @@ func (r *shardRecovery) keepDisks(ctx context.Context, head StoredHead) error {
 		}
 		return r.e.peers.View().ProposeOnOrder(r.state.Shard, head.Head())
 	})
-}
-
-// keepDisksWithoutHead is keepDisks for a shard that cannot be loaded. refusal is why no claim is possible, or nil.
-func (r *shardRecovery) keepDisksWithoutHead(ctx context.Context, head missingHead, refusal error) error {
-	if refusal != nil {
-		return fmt.Errorf("%w, and too few of its disks are in reach; bring those back, start nodes with an empty dir "+
-			"at the lost ones' urls, or see `tidemark salvage --help`", head.why)
-	}
-	if !r.FromDisks {
-		return fmt.Errorf("%w, so nothing shows that the disks in reach have all that was acknowledged; "+
-			"bring back the others, or accept that with --from-disks", head.why)
-	}
-	return r.keepDisks(ctx, head)
 }
 
 // loadAndClaim has new voters load the head, and only then claims it. So a damaged log fences no disk.

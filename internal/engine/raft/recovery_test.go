@@ -369,7 +369,7 @@ func TestABucketThatHasGoneBackReplacesNoLaterDisk(t *testing.T) {
 	c.wantRefusal(Order{Without: urlsOf(c.nodes[1:])}, "has been rolled back")
 }
 
-func TestAShardWithNoHeadIsRecoveredOnlyFromAMajorityAndOnRequest(t *testing.T) {
+func TestAShardWithNoHeadIsLeftToASalvage(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.bucket.headless.Store(true)
@@ -377,12 +377,5 @@ func TestAShardWithNoHeadIsRecoveredOnlyFromAMajorityAndOnRequest(t *testing.T) 
 	c.bucket.recorded.Store(new("lost"))
 	c.start(c.nodes...)
 	c.nodes[0].wantStalled("ownership record")
-	c.wantRefusal(Order{}, "--from-disks")
-	c.stop(c.nodes...)
-	c.nodes[0].start()
-	c.wantRefusal(Order{Without: urlsOf(c.nodes[1:]), FromDisks: true}, "too few of its disks")
-	c.nodes[1].start()
-	_, err := c.order(Order{Without: urlsOf(c.nodes[2:]), FromDisks: true})
-	c.must(err)
-	c.want(0, "k", "old")
+	c.wantRefusal(Order{}, "tidemark salvage")
 }

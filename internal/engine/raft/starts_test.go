@@ -241,9 +241,7 @@ func TestALogFromTheFoundingIsNoFoundingOnceTheShardHasServed(t *testing.T) {
 	c.bucket.founded.Store(ids.Shard(0), true)
 	c.start(c.nodes...)
 	c.wantLogsLost()
-	_, err := c.order(Order{FromDisks: true})
-	c.must(err)
-	c.begin()
+	c.wantRefusal(Order{}, "tidemark salvage")
 }
 
 func TestLeave(t *testing.T) {

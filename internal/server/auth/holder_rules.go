@@ -79,7 +79,7 @@ func (g *Guard) ownHolder(ctx context.Context, who *certs.Identity, number uint3
 		return api.Errorf(api.Unavailable, "asking shard 0 whose holder this is: %v", err)
 	}
 	if host == "" && number != schema.LinkHolder {
-		return api.Errorf(api.NotFound, "the catalog does not know whose holder this is; after a restore or a forced start, register again")
+		return api.Errorf(api.NotFound, "the catalog does not know whose holder this is; after a salvage, register again")
 	}
 	return ownHost(who, host)
 }
@@ -107,7 +107,7 @@ func (g *Guard) fencesOwnHolder(ctx context.Context, who *certs.Identity, req *a
 	return denyUnowned(who, g.asOwnHolder(ctx, who, req))
 }
 
-// denyUnowned is for the calls that end holds. After a forced start a holder with no host may still
+// denyUnowned is for the calls that end holds. After a salvage a holder with no host may still
 // have some, so the caller must not be led to believe that they are gone.
 func denyUnowned(who *certs.Identity, err error) error {
 	if api.ReasonOf(err) == api.NotFound {

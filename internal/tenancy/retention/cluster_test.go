@@ -76,19 +76,15 @@ func (n *testNode) begin() {
 	n.do(catalogtest.Own)
 }
 
-// forceStart starts the shard from old rows. It recovers, and no operator resumes it.
-func (n *testNode) forceStart(old *memory.Shard, era uint64) {
+// salvage starts the shard from old rows, and no operator resumes it.
+func (n *testNode) salvage(old *memory.Shard, coldStart uint64) {
 	n.rows = old.Copy()
 	n.begin()
 	n.do(func(tx *catalog.Tx) {
-		recovery.NoteColdStart(tx, era, 0)
-		recovery.EnterEra(tx, era)
+		recovery.NoteColdStart(tx, coldStart, 0)
+		recovery.MarkSalvaged(tx)
 	})
 	n.begin()
-	n.do(func(tx *catalog.Tx) {
-		recovery.FinishScan(tx)
-		recovery.FinishRepair(tx, tx.State.Recovery.Version)
-	})
 }
 
 // report is a whole sweep of usage and policies.

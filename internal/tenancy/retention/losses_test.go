@@ -109,7 +109,7 @@ func TestALossThatIsAcceptedHasNotEnded(t *testing.T) {
 	c := newTestCluster(t, 2)
 	_, publishFork := loseATemplate(c, 0)
 	must(c.nodes[0].LossReports().Step(t.Context()))
-	c.nodes[0].do(func(tx *catalog.Tx) { recovery.AcceptLoss(tx, recovery.FoundBefore(tx.State), nil, 10) })
+	c.nodes[0].do(func(tx *catalog.Tx) { recovery.AcceptLoss(tx, recovery.FoundBefore(tx.State), nil, nil, 10) })
 	_, _ = c.nodes[1].LossReports().Step(t.Context())
 	if err := publishFork(); !errors.Is(err, schema.ErrMissing) {
 		t.Fatalf("a publish on a layer that has been given up got %v", err)

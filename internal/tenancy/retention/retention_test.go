@@ -115,7 +115,7 @@ func TestAShardThatForgotALaterExpiryDeletesNothing(t *testing.T) {
 	s := must(c.publish(n, "", 0, &api.PublishRequest{TtlMs: 1000}))
 	old := n.rows.Copy()
 	must(n.SetExpiry(t.Context(), &api.SetExpiryRequest{Token: n.begun(c.token(0)), Snapshot: s.Id}))
-	n.forceStart(old, 1)
+	n.salvage(old, 1)
 	c.pass(time.Minute)
 	_, err := c.worker(n, DefaultSizes).Expire(t.Context(), expiry.Position{})
 	if len(c.live()) != 1 || err == nil {

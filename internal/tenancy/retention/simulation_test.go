@@ -251,7 +251,7 @@ func (s *simulation) goBack(n *testNode) {
 	s.wentBack = true
 	s.squashes = nil
 	s.moment++
-	n.forceStart(s.backups[n], uint64(s.moment))
+	n.salvage(s.backups[n], uint64(s.moment))
 	live := s.live()
 	for _, k := range s.snapshots {
 		if _, found := live[k.Id]; !found {

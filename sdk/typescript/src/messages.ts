@@ -492,7 +492,7 @@ export interface GetHoldResponse {
   /** The hold is in force, but a layer of its chain is missing or damaged. If an operator accepts that loss, the
    * hold ends, and the layers above the missing one are deleted too. Save their data before deletion resumes. */
   missing: boolean;
-  /** the shard is still finding out which layers are missing, so ask again soon */
+  /** the shard is still dropping what rests on an accepted loss, so ask again soon */
   recovering: boolean;
   /** as in PinResponse; never if it is unconfirmed */
   encryptionKey: Uint8Array;
@@ -818,7 +818,7 @@ export interface ListSnapshotsRequest {
   /** also list the snapshots that are `missing` */
   withMissing: boolean;
   /** Set this if you delete all but the newest snapshots. The listing waits while a shard is
-   * recovering or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
+   * dropping lost layers or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
    * snapshots that cannot be restored. */
   onlyIfIntact: boolean;
   /** Says that the caller needs to know which writers are open, which is not recorded. Together with `with_missing`, or with

@@ -39,7 +39,7 @@ var (
 	// ErrRecordAhead keeps old disks from starting a shard that has no head.
 	ErrRecordAhead = stuck("the shard's ownership record names a commit that no voter's disk has, so those disks are old, " +
 		"and the shard may have moved; start all nodes with their latest disks. " +
-		"If those are lost for good, run `tidemark recover --from-disks`")
+		"If those are lost for good, run `tidemark salvage --disk`")
 )
 
 func errAbsent(absent []string) error {

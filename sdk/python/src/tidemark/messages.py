@@ -511,7 +511,7 @@ class GetHoldResponse:
     """The hold is in force, but a layer of its chain is missing or damaged. If an operator accepts that loss, the
     hold ends, and the layers above the missing one are deleted too. Save their data before deletion resumes."""
     recovering: bool = False
-    """the shard is still finding out which layers are missing, so ask again soon"""
+    """the shard is still dropping what rests on an accepted loss, so ask again soon"""
     encryption_key: builtins.bytes = b""
     """as in PinResponse; never if it is unconfirmed"""
 
@@ -874,7 +874,7 @@ class ListSnapshotsRequest:
     """also list the snapshots that are `missing`"""
     only_if_intact: bool = False
     """Set this if you delete all but the newest snapshots. The listing waits while a shard is
-    recovering or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
+    dropping lost layers or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
     snapshots that cannot be restored."""
     knows_writers: bool = False
     """Says that the caller needs to know which writers are open, which is not recorded. Together with `with_missing`, or with

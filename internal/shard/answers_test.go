@@ -1,4 +1,4 @@
-package recoverer
+package shard_test
 
 import (
 	"context"
@@ -21,10 +21,9 @@ var errNoRecord = errors.New("the record cannot be written")
 
 // waitForStore makes shard 0's answers wait for its record. They call await for that.
 func (p *pair) waitForStore(await func() error) {
-	owner := p.recoverers[0].Owner
+	owner := p.shards[0].Owner
 	owner.WaitsForStore = func() bool { return true }
 	owner.Await = func(context.Context, <-chan struct{}) error { return await() }
-	p.shards[0].Owner = owner
 }
 
 // commitAfterEachRecord returns a wait that writes the record, and then commits a change.
@@ -70,7 +69,6 @@ func (l *listener) RefuseHolder(context.Context, *api.RefuseHolderRequest) (*api
 func TestOtherShardsHearOfNoFenceThatTheRecordLacks(t *testing.T) {
 	p := newPair(t)
 	p.do(0, func(tx *catalog.Tx) {
-		registry.LearnShards(tx, 2)
 		must(tx.Fence(must(ids.ParseHolder(p.holder)), ""))
 	})
 	s := p.shards[0]
@@ -130,8 +128,8 @@ func TestNoPauseIsConfirmedThatTheRecordLacks(t *testing.T) {
 	p := newPair(t)
 	p.waitForStore(func() error { return errNoRecord })
 	_, err := p.shards[0].PauseCollector(t.Context(), &api.PauseCollectorRequest{})
-	if api.ReasonOf(err) != api.Unavailable || p.state(0).Paused == "" {
-		t.Errorf("with no record, pausing gave %v, and the pause is %q", err, p.state(0).Paused)
+	if api.ReasonOf(err) != api.Unavailable || p.state(0).Pauses.Operator == "" {
+		t.Errorf("with no record, pausing gave %v, and the pause is %q", err, p.state(0).Pauses.Operator)
 	}
 	p.waitForStore(p.commitAfterEachRecord(func(*catalog.Tx) {}))
 	must(p.shards[0].PauseCollector(t.Context(), &api.PauseCollectorRequest{}))
@@ -141,7 +139,7 @@ func TestNoPauseIsConfirmedThatTheRecordLacks(t *testing.T) {
 // shard whose answers do not wait for the store.
 func TestNoFindingIsConfirmedOnceAnotherHistoryOwnsTheBucket(t *testing.T) {
 	p := newPair(t)
-	owner := p.recoverers[0].Owner
+	owner := p.shards[0].Owner
 	must(0, owner.Confirm(t.Context()))
 	p.bucket.records[0].Data = []byte(recovery.Record{Epoch: "another", Number: 1 << 20}.String())
 	if err := owner.Confirm(t.Context()); !errors.Is(err, schema.ErrForeign) {

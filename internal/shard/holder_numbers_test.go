@@ -1,4 +1,4 @@
-package recoverer
+package shard_test
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/server/status"
 	"github.com/tidemark/tidemark/internal/shard"
 )
 
@@ -41,7 +42,6 @@ func (p *pair) loseInRollback(host string) ids.Holder {
 	rollBack := p.remember(0)
 	lost := must(ids.ParseHolder(p.register(host)))
 	rollBack()
-	p.recoverShards()
 	p.do(0, func(tx *catalog.Tx) { tx.State.LastHolder = lost.Number - 1 })
 	for _, s := range p.shards {
 		s.KnownHosts = currentHosts{p}
@@ -134,7 +134,7 @@ var errShard0 = errors.New("shard 0 is down")
 func (withoutShard0) Known(uint32) (string, bool)                { return "", false }
 func (withoutShard0) Of(context.Context, uint32) (string, error) { return "", errShard0 }
 
-func (withoutShard0) Resync(context.Context, *api.ResyncRequest) (*api.ResyncResponse, error) {
+func (withoutShard0) RecallHolder(context.Context, *api.RecallHolderRequest) (*api.RecallHolderResponse, error) {
 	return nil, errShard0
 }
 
@@ -160,7 +160,7 @@ func TestAHolderTakesNoFirstHoldUntilShard0HasKeptItsNumber(t *testing.T) {
 		if err := add(); err != nil {
 			t.Errorf("once shard 0 is back, the first hold got %v", err)
 		}
-		p.start(1, p.copyRows(1)(), 0)
+		p.start(1, p.copyRows(1)())
 		p.shards[1].Peers = down
 		p.shards[1].KnownHosts = down
 		if err := add(); err != nil {
@@ -172,16 +172,97 @@ func TestAHolderTakesNoFirstHoldUntilShard0HasKeptItsNumber(t *testing.T) {
 // Shard 0 can only guess the ID of a holder that it knows by its number. It lists the right one as soon as it sees it.
 func TestAGuessAtAForgottenHoldersIDIsCorrected(t *testing.T) {
 	p := newPair(t)
-	force := p.remember(0)
+	rollBack := p.remember(0)
 	forgotten := must(ids.ParseHolder(p.register("forgotten")))
-	force()
-	p.recoverShards()
+	rollBack()
 	p.do(0, func(tx *catalog.Tx) { tx.State.Shards = 7 })
-	remind := &api.ResyncRequest{Holders: []uint32{forgotten.Number}}
-	must(p.recoverers[0].Resync(t.Context(), remind))
+	guess := func(tx *catalog.Tx) { tx.RecallHolder(registry.HolderID(tx, forgotten.Number)) }
+	p.do(0, guess)
 	p.do(0, func(tx *catalog.Tx) { _ = registry.Heard(tx, forgotten) })
-	must(p.recoverers[0].Resync(t.Context(), remind))
+	p.do(0, guess)
 	if listed := must(p.shards[0].ListHolders(t.Context(), &api.ListHoldersRequest{})).Holders[0]; listed.Id != forgotten.String() {
 		t.Errorf("%v is listed as %v", forgotten, listed)
+	}
+}
+
+func TestNoRollbackGivesTwoHostsOneID(t *testing.T) {
+	p := newPair(t)
+	rollBack := p.remember(0)
+	seen := map[uint32]bool{}
+	for range 3 { // each time to the same log
+		number := must(ids.ParseHolder(p.register("newcomer"))).Number
+		if seen[number] {
+			t.Fatalf("%d was issued twice", number)
+		}
+		seen[number] = true
+		rollBack()
+	}
+}
+
+// A pairExplainer answers the calls of why.
+type pairExplainer struct {
+	status.Cluster
+	p *pair
+}
+
+func (e pairExplainer) ReadReferences(ctx context.Context, req *api.ReadReferencesRequest) (*api.ReadReferencesResponse, error) {
+	return e.p.shards[req.Shard].ReadReferences(ctx, req)
+}
+
+func (e pairExplainer) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.FindHoldsResponse, error) {
+	return e.p.shards[req.Shard].FindHolds(ctx, req)
+}
+
+func (e pairExplainer) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
+	return e.p.shards[0].ReadHolders(ctx, req)
+}
+
+// An operator fences the holders that no running host has. So a holder that shard 0 has forgotten is shown
+// under the ID that its host has, although a shard has been added since it registered.
+func TestAForgottenHolderIsShownUnderItsOwnID(t *testing.T) {
+	p := newPair(t)
+	rollBack := p.remember(0)
+	p.holder = p.register("forgotten")
+	rollBack()
+	number := must(ids.ParseHolder(p.holder)).Number
+	p.do(0, func(tx *catalog.Tx) {
+		for registry.HolderID(tx, number).String() == p.holder {
+			tx.State.Shards++
+		}
+	})
+	held := must(p.child(""))
+	askWhy := func(when string) {
+		observer := status.Observer{Cluster: pairExplainer{p: p}}
+		why := must(observer.Explain(t.Context(), &api.ExplainLayerRequest{Layer: held}))
+		if len(why.Holders) != 1 || why.Holders[0].GetId() != p.holder || why.Relatives[0].Holds[0].Holder != p.holder {
+			t.Errorf("%s, why says %v of a layer that %s holds", when, why, p.holder)
+		}
+	}
+	askWhy("before shard 0 has heard of the holder")
+	must(p.RecallHolder(t.Context(), &api.RecallHolderRequest{Holder: p.holder}))
+	askWhy("once shard 0 has heard of the holder")
+	if listed := must(p.shards[0].ListHolders(t.Context(), &api.ListHoldersRequest{})).Holders[0]; listed.Id != p.holder {
+		t.Errorf("%s is listed as %v", p.holder, listed)
+	}
+}
+
+func TestAForgottenHolderWithNoRowCanBeFenced(t *testing.T) {
+	p := newPair(t)
+	rollBack := p.remember(0)
+	forgotten := must(ids.ParseHolder(p.register("forgotten")))
+	rollBack()
+	p.register("newcomer")
+	must(p.shards[0].ListHosts(t.Context(), &api.ListHostsRequest{}))
+	p.do(0, func(tx *catalog.Tx) { must(tx.Fence(forgotten, "")) })
+}
+
+func TestAForgottenHolderWithHoldsIsListedAndCanBeFenced(t *testing.T) {
+	p := newPair(t)
+	p.holder = p.loseInRollback("forgotten").String()
+	must(p.shards[1].AddLayers(t.Context(), p.request("")))
+	listed := must(p.shards[0].ListHolders(t.Context(), &api.ListHoldersRequest{})).Holders[0]
+	p.do(0, func(tx *catalog.Tx) { must(tx.Fence(must(ids.ParseHolder(listed.Id)), "")) })
+	if listed.Id != p.holder {
+		t.Errorf("the first holder listed is %v", listed)
 	}
 }

@@ -1,0 +1,65 @@
+package schema
+
+import "strings"
+
+// A PauseReason says why deletion is stopped. It is a set of bits, whose values are stored.
+type PauseReason uint8
+
+const (
+	PausedByOperator PauseReason = 1 << iota
+	PausedByAlarm
+	PausedBySalvage
+	PausedByAcceptedLoss
+	// PausedByEarlierVersion follows an unclean stop of a version that gave no receipts, and shipped no log (C3).
+	PausedByEarlierVersion
+)
+
+// Pauses is the part of the state that stops deletion until an operator resumes it.
+type Pauses struct {
+	Reasons PauseReason
+	// These are the operator's words and the first alarm's. Only people read them.
+	Operator, Alarm string
+}
+
+func (p *Pauses) fields(c *codec) {
+	number(c, &p.Reasons)
+	c.text(&p.Operator)
+	c.text(&p.Alarm)
+}
+
+// Has reports whether any of some reasons applies.
+func (p Pauses) Has(reasons PauseReason) bool { return p.Reasons&reasons != 0 }
+
+// MayLackHolds reports whether the shard may have lost holds that no receipt restores. Their holders pin again, and nothing is deleted meanwhile.
+func (s State) MayLackHolds() bool {
+	return s.Pauses.Has(PausedBySalvage | PausedByAcceptedLoss | PausedByEarlierVersion)
+}
+
+// PausedTwice reports whether deletion is stopped both by an operator and for another reason.
+// Whoever ends the operator's pause, perhaps a script, may not know of the other.
+func (s *State) PausedTwice() bool {
+	otherwise := s.Pauses.Has(^PausedByOperator) || s.Losses.Alarms > 0 || s.Doubt.NeedsOperator
+	return s.Pauses.Has(PausedByOperator) && otherwise
+}
+
+// WhyPaused says why nothing may be condemned or deleted, or returns "".
+func (s *State) WhyPaused() string {
+	if halt := s.Mode.Halt(); halt != nil {
+		return halt.Error()
+	}
+	var texts []string
+	add := func(applies bool, text string) {
+		if applies {
+			texts = append(texts, text)
+		}
+	}
+	p := s.Pauses
+	add(s.Losses.Alarms > 0, s.Losses.alarm())
+	add(p.Has(PausedByAlarm), p.Alarm)
+	add(p.Has(PausedBySalvage), "the catalog was salvaged; run tidemark fsck, and then gc resume --restored")
+	add(p.Has(PausedByAcceptedLoss), "an operator accepted the loss of layers; run tidemark fsck, and then gc resume")
+	add(p.Has(PausedByEarlierVersion), "the earlier version had an unclean stop, and its disks may have been rolled back; "+
+		"if they were not, run tidemark gc resume --unclean-stop, and otherwise tidemark salvage --disk")
+	add(p.Has(PausedByOperator), p.Operator)
+	return strings.Join(texts, "; besides, ")
+}
