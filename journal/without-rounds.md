@@ -29,3 +29,4 @@ The rounds' code is `internal/recoverer` at 1eaaa134. Nothing here was benchmark
 | A roll call was named by the shard's group. A second loss in one group would have counted the answers to the first, and a holder could answer before its hold had ended. | Reading | It is called once the drop has finished, and named by the drop too. |
 | Asking each shard once whether it is dropping misses a drop that moves on to a shard that has just answered. | Reading | All are asked twice, and their versions compared. |
 | The first draft let `status` tell "has read its records" from the leader's memory, and the doubt from an earlier read of the state. | Reading `TestTheCollectorsStatusHidesNoPauseAfterACrash` | Both come from one state. |
+| A link's lost hold is restored when a holder repeats its pin. If the only child's caller never got its answer, nobody did, the token expired, and that shard refused the parent's children for ever. The rounds had hidden that. | The simulation | The link takes a new token. |

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"errors"
-
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -13,19 +11,22 @@ import (
 // Every AddLayers on a tentative link repeats the pin, so its caller knows what it rests on (L1).
 // Nothing that cannot be made again, such as a seal, is decided until the link is firm (L2).
 
-var errLinkUnheld = errors.New("the parent's shard has lost the hold of its link, and has yet to be given it again")
-
 // confirmLink returns nil if a live link is firm, or if this answer says that its hold is in force.
 // Otherwise the request is refused, or is undecided until the link's pin has been repeated.
 func (tx *Tx) confirmLink(link *schema.Layer, answer LinkAnswer) error {
+	if hasNewToken := link.Token.Serial() > link.ID.Serial; hasNewToken {
+		tx.RestsOn(link.Token.Serial()) // If that token were lost, its hold would be voided under an older child (L4).
+	}
 	switch {
 	case !link.Tentative():
 	case answer.Token != link.Token:
 		return repeatPin(*link)
 	case answer.ParentGone:
 		return schema.LayerCondemned
-	case len(answer.Chain) == 0:
-		return errLinkUnheld
+	case len(answer.Chain) == 0: // The hold was lost, and its token has expired before anybody repeated the pin.
+		link.Token = ids.LinkTokenAt(tx.LatestTime(), tx.Shard, tx.NewSerial())
+		tx.PutLayer(*link)
+		return repeatPin(*link)
 	case answer.EarlyHold != link.EarlyHold:
 		link.EarlyHold = answer.EarlyHold
 		tx.PutLayer(*link)

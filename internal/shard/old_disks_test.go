@@ -3,6 +3,7 @@ package shard_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -270,5 +271,30 @@ func TestALostLinkKeepsItsParentUntilTheDoubtEnds(t *testing.T) {
 	holds := p.state(0).Counts.Holds
 	if before != 0 || after != 1 || holds != 1 {
 		t.Errorf("%d parents were condemned before the resume, and %d after it; the one link left has %d holds", before, after, holds)
+	}
+}
+
+// Nobody repeats the link's pin during the doubt, because the caller of its only child never got an answer.
+func TestALinkWhoseHoldWasNeverRestoredGetsAnother(t *testing.T) {
+	p := newPair(t)
+	parent := p.sealedOn0("")
+	must(p.child("")) // The first grant to a caller with no ticket is not early.
+	start := p.oldDisks(0)
+	must(p.child(parent))
+	start()
+	p.resume()
+	p.collect()
+	p.elapsed += 5 * time.Hour
+	p.do(0, (*catalog.Tx).AdvanceHorizon)
+	if holds := p.state(0).Counts.Holds; holds != 1 {
+		t.Fatalf("the parent's shard has %d holds, and should have only that of the upload", holds)
+	}
+	child, err := p.child(parent)
+	if err != nil {
+		t.Fatalf("the parent gets no child on that shard any more: %v", err)
+	}
+	p.publish(child)
+	if holds := p.state(0).Counts.Holds; holds != 2 {
+		t.Errorf("the parent's shard has %d holds for an upload and a link", holds)
 	}
 }
