@@ -3,6 +3,8 @@ package test
 import (
 	"bufio"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -213,9 +215,13 @@ func TestASalvageRefusesMistakesAndGivesUpAShardOnlyOnRequest(t *testing.T) {
 	}
 	w.check(os.RemoveAll(filepath.Join(node.Dir+".old", "catalog/shard-1")))
 	refused(1, "--give-up-shard")
+	revoked := fmt.Appendf(nil, "%08x\nstolen", crc32.ChecksumIEEE([]byte("stolen"))) // The bucket has lost this revocation.
+	w.check(os.WriteFile(filepath.Join(node.Dir+".old", "revoked"), revoked, 0o600))
 	// An old disk takes nothing from a log that is whole, and nor does giving up a shard that can be read.
 	output := localtest.Salvage(w, w.cluster, "--give-up-shard", "0,1", "--disk", node.Dir+".old")
 	w.wantText(output, "Shard 0 keeps all", "Shard 1 starts EMPTY", `"lost:name" is removed`)
+	_, err := os.Stat(objectPath(w.store, "tidemark/revoked/stolen"))
+	w.check(err)
 	w.cli(0, "fsck")
 	w.host = w.register(t.Name(), "first")
 	w.cli(0, "gc", "resume", "--restored", "--yes")

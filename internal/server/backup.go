@@ -12,9 +12,6 @@ import (
 	"github.com/tidemark/tidemark/internal/ownership"
 )
 
-// Admin returns a client with which this node makes admin calls itself.
-func (r *Router) Admin() api.AdminServiceClient { return calls{Router: r} }
-
 func (c calls) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*api.BackUpShardResponse, error) {
 	return via((*Local).takeBase, (*peer).BackUpShard).on(ctx, c, req.Shard, req)
 }
