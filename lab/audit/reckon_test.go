@@ -109,10 +109,9 @@ type status struct {
 	Shards []struct {
 		Leader, Error string
 		Collector     struct {
-			Paused                                 string
+			Paused, Mode                           string
 			Layers, Bytes, Snapshots, Holds, Links int `json:",string"`
 			UncleanStop                            bool
-			Problems                               []struct{ Kind, What string }
 		}
 	}
 }
@@ -135,10 +134,8 @@ func (s status) ailments() (found string) {
 	}
 	for i, shard := range s.Shards {
 		found += shard.Error + shard.Collector.Paused
-		for _, p := range shard.Collector.Problems {
-			if p.Kind == "doubt" {
-				found += p.What
-			}
+		if shard.Collector.Mode != "SHARD_MODE_SERVING" {
+			found += fmt.Sprintf("shard %d is in %s; ", i, shard.Collector.Mode)
 		}
 		if len(ready) > 0 && ready[i] < 3 { // PostgreSQL has none
 			found += fmt.Sprintf("shard %d has %d replicas; ", i, ready[i])

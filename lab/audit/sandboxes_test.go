@@ -1,8 +1,8 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
-	"strings"
 )
 
 // trySandboxes has everybody who may not make a call try it on a sandbox of the namespace "ml". Then one
@@ -14,9 +14,10 @@ func (a *audit) trySandboxes(bearers map[string]bearer, holder string, hostsNeed
 			a.expect("trespass", who+" calls "+method, a.answer(bearers[who].https, node, "SandboxService/"+method, req), want)
 		}
 	}
-	for _, rightful := range []string{"ada vm", "admin admin"} {
-		user, host, _ := strings.Cut(rightful, " ")
+	const user, host = "ada", "vm"
+	for _, admin := range []string{"", "admin"} {
 		id := a.openSandbox(holder)
+		asWriter := func() fields { return fields{"sandbox": id, "holder": holder, "generation": a.generationOf(id)} }
 		change := func(req fields) func() fields {
 			return func() fields {
 				req["token"], req["sandbox"], req["expectedGeneration"] = token(), id, a.generationOf(id)
@@ -36,7 +37,8 @@ func (a *audit) trySandboxes(bearers map[string]bearer, holder string, hostsNeed
 			{"GetSandbox", func() fields { return fields{"sandbox": id} }, user, true, "not_found"},
 			{"ListSandboxes", func() fields { return fields{"namespace": "ml"} }, user, false, denied},
 			{"ListCheckpoints", func() fields { return fields{"sandbox": id} }, user, false, "not_found"},
-			{"CloseSandbox", func() fields { return fields{"sandbox": id, "holder": holder, "generation": a.generationOf(id)} }, host, false, denied},
+			{"ConfirmSandbox", asWriter, host, false, denied},
+			{"CloseSandbox", asWriter, host, false, denied},
 			{"RollBackSandbox", change(fields{"expectedSequence": 1, "toSequence": 1}), user, false, "not_found"},
 			{"SetSandboxExpiry", func() fields { return fields{"token": token(), "sandbox": id, "ttlMs": 3600_000} }, user, false, "not_found"},
 			{"DeleteSandbox", change(fields{"expectedSequence": 2, "trashForMs": 3600_000}), user, false, "not_found"},
@@ -45,7 +47,7 @@ func (a *audit) trySandboxes(bearers map[string]bearer, holder string, hostsNeed
 			for _, who := range append([]string{"ada", "bob"}, hosts...) {
 				want := denied
 				switch asHost := row.anyHost && slices.Contains(hosts, who); {
-				case who == "ada" && row.method != "CloseSandbox", who == "vm" && row.method == "CloseSandbox":
+				case who == row.by:
 					continue
 				case asHost && hostsNeedGrants:
 					want = "not_granted"
@@ -56,7 +58,7 @@ func (a *audit) trySandboxes(bearers map[string]bearer, holder string, hostsNeed
 				}
 				try(who, row.method, row.req(), want)
 			}
-			try(row.by, row.method, row.req(), "")
+			try(cmp.Or(admin, row.by), row.method, row.req(), "")
 		}
 	}
 }

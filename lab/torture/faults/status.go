@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -136,8 +135,11 @@ func (in *Injector) Unattended(ctx context.Context) bool {
 	var last *api.GetCollectorResponse
 	well := func(c *api.GetCollectorResponse) bool {
 		last = c
-		inDoubt := slices.ContainsFunc(c.Problems, func(p *api.Problem) bool { return p.Kind == "doubt" })
-		if inDoubt != in.recovering {
+		mode := api.ShardMode_SHARD_MODE_SERVING
+		if in.recovering {
+			mode = api.ShardMode_SHARD_MODE_DOUBTING
+		}
+		if c.Mode != mode {
 			return false
 		}
 		owns := c.Ownership.GetState() == api.OwnershipState_OWNERSHIP_STATE_OWNER
