@@ -141,7 +141,10 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [The simulation](simulation.md)
 - [Testing upgrades](testing-upgrades.md)
 - [A review of the tests that the log and sandboxes replaced](replaced-tests.md)
+- [The promise check up to 1eaaa134](runs-of-the-promise-check.md)
+- [Reviews of the promise check](reviews-of-the-promise-check.md)
 - [The promise check on the log in the bucket](checking-the-log-in-the-bucket.md)
+- [Checking the doubt, tickets and sandboxes from outside](checking-the-doubt.md)
 - [What the lab's tools share](lab-plumbing.md)
 - [The torture test](torture.md)
 - [Earlier runs of the torture test](torture-runs.md)

@@ -1,7 +1,7 @@
 # The promise check on the log in the bucket
 
 Descent retention, the trash, sandboxes, answers that wait for the bucket and `recover` landed together. A model that wrote none of them read their authors' changes to
-[the promise check](../lab/promises/README.md), added [promises 98 to 114](../docs/evidence/promises.md#promises-since-1eaaa134), and ran it with seed 61.
+[the promise check](../lab/promises/README.md), added [promises 98 to 114](../docs/evidence/promises.md), and ran it with seed 61.
 **No run lost anything or gave a wrong answer.** What broke was time: work that asks one thing after another now waits for the bucket at each step.
 
 ## The runs

@@ -58,7 +58,7 @@ class Disk:
 
 
 class DiskFaults(Faults):
-    """No disk loses what it has synced, so nothing may be lost, and no operator may be needed but to end the pause after a cold start."""
+    """No disk loses what it has synced, so nothing may be lost, and no operator may be needed but to vouch for the callers without tickets."""
 
     OF_NODES = "kill freeze isolate power_cut power_cut power_cut_two power_cut_all failing_disk failing_disk two_failing_disks full_disk full_disk all_disks_full".split()
     OF_REPLICAS = []

@@ -94,9 +94,9 @@ class Host:
     def release(self, reply):
         self.c.call("Release", {"hold": reply["hold"]["id"]})
 
-    def read(self, pinned):
+    def read(self, pinned, **more):
         """Reads a hold's chain through fresh URLs."""
-        fresh = self.c.call("GetHold", {"hold": pinned["hold"]["id"], "proof": pinned.get("renewal", {}).get("proof", "")})
+        fresh = self.c.call("GetHold", {"hold": pinned["hold"]["id"], "proof": pinned.get("renewal", {}).get("proof", ""), **more})
         urls = {l["id"]: l["transfer"] for l in fresh.get("chain", [])}
         if urls and pinned.get("chain"):
             self.c.read(pinned["hold"]["id"], [{**l, "transfer": urls[l["id"]]} for l in pinned["chain"]])

@@ -1,11 +1,13 @@
-"""Hosts and sandboxes that live through restores and forced starts, and do their part of the runbooks."""
+"""Hosts and sandboxes that live through recoveries, and do their part of the runbooks."""
 import os
 import random
 import sys
+import threading
 import time
-from client import Agent, Client, Run, now, sha, token
-from host import NS, Host, keys
+from client import Agent, Client, Run, now, token
+from host import NS, Host
 from sandbox import Sandbox
+from tickets import TicketHolder, settle
 
 run = Run(sys.argv[1], "recovery")
 user = Client(run, "user", key=run.scheduler)
@@ -17,18 +19,19 @@ def over():
 
 
 def may_upload():
-    return not os.path.exists(run.path("no uploads"))
+    """While the nodes cannot ship, a machine that waited for a publish would make no pin that could be lost."""
+    return not os.path.exists(run.path("only pins"))
 
 
 class Machine:
     """A host that keeps some snapshots for good, and runs VMs on chains that only its holds keep."""
 
     def __init__(self, name, role):
-        self.name = name
-        self.host = Host(run, name, role)
+        self.host = (TicketHolder if run.tickets else Host)(run, name, role)
         self.kept, self.waiting, self.pinned = [], [], []  # snapshots
         self.running = []  # the replies to the pins of VMs
-        self.steps, self.runbook_steps = [], []  # threads
+        self.steps, self.ordered_pins = [], []  # threads
+        self.prepared = threading.Event()
 
     def publish(self):
         """A parent with many children has its next ones on other shards, so the first few snapshots are often chosen."""
@@ -90,54 +93,37 @@ class Machine:
 
     def work(self):
         for _ in range(60):
-            run.spawn(self.prepare_vm).join()  # a restore that comes meanwhile must not end the machine
+            run.spawn(self.prepare_vm).join()  # a loss that comes meanwhile must not end the machine
+        self.prepared.set()
         while not over():
             uploading = [self.keep, self.churn, self.prepare_vm, self.prepare_vm] if may_upload() else []
             step = random.choice([self.start_vm, self.read_and_stop_vm, self.look, *uploading])
             self.steps = [thread for thread in self.steps if thread.is_alive()]
             if len(self.steps) < 20:
                 self.steps.append(run.spawn(step))
-            self.steps[-1].join(1)  # a call on a missing layer waits until the loss is accepted
+            self.steps[-1].join(1)
             time.sleep(random.uniform(0, 0.1))
 
-    def pin_again(self):
-        """Registers again, and replaces every hold. A pin of a missing layer waits until the loss is accepted."""
-        self.host = Host(run, self.name, self.host.role)
-        t0 = now()
-        pins = [run.spawn(self.replace_hold, pinned) for pinned in list(self.running) if self.forget(pinned)]
-        self.runbook_steps += pins
-        for pin in pins:
-            pin.join(max(0, t0 + 5 - now()))
-
-    def replace_hold(self, pinned):
-        """A VM whose pin is refused is stopped."""
-        layer = pinned["hold"]["layer"]
-        key = {"encryptionKey": keys[layer]} if layer in keys else {}
-        old = pinned["hold"]["id"]
-        proof = {"lostHold": old, "lostProof": pinned["renewal"]["proof"]} if self.host.role != "admin" else {}
-        try:
-            was_lost = self.host.role == "host" and self.host.c.call("GetHold", {"hold": old, "proof": proof["lostProof"]}).get("lost")
-            new = self.host.c.call("Pin", self.host.request(old, layer=layer, presign=True, **key, **proof))
-            self.running.append(new)
-        finally:
-            self.runbook_steps.append(run.spawn(self.host.release, pinned))
-        if was_lost:
-            layers = [{"kind": new["chain"][-1]["spec"]["kind"], "size": 1, "sha256": sha(b"x")}]
-            request = self.host.request(new["hold"]["id"], parent=layer, layers=layers, namespace=NS, **key)
-            self.host.c.attempt("AddLayers", request, must_fail="it cites a hold that only a proof has allowed")
+    def renew_holds(self):
+        """A proof has the receipt, so it restores a hold that was lost."""
+        renewals = [run.spawn(lambda p: settle(self.host, p, proof=p["renewal"]["proof"]), pinned) for pinned in list(self.running)]
+        for renewal in renewals:
+            renewal.join()
 
     def finish(self):
-        """Looks at all that must have survived. The fence ends the holds that a recovery has brought back."""
-        for threads in (self.steps, self.runbook_steps):
-            for thread in threads:
-                thread.join()
+        """Looks at all that must have survived."""
+        for thread in self.steps + self.ordered_pins:
+            thread.join()
         for snapshot in self.kept:
             user.attempt("GetSnapshot", {"snapshot": snapshot["id"]})
             user.attempt("GetName", {"name": f"{NS}/{snapshot['id']}:kept"})
         for pinned in self.running:
             run.spawn(self.host.read, pinned).join()
             self.host.release(pinned)
-        Client(run).call("FenceHost", {"holder": self.host.id, "reason": "promise-check"})
+        if run.tickets:
+            self.host.return_ticket()
+        elif not run.postgres:  # a recovery may have undone a release
+            Client(run).call("FenceHost", {"holder": self.host.id, "reason": "promise-check"})
 
 
 class Survivor(Sandbox):
@@ -155,10 +141,8 @@ class Survivor(Sandbox):
         drops = []  # threads
         while not over():
             t0 = now()
-            if may_upload() and not os.path.exists(run.path("no checkpoints")) and self.work():
+            if self.work():
                 self.saved_since = t0
-            if self.refusal == "not_granted" and os.path.exists(run.path("please checkpoint")):
-                run.spawn(self.extend).join()
             if self.namespace == "vols" and random.random() < 0.1:
                 run.note("Dropping", line=self.line, below=self.seq - 3)
                 drops.append(run.spawn(self.drop_before, self.seq - 3))
@@ -170,21 +154,28 @@ class Survivor(Sandbox):
         for drop in drops:
             drop.join()  # a call that is under way when the load exits is not in the record
 
-    def extend(self):
-        """Gives the volume a new grant, for the latest of its snapshots that is left or for none."""
-        left = user.look(self.namespace, self.line)
-        latest = {"snapshot": max(left, key=lambda s: int(s["labels"]["seq"]))["id"]} if left and random.random() < 0.5 else {}
-        self.agent.call("ExtendVolume", {"name": self.volume["name"], **self.grant(self.agent, **latest)})
-
     def drop_before(self, seq):
         for snapshot in user.listing("ListSnapshots", "snapshots", namespace="vols", labels={"line": self.line}):
             if int(snapshot["labels"]["seq"]) < seq:
                 user.attempt("DeleteSnapshot", {"snapshot": snapshot["id"]})
 
 
-def pin_again():
+def prepare():
     for machine in machines:
-        machine.pin_again()
+        machine.prepared.wait()
+
+
+def start_vms():
+    """A shard that is changing its leader may grant nothing, so this waits only for a while."""
+    t0, pins = now(), [(machine, run.spawn(machine.start_vm)) for machine in machines for _ in range(3)]
+    for machine, pin in pins:
+        machine.ordered_pins.append(pin)
+        pin.join(max(0, t0 + 5 - now()))
+
+
+def renew_holds():
+    for machine in machines:
+        machine.renew_holds()
 
 
 def checkpoint():
@@ -194,9 +185,8 @@ def checkpoint():
 
 
 def follow_runbooks():
-    """It starts once all volumes are open."""
     while not over():
-        for name, step in (("open their volumes", lambda: None), ("pin again", pin_again), ("checkpoint", checkpoint)):
+        for name, step in (("prepare", prepare), ("start VMs", start_vms), ("renew their holds", renew_holds), ("checkpoint", checkpoint)):
             if os.path.exists(run.path("please " + name)):
                 step()
                 os.unlink(run.path("please " + name))

@@ -49,7 +49,7 @@ def may_end(box: Json, generation: int | str) -> None:
 
 def note_open(t0: float, opened: Json, host: str | None = None) -> Json:
     place = {"box": opened["id"], "generation": int(opened["generation"])}
-    run.note("Opened", t0, sequence=sequence_of(opened), head=opened["head"], host=host, **place)
+    run.note("Opened", t0, sequence=sequence_of(opened), head=opened["head"], host=host, provisional=opened.get("provisional"), **place)
     return place
 
 
@@ -106,7 +106,7 @@ def write_through_the_api(holders: list[str]) -> None:
         user.call("Release", {"hold": hold["id"]})
 
 
-def write_through_an_agent() -> None:
+def write_through_an_agent(takeovers: float = 0.3) -> None:
     agent = random.choice(agents)
     box = get(random.choice(AGENT_NAMES))
     if not box:
@@ -119,7 +119,7 @@ def write_through_an_agent() -> None:
             first = {**volume, "token": token(), "saveAs": box["name"]}
             noting_checkpoint({"box": box["id"], "generation": 0}, lambda: agent.call("CheckpointVolume", first))
             return
-        if random.random() < 0.3:
+        if random.random() < takeovers:
             terms["take_over"] = box["generation"]
             may_end(box, box["generation"])
         t0 = now()
@@ -130,6 +130,12 @@ def write_through_an_agent() -> None:
         may_end(box, place["generation"])
     finally:
         agent.call("CloseVolume", {**volume, "discard": True})
+
+
+def open_before_a_loss() -> None:
+    """While the nodes cannot ship, the other writers soon wait for their checkpoints. This one then makes an open that will be lost."""
+    if os.path.exists(run.path("only pins")):
+        write_through_an_agent(takeovers=1)
 
 
 def schedule() -> None:
@@ -195,6 +201,7 @@ def main() -> None:
     holders = [user.call("RegisterHost", {"host": f"boxes{i}", "bootId": "1"})["holder"] for i in range(2)]
     run.loop(4, 0.1, write_through_the_api, holders)
     run.loop(4, 0.1, write_through_an_agent)
+    run.loop(3, 0.2, open_before_a_loss)
     run.loop(2, 0.4, schedule)
     late = run.spawn(run.deliver_late)
     run.finish()

@@ -1,4 +1,4 @@
-"""Users who name their snapshots and squash them again and again, also during backups, and look for them after each recovery."""
+"""Users who name their snapshots and squash them again and again, and look for them after each recovery."""
 import os
 import random
 import shutil
@@ -96,9 +96,7 @@ class Line:
             if looked < recoveries():
                 looked = recoveries()
                 self.look()
-            if os.path.exists(run.path("no uploads")):
-                pass
-            elif not self.versions or random.random() < 0.05:
+            if not self.versions or random.random() < 0.05:
                 self.save()
             else:
                 self.squash()

@@ -1,4 +1,4 @@
-"""Tenants whose rules, expiries and revocations live through restores and forced starts. It runs beside load_recovery.py."""
+"""Tenants whose rules, expiries and revocations live through recoveries. It runs beside load_recovery.py."""
 import os
 import random
 import sys
@@ -16,10 +16,6 @@ def over():
     return os.path.exists(run.path("calm"))
 
 
-def may_upload():
-    return not os.path.exists(run.path("no uploads"))
-
-
 def repeat(pause, step):
     while not over():
         run.spawn(step).join()
@@ -27,7 +23,7 @@ def repeat(pause, step):
 
 
 class Line:
-    """Checkpoints under keep-last 2. They come in pairs now and then, so a loss may take all that the rule has kept."""
+    """Checkpoints under keep-last 2. They come in pairs, so a short loss would take all that the rule has kept."""
 
     def __init__(self, chained):
         self.line, self.seq, self.chained = token(), 0, chained
@@ -44,7 +40,7 @@ class Line:
         run.note("Saved", t0, line=self.line, seq=self.seq, snapshot=self.last["id"])
 
     def work(self):
-        if may_upload() and self.turn.acquire(blocking=False):
+        if self.turn.acquire(blocking=False):
             try:
                 host = random.choice(hosts)
                 self.save(host)
@@ -72,7 +68,7 @@ def read_back(snapshot):
 
 
 class Spared:
-    """A snapshot that retention would delete but for a later setting. A loss may take that setting and leave the snapshot."""
+    """A snapshot that retention would delete but for a later setting. No recovery may lose that setting."""
 
     def __init__(self, way):
         self.way, self.line = way, token()
@@ -89,8 +85,6 @@ class Spared:
             self.publish(seq)
 
     def publish(self, seq, **more):
-        while not may_upload():
-            time.sleep(0.2)
         host = random.choice(hosts)
         labels = {"line": self.line, "seq": str(seq)}
         return host.publish(host.add(namespace=self.namespace), namespace=self.namespace, labels=labels, **more)
@@ -115,12 +109,7 @@ class Trespasser:
         self.stranger = Client(run, "stranger", key=run.stranger)
         self.snapshot = hosts[0].publish(hosts[0].add())
         self.tries = []  # functions
-        self.boots = {"guest": []}  # the holders that each boot of the host has had
-        self.register()
-
-    def register(self):
         self.host = Host(run, "guest", "host")
-        self.boots["guest"].append(self.host.id)
         self.strangers_holder = self.stranger.call("RegisterHost", {"host": "stranger", "bootId": "1"})["holder"]
 
     def revoke(self, credential):
@@ -160,13 +149,11 @@ class Trespasser:
 
     def fenced_proof(self):
         """A later boot of the host shows the proof of a hold that a fence has ended."""
-        boot = token()
-        earlier = Host(run, boot, "host")
-        self.boots[boot] = [earlier.id]
+        earlier = Host(run, token(), "host")
         pinned = earlier.pin(self.snapshot["id"])
         admin.call("FenceHost", {"holder": earlier.id, "reason": "promise-check"})
-        marks = {"must_fail": "it has the proof of a fenced holder", "once_fenced": earlier.id}
-        self.tries.append(lambda: self.host.c.once("Pin", self.in_place_of(pinned, self.host.id), **marks))
+        why = "it has the proof of a fenced holder"
+        self.tries.append(lambda: self.host.c.once("Pin", self.in_place_of(pinned, self.host.id), must_fail=why))
 
     def gather(self):
         random.choice([self.revoked_key, self.revoked_grant, self.stolen_proof, self.fenced_proof])()
@@ -175,48 +162,27 @@ class Trespasser:
         if self.tries:
             random.choice(self.tries)()
 
-    def finish(self):
-        """Fences again, since a loss may have taken a fence. After a restore, a boot has a new holder."""
-        for boot, holders in self.boots.items():
-            run.spawn(lambda: holders.append(Host(run, boot, "host").id)).join()
-            for holder in set(holders):
-                admin.attempt("FenceHost", {"holder": holder, "reason": "promise-check"})
-
-
-def register():
-    return [Host(run, f"t{i}") for i in range(4)]  # their homes are different shards
-
 
 def each(things, method):
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(lambda thing: run.spawn(getattr(thing, method)).join(), list(things)))
 
 
-def register_again():
-    hosts[:] = register()
-    trespasser.register()
-
-
 def check_retention():
-    """Makes again the settings that may have been lost, before retention resumes."""
-    recent = spared[len(checked) :]
-    each(recent, "protect")
-    each(recent, "look")
+    each(spared, "look")
     each(lines, "look")
-    checked.extend(recent)
 
 
 def follow_runbooks():
     while not over():
-        for name, step in (("register again", register_again), ("check retention", check_retention)):
-            if os.path.exists(run.path("please " + name)):
-                step()
-                os.unlink(run.path("please " + name))
+        if os.path.exists(run.path("please check retention")):
+            check_retention()
+            os.unlink(run.path("please check retention"))
         time.sleep(0.2)
 
 
-hosts, spared = register(), []
-checked = []  # the first of the spared, whose settings are older than any later loss
+hosts = [Host(run, f"t{i}") for i in range(4)]  # their homes are different shards
+spared = []
 lines = [Line(chained=i % 2 == 0) for i in range(24)]
 trespasser = Trespasser()
 run.threads.append(run.spawn(follow_runbooks))
@@ -231,9 +197,7 @@ for count, pause, step in [
 ]:
     run.threads += [run.spawn(repeat, pause, step) for _ in range(count)]
 run.finish()
-each(spared, "look")
-each(lines, "look")
-trespasser.finish()
-for host in hosts:
+check_retention()
+for host in [*hosts, trespasser.host]:
     admin.call("FenceHost", {"holder": host.id, "reason": "promise-check"})
 os._exit(0)

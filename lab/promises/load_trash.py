@@ -1,12 +1,15 @@
 """Snapshots that go into the trash and come back, while duplicates of all earlier requests arrive late."""
+import itertools
 import random
 import sys
 from typing import Any
 
-from client import Client, Refused, Run, now
+from client import Client, Refused, Run, now, token
 from host import Host
+from load_files import Commands
 
 NAMESPACE = "trash"
+GUARDED = "guarded"  # a namespace with a least time in the trash
 
 
 class TrashRecord(Run):
@@ -57,17 +60,62 @@ def recycle() -> None:
     look(snapshot, "gone")
 
 
+def command(*args: str) -> None:
+    """Repeats a command while its exit code leaves the outcome open."""
+    cli = Commands(admin.run)
+    while True:
+        process = cli.start(*args)
+        cli.wait(process)
+        if process.returncode != 7:
+            return
+
+
+def undo_a_mistake() -> None:
+    """Deletes with no option for the trash: by `rm` with a name, by `prune`, or by a program in a guarded namespace."""
+    way = random.choice(["rm", "prune", "program"])
+    namespace = GUARDED if way == "program" else NAMESPACE
+    labels = {"owner": token()}
+    name = f"{namespace}/{labels['owner']}:1"
+    snapshot = host.publish(host.add(namespace=namespace), namespace=namespace, labels=labels)["id"]
+    if way == "rm":
+        admin.call("SetName", {"token": token(), "name": name, "snapshot": snapshot})
+        command("rm", name, "--yes")
+    elif way == "prune":
+        command("prune", "--namespace", namespace, "--label", "owner=" + labels["owner"], "--yes")
+    else:
+        admin.call("DeleteSnapshot", {"snapshot": snapshot})
+    look(snapshot, f"trashed 0 {labels}")
+    t0 = now()
+    command("undelete", snapshot)
+    admin.run.note("UndeleteSnapshot", t0, req={"snapshot": snapshot, "undeletions": 0}, ok={})
+    look(snapshot, f"live 1 {labels}")
+    if way == "rm":
+        found = admin.attempt("GetName", {"name": name}) or {}
+        run.note("TrashLook", t0, snapshot=name, expected=snapshot, found=found.get("snapshot"))
+        command("name", "remove", name)
+    send("DeleteSnapshot", {"snapshot": snapshot, "undeletions": 1})
+
+
+def guard(least_ms: int) -> None:
+    begun = token()
+    admin.call("BeginChange", {"token": begun, "ignoreDate": True})
+    admin.call("SetTrash", {"token": begun, "namespace": GUARDED, "leastTrashMs": least_ms})
+
+
 def purge_the_rest() -> None:
     """A round stops half way if a token expires during a fault."""
-    for trashed in (False, True):
-        for left in admin.listing("ListSnapshots", "snapshots", namespace=NAMESPACE, trashed=trashed):
+    guard(0)
+    for namespace, trashed in itertools.product((NAMESPACE, GUARDED), (False, True)):
+        for left in admin.listing("ListSnapshots", "snapshots", namespace=namespace, trashed=trashed):
             purge = {"snapshot": left["id"], "trashMode": "TRASH_MODE_PURGE", "undeletions": left.get("undeletions", 0)}
             admin.call("DeleteSnapshot", purge)
 
 
 run.threads.append(run.spawn(run.deliver_late))
 run.loop(8, 0.2, recycle)
+guard(3600_000)
+run.loop(1, 0.5, undo_a_mistake)
 run.finish()
 purge_the_rest()
-if "recovery" in run.loads:  # a recovery may have undone a release
+if "recovery" in run.loads and not run.tickets:  # a recovery may have undone a release
     host.c.call("FenceHost", {"holder": host.id, "reason": "promise-check"})

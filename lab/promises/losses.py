@@ -14,15 +14,15 @@ class LossFaults(Faults):
         """The third disk has every commit, but no node can know that. So nothing may be answered until the recovery."""
         if not self.w.wait_until_well():
             return
-        with self.w.operator.busy, self.w.alarms_expected():
+        with self.w.operator.busy:
             self.w.kill(self.node)
             for shard in range(self.run.shards):
                 self.w.admin.call("GetCollector", {"shard": shard})  # a commit without the first node, so the third has all before it
             self.w.kill(self.other)
             self.w.start_without_disks([self.node, self.other])
             self.w.operator.recover()
-            self.w.operator.find_losses()
-            self.w.operator.resume()
+            self.w.operator.insist("fsck", "--timeout", "3m")
+            self.w.operator.vouch()
         self.w.wait_until_well()
 
     def lost_under_rule(self):
@@ -84,6 +84,6 @@ class LossFaults(Faults):
             for call in calls:
                 call.join()
             self.w.operator.insist("fsck", "--sample", "all", "--timeout", "3m")  # the finding clears once the object is back
-            self.w.operator.resume()
+            self.w.operator.insist("gc", "resume", "--alarm", "--yes")
         for added in [root, *[added for added, _ in publishing]]:
             host.release(added)

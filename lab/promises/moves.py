@@ -44,7 +44,7 @@ class MoveFaults(Faults):
         time.sleep(self.time)
         self.run.note("Moved", shard=shard, former=former, drained=former[:leaving])
         apart = [pair for a in former for b in self.w.nodes if b not in former for pair in ((a, b), (b, a))]
-        with self.w.operator.busy, self.w.alarms_expected():
+        with self.w.operator.busy:
             for node in former[:-1]:
                 self.w.kill(node)
             for number in range(self.run.shards):

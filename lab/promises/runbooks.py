@@ -14,7 +14,7 @@ class Operator:
     def __init__(self, world):
         self.world = world
         self.run = world.run
-        self.busy = threading.Lock()  # held during a runbook, whose own last step ends every pause
+        self.busy = threading.Lock()  # held during a runbook, which has its own step for ending the doubts
 
     def command(self, *args, remote=True):
         """Runs a command as an admin, and returns it with its errors among its output."""
@@ -38,9 +38,9 @@ class Operator:
         return done
 
     def watch(self):
-        """Notes which replicas are ready, and ends the pause after a cold start at once, so that deletion still meets faults.
+        """Notes which replicas are ready, and at once ends each doubt that waits for an operator, so that deletion still meets faults.
 
-        After an outage it first looks at every shard, because the command would hide that one of them had not paused."""
+        After an outage it first looks at every shard, because the command would hide that one of them had no doubt."""
         looked = {}  # when each shard was last seen to be paused, or free to delete
         while True:
             t0, status = now(), self.world.status() or {}
@@ -57,35 +57,33 @@ class Operator:
             if paused and all(t > self.world.outage_ended for t in looked.values()) and self.busy.acquire(blocking=False):
                 self.run.note("ColdPause", t0, shards=paused)
                 self.world.note_alarms(t0, status)  # before the command, which must not be what ends them
-                self.command("gc", "resume", "--unclean-stop", "--timeout", "5s")
+                if not self.run.tickets:
+                    self.command("gc", "resume", "--unclean-stop", "--timeout", "5s")
                 self.busy.release()
             time.sleep(0.5)
 
     def is_told_to_recover(self):
         return "tidemark recover" in self.command("status", "--timeout", "10s").stdout
 
+    def load_database(self):
+        self.insist("recover", "--config", self.run.path("node1.toml"), "--yes", remote=False)
+
     def recover(self, limit=180):
-        """Recovers shards for as long as `status` says to and a shard does not answer. A database is loaded once."""
-        if self.run.postgres:
-            self.insist("recover", "--config", self.run.path("node1.toml"), "--yes", remote=False)
+        """Recovers shards for as long as `status` says to and a shard does not answer."""
         t0 = now()
-        while not self.world.all_shards_answer() and now() < t0 + limit:
+        while not (answered := self.world.all_shards_answer()) and now() < t0 + limit:
             if not self.run.postgres and self.is_told_to_recover():
                 self.command("recover", "--yes")
             time.sleep(1)
-        self.world.waited(t0, "every shard to answer, with a recovery if `status` asks for one", self.world.all_shards_answer())
+        self.world.waited(t0, "every shard to answer, with a recovery if `status` asks for one", answered)
 
     def find_losses(self):
-        """Runs fsck, which waits for the recovery, and exits with 5 if layers are missing."""
+        """Runs fsck, which exits with 5 if layers are missing."""
         return self.insist("fsck", "--timeout", "3m", codes=(0, 5))
 
-    def accept_losses(self):
-        self.insist("gc", "accept-loss", "--yes", "--timeout", "2m")
-
-    def resume(self, *flags):
-        if not flags:
-            self.insist("gc", "resume", "--unclean-stop")
-        self.insist("gc", "resume", "--alarm", "--yes", *flags)
+    def vouch(self):
+        """Says that every caller without a ticket has its holds again."""
+        self.insist("gc", "resume", "--unclean-stop")
 
     def dismiss_alarms(self):
         self.command("gc", "resume", "--alarm", "--yes", "--timeout", "5s")

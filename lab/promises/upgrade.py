@@ -2,7 +2,7 @@
 import os
 import signal
 import time
-from disasters import NewestBackup
+from disasters import RoughDisasters
 from world import send
 
 
@@ -12,7 +12,7 @@ def install(run, name, program):
     os.rename(path + ".new", path)
 
 
-class Upgrade(NewestBackup):
+class Upgrade(RoughDisasters):
     """Until the upgrade has ended, only one process fails at a time and no disk is hurt, since the older version has known bugs."""
 
     OF_NODES = "old_disk old_disk kill_all freeze isolate".split()
@@ -27,7 +27,7 @@ class Upgrade(NewestBackup):
     def storm(self, kinds):
         if self.series == "nodes":
             self.upgrade_all()
-            kinds = kinds + ["restore"] * 2 * ("recovery" in self.run.loads)
+            kinds = kinds + ["no_disks", "rolled_back_disks"] * ("recovery" in self.run.loads)
         while not self.run.upgraded():
             self.inflict(self.random.choice(["lose_replies", "kill_server", "freeze_agent"]))
         super().storm(kinds)
@@ -45,7 +45,6 @@ class Upgrade(NewestBackup):
             for host in self.run.hosts:
                 self.inflict("upgrade_host", host)
             install(self.run, "cli", self.run.binary)
-            self.run.note("CommandsUpgraded")
         finally:
             open(self.run.path("upgraded"), "w").close()
 
@@ -58,13 +57,3 @@ class Upgrade(NewestBackup):
         self.host = host
         install(self.run, host, self.run.binary)
         send(self.w.procs[host].pid, signal.SIGHUP)
-
-    def finish_runbook(self, *resume_flags):
-        """A restored cluster refuses the disks of the one before, so a node's old disk must now be a later one."""
-        super().finish_runbook(*resume_flags)
-        for node in self.w.nodes:
-            self.copy_disk(node)
-
-    def finish(self):
-        if "recovery" in self.run.loads:
-            super().finish()

@@ -1,0 +1,68 @@
+"""Says which answers the loss of a catalog's disks may undo. docs/reference/guarantees.md allows these, and no others."""
+
+from typing import Any
+
+Event = dict[str, Any]
+EARLY = ("Pin", "AddLayers", "Release", "GetHold", "ListHolds")
+
+
+def overlap(a: Event, b: Event) -> bool:
+    return bool(a["t0"] < b["t1"] and b["t0"] < a["t1"])
+
+
+def as_unanswered(e: Event) -> Event:
+    return {**{k: v for k, v in e.items() if k != "ok"}, "err": "unavailable", "undone": e.get("ok", {})}
+
+
+class Losses:
+    def __init__(self, events: list[Event], settings: dict[str, Any]) -> None:
+        self.losses = [e for e in events if e["op"] == "Loss"]
+        self.depositions = [e for e in events if e["op"] == "Deposed"]
+        self.has_others = not settings.get("tickets")
+        self.settled = {e["token"]: e for e in reversed(events) if e["op"] == "Settled"}  # the first for each pin
+        self.restored = {e["req"]["token"] for e in events if self.is_settled_pin(e) and self.at_risk(e)}
+
+    def at_risk(self, e: Event) -> bool:
+        return any(overlap(loss, e) for loss in self.losses)
+
+    def is_settled_pin(self, e: Event) -> bool:
+        """Reports whether an event has granted a hold whose receipt its holder has presented."""
+        if e["op"] != "Pin" or e["req"]["token"] not in self.settled:
+            return False
+        return bool(e.get("ok", {}).get("hold", {}).get("id") == self.settled[e["req"]["token"]]["hold"])
+
+    def is_undone(self, e: Event) -> bool:
+        if self.is_settled_pin(e):
+            return False
+        if e["op"] == "Pin" and e["req"]["token"] in self.restored:  # a duplicate may be decided anew before the receipt comes
+            return bool(e["t0"] < self.settled[e["req"]["token"]]["t1"])
+        if e["op"].startswith(("Get", "List")) and self.is_from_deposed(e):
+            return True
+        is_early = e["op"] in EARLY and "ok" in e and not e["req"].get("durable")
+        return self.has_others and is_early and self.at_risk(e)
+
+    def is_from_deposed(self, e: Event) -> bool:
+        """A majority that cannot reach the bucket, and that a mistaken `recover` has deposed, gives stale reads."""
+        return any(overlap(deposed, e) and e.get("node") in deposed["nodes"] for deposed in self.depositions)
+
+    def sums_up_undone_reads(self, e: Event) -> bool:
+        if e["op"] == "Listing" and e["of"] == "holds" and self.at_risk(e):
+            return True
+        return e["op"] in ("Listing", "Look") and any(overlap(deposed, e) for deposed in self.depositions)
+
+    def as_it_stands(self, e: Event) -> Event:
+        if self.is_undone(e):
+            return as_unanswered(e)
+        if self.is_settled_pin(e) and self.is_from_deposed(e):  # the hold stands, but its snapshot may have been deleted before
+            return {**e, "req": {"token": e["req"]["token"], "holder": e["req"]["holder"], "layer": e["ok"]["hold"]["layer"]}}
+        if e["op"] == "Pin" and "receipt" in e.get("ok", {}).get("hold", {}).get("settlement", {}) and self.is_from_deposed(e):
+            return as_unanswered(e)  # its holder knew a later group
+        return e
+
+
+def without_lost_answers(events: list[Event], settings: dict[str, Any]) -> list[Event]:
+    """An answer that may be undone counts as no answer, so that every rule still holds for all the others."""
+    losses = Losses(events, settings)
+    if not losses.losses:
+        return events
+    return [losses.as_it_stands(e) for e in events if not losses.sums_up_undone_reads(e)]
