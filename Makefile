@@ -82,7 +82,7 @@ test: system-packages ## Run the linters, the unit tests, a short simulation, an
 
 test-long: system-packages sdk ## Run all other tests: the models, the simulations, the audit, the torture, and real processes under the race detector
 	@mkdir -p .tools && : > $(TIDEMARK_TEST_REPORT)
-	@$(MAKE) $(SIDE_BY_SIDE) test-audit test-torture model-relink model-others test-schedules test-simulations test-retention test-hungry
+	@$(MAKE) $(SIDE_BY_SIDE) test-audit test-torture model test-schedules test-simulations test-retention test-hungry
 	@sort -u $(TIDEMARK_TEST_REPORT)
 
 .PHONY: test-units test-main-job test-baselines test-schedules test-simulations test-retention test-clusters test-slow test-hungry test-torture test-audit
@@ -176,14 +176,7 @@ bench-baselines: lab system-packages ## Measure BASELINES (both engines and plai
 	bin/baselines $(addprefix containerd:,$(CONTAINERD_LAYERS)) $(BASELINES)
 
 model: ## Check the protocol's models exhaustively; V=1 prints the traces, and LARGE=1 adds minutes of larger ones
-	@$(MAKE) --no-print-directory --output-sync -j2 model-relink model-others
-
-# A process explores one model at a time, and relink takes as long as all the others.
-.PHONY: model-relink model-others
-model-relink:
-	nice go test $(if $(V),-v) -timeout 0 -run 'TestModels/[Rr]elink' ./lab/model $(if $(LARGE),-large)
-model-others:
-	nice go test $(if $(V),-v) -timeout 0 -skip 'TestModels/[Rr]elink' ./lab/model/... $(if $(LARGE),-large)
+	nice go test $(if $(V),-v) -timeout 0 ./lab/model/... $(if $(LARGE),-large)
 
 power-cut: ## Cut the power under the local store, a volume and the Raft engine, on loop devices (5 minutes; needs root and e2fsprogs)
 	go test -tags powercut -count=1 -timeout 30m -v -run PowerCut ./internal/store/localstore ./internal/agent/volume ./internal/engine/raft

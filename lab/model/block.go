@@ -1,6 +1,6 @@
 package model
 
-// In the model "block", shard 0 issues holder numbers from blocks of two, and a forced start takes
+// In the model "block", shard 0 issues holder numbers from blocks of two, and old disks or a salvage take
 // it back in time twice. No number may be issued twice (I14).
 const (
 	blockSize = 2
@@ -11,9 +11,13 @@ type blockRows struct{ block, used uint8 }
 
 type block struct {
 	blockRows
-	forces forces[blockRows]
+	// Each start is from a disk that was copied at any earlier moment. So the second may
+	// go further back than the first, or bring back commits that the first had lost.
+	disks  [2]blockRows
+	copied [2]bool
+	starts int
 	// These are sets of blocks. bucket has those that are claimed in the bucket, and puts has those
-	// whose claims are in flight. Since the last forced start, found has those that a leader saw to
+	// whose claims are in flight. Since the last start, found has those that a leader saw to
 	// be free, and recorded has those of them that it then claimed.
 	bucket, puts, found, recorded uint8
 	given                         uint16
@@ -21,7 +25,7 @@ type block struct {
 
 const givenTwice = "one holder ID given twice"
 
-func newBlock() block { return block{forces: plan[blockRows](0, 0), bucket: 1} }
+func newBlock() block { return block{bucket: 1} }
 
 func blockNext(s block, emit step[block]) {
 	n := s
@@ -29,14 +33,15 @@ func blockNext(s block, emit step[block]) {
 		emit(name, i, true, n, v)
 		n = s
 	}
-	for k := range s.forces {
-		if s.forces.toCopy(k) {
-			n.forces.copy(k, s.blockRows)
-			do("copyDisk", 0, "")
+	for k := s.starts; k < len(s.disks); k++ {
+		if !s.copied[k] {
+			n.copied[k], n.disks[k] = true, s.blockRows
+			do("copyDisk", k, "")
 		}
 	}
-	if s.forces[0].copied {
-		_, n.blockRows = n.forces.take()
+	if k := s.starts; k < len(s.disks) && s.copied[k] {
+		n.blockRows, n.disks[k] = s.disks[k], blockRows{}
+		n.starts++
 		n.found = 0
 		n.recorded = 0
 		switch {
@@ -45,7 +50,7 @@ func blockNext(s block, emit step[block]) {
 		case !is("keepsItsBlock"):
 			n.used = blockSize
 		}
-		do("force", 0, "")
+		do("start", 0, "")
 	}
 	if number := int(s.block*blockSize + s.used); s.used < blockSize {
 		v := ""

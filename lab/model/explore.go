@@ -51,20 +51,16 @@ func Check(model, changed string) Result {
 		return explore(name{}, nameNext, nameClean)
 	case "horizon":
 		return explore(horizon{lag: window}, horizonNext, horizonClean)
-	case "refence":
-		return explore(newRefence(), refenceNext, refenceClean)
 	case "serial":
 		return explore(newSerial(), serialNext, serialClean)
 	case "stale":
 		return explore(newStale(), staleNext, staleClean)
+	case "number":
+		return explore(number{}, numberNext, func(number) bool { return true })
+	case "group":
+		return explore(group{}, groupNext, func(group) bool { return true })
 	case "block":
 		return explore(newBlock(), blockNext, blockClean)
-	}
-	if start, ok := restamps[model]; ok {
-		return explore(start, restampNext, restampClean)
-	}
-	if start, ok := relinks[model]; ok {
-		return explore(start, relinkNext, relinkClean)
 	}
 	if sh, ok := shapes[model]; ok {
 		return explore(sh.start(), sh.next, sh.clean)

@@ -10,11 +10,12 @@ import (
 )
 
 // An ageChecker checks the dates of snapshots, on which retention rests. It is there only in the
-// families Ages and Backups, whose shards answer each other's questions about ages.
+// families Ages and Retention, whose shards answer each other's questions about ages.
 type ageChecker struct {
 	w          *world
 	told       map[*ref]*api.Snapshot // the first description of each snapshot
 	unanswered map[string]bool        // the IDs for which a question has failed
+	popular    *ref                   // a snapshot whose children are forwarded, or nil
 	basedOn    map[*request]writer
 }
 
@@ -38,6 +39,7 @@ func (w *world) ages() {
 	w.bootstrap()
 	if w.template != nil {
 		w.grant(request{verb: publish, layer: w.template})
+		w.ageChecker.popular = w.anySnapshot()
 	}
 	for range 4 + w.rand.IntN(12) {
 		w.client(w.upTo(w.mix.Span), oneOf(w, w.merge, w.squash, w.publishLate))
@@ -77,7 +79,7 @@ func (w *world) squash() {
 
 // publishLate pins a snapshot, and only much later publishes a child of it.
 func (w *world) publishLate() {
-	from := w.anySnapshot()
+	from := oneOf(w, w.anySnapshot(), w.ageChecker.popular)
 	if from == nil {
 		return
 	}

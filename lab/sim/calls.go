@@ -97,7 +97,8 @@ func (w *world) end(r *ref) clientCall {
 		} else {
 			_, err = n.DeleteSnapshot(context.Background(), &api.DeleteSnapshotRequest{Snapshot: r.name})
 		}
-		isLost := r.holder != nil && !release.Durable && w.mayBeStale(n.shardHistory)
+		isEarly := w.answersEarly && r.holder != nil && !release.Durable
+		isLost := isEarly && n.shardHistory.deposed != 0
 		if reasonOf(err) == api.SnapshotNamed && r.nameAsked {
 			w.reach(refusedNamed)
 		} else if w.expect("the end of a reference", err) && !isLost {
@@ -161,7 +162,8 @@ func (w *world) getSnapshot(r *ref) clientCall {
 }
 
 func (w *world) pauseCollector(shard ids.Shard) clientCall {
-	return clientCall{shard, saying("PauseCollector"), func(n *node, asked moment) error {
+	return clientCall{shard, saying("PauseCollector"), func(n *node, _ moment) error {
+		asked := moment(w.step) // A pause is a decision, so no stale answer is excused.
 		_, err := n.PauseCollector(context.Background(), &api.PauseCollectorRequest{Reason: operatorsPause})
 		if b := &w.oracle.pauses[shard]; err == nil && b.resuming == 0 && b.resumed < asked {
 			w.note(&b.since)

@@ -162,8 +162,10 @@ func (e *earlyChecker) tokenLost(r *request) {
 	if r.outcome != "" && !wasEarly {
 		e.w.breach("acknowledged decision lost: %v got %s", r, r.outcome)
 	}
-	e.forgotten[r.token] = e.w.answersEarly && r.verb != publish
+	e.forget(r.token)
 }
+
+func (e *earlyChecker) forget(token ids.Token) { e.forgotten[token] = e.w.answersEarly }
 
 // checkRelease notes that an early release has been lost, if so.
 func (e *earlyChecker) checkRelease(r *ref, owner *shardHistory) {

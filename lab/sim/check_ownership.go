@@ -137,6 +137,10 @@ func (r *ownershipChecker) committed(c *shardHistory, before version, keys []str
 			r.snapshotWritten(c, was, is, ids.Snapshot{Shard: c.id, Serial: lastSerial(key)})
 		case 'H':
 			r.holdWritten(c, was, is, ids.Hold{Shard: c.id, Holder: binary.BigEndian.Uint32([]byte(key[1:])), Serial: lastSerial(key)})
+		case schema.TableToken:
+			if _, old := before.rows.Get(key); !old && c.deposed != 0 { // It is lost from the start.
+				r.w.early.forget(schema.Key(key).TokenAt(1))
+			}
 		case 'i':
 			r.registered(is)
 		case 'm':

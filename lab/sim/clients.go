@@ -192,11 +192,14 @@ func (w *world) specs(n int) []*api.LayerSpec {
 }
 
 func (w *world) addTo(parent *layer) *request {
-	n := oneOf(w, 1, 1, 1, 2, 3)
 	if w.chance(0.004) {
-		n = schema.MaxDepth - w.rand.IntN(2)
+		if deep := w.grant(request{verb: add, layer: parent, specs: w.specs(schema.MaxDepth - w.rand.IntN(2))}); deep != nil {
+			parent = deep.layers[len(deep.layers)-1]
+			w.upload(deep.layers...)
+			w.endLater(deep.made)
+		}
 	}
-	return w.grant(request{verb: add, layer: parent, specs: w.specs(n)})
+	return w.grant(request{verb: add, layer: parent, specs: w.specs(oneOf(w, 1, 1, 1, 2, 3))})
 }
 
 // upload stores layers' objects. Sometimes it loses one, stores the wrong bytes, or sends a second
@@ -248,7 +251,12 @@ func (w *world) endLater(r *ref) {
 	}
 }
 
-func (w *world) fork() { w.saveOn(w.template) }
+func (w *world) fork() {
+	w.saveOn(w.template)
+	if w.chance(0.3) {
+		w.restore()
+	}
+}
 
 func (w *world) anySnapshot() *ref {
 	return pickRecent(w, slices.DeleteFunc(slices.Clone(w.oracle.refs), func(r *ref) bool { return r.holder != nil }))

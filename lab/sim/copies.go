@@ -15,6 +15,8 @@ type site struct {
 	// A partial site is a copy of only one shard. It calls the original cluster's other shards as
 	// if they were its own, and sometimes their calls reach it in place of the original.
 	partial bool
+	// everybody says that all their calls do.
+	everybody bool
 }
 
 // copies is the script of the family Copies, in which shards have several histories. Clients use any of them.
@@ -159,6 +161,8 @@ func (w *world) runCopy() {
 	for _, c := range originals {
 		if outage > 0 {
 			w.cutOffFor(c, outage)
+			w.client(w.upTo(outage), w.pinTemplate)
+			w.client(w.upTo(outage), w.keepFork)
 		}
 		if stops {
 			w.writeFinalRecord(c)

@@ -34,6 +34,7 @@ func (w *world) eventually(problemNow func() string) {
 			return
 		}
 		if round == maxRounds {
+			w.logHolds()
 			w.breach("%s, after %d rounds with no faults", problem, round)
 		}
 		w.sleep(w.pace)
@@ -82,6 +83,7 @@ func (w *world) onEachShard(f func(ids.Shard) clientCall) {
 func (w *world) endFaults() {
 	w.logf("the faults end")
 	w.faults = faults{}
+	w.trap = trap{}
 	w.pace = max(w.pace, maxSlow)
 	w.eventually(func() string {
 		if w.busy > 0 || w.now < w.lastDue {
@@ -197,7 +199,7 @@ func (w *world) finish() {
 	switch l := pickRecent(w, w.oracle.layers); {
 	case w.chance(0.1) && l != nil && l.guards > 0 && l.sealed != 0:
 		w.removeProtectedObject(l)
-	case w.chance(0.03) && w.mix.Window >= 10*time.Second: // with a shorter window, the delays would hide the result
+	case w.chance(0.06) && w.mix.Window >= 10*time.Second: // with a shorter window, the delays would hide the result
 		w.catchUp()
 	default:
 		w.empty()

@@ -134,7 +134,11 @@ func (w *world) historyFor(from *site, to ids.Shard) *shardHistory {
 		return from.shards[to]
 	}
 	for _, s := range w.sites {
-		if c := s.shards[to]; s.partial && c != nil && !c.off && w.chance(0.2) {
+		c := s.shards[to]
+		if c == nil || c.off {
+			continue
+		}
+		if s.everybody || s.partial && w.chance(0.2) {
 			return c
 		}
 	}
@@ -198,7 +202,11 @@ func (p peers) PinForLink(_ context.Context, req *api.PinForLinkRequest) (*api.P
 
 func (p peers) ReleaseLink(_ context.Context, req *api.ReleaseLinkRequest) (*api.ReleaseResponse, error) {
 	p.n.w.reach(linkReleased)
-	return relay(p, shardOf(req.Hold), (*shard.Shard).ReleaseLink, req, saying("ReleaseLink %s", req.Hold))
+	reply, err := relay(p, shardOf(req.Hold), (*shard.Shard).ReleaseLink, req, saying("ReleaseLink %s", req.Hold))
+	if w := p.n.w; w.chance(w.mix.Faults.LateBetweenShards) { // even after the faults have ended, which is when most links go
+		return nil, errNoReply
+	}
+	return reply, err
 }
 
 func (p peers) ListHosts(_ context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {

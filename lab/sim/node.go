@@ -39,6 +39,7 @@ type shardHistory struct {
 	keptSince uint64 // the group for whose commits the engine vouches at the next start, or 0
 
 	noBucket, wasCutOff bool // it cannot reach its records, or could not at some time
+	idle                bool // its background tasks wait
 	frozenUntil         time.Duration
 
 	// The ownership checker uses the rest.
@@ -367,6 +368,9 @@ func (n *node) repeat(c task.Task) {
 	w.current.turn = &n.turn
 	w.current.host = n.shardHistory
 	for w.sleep(0); !n.stopped; {
+		for n.shardHistory.idle {
+			w.sleep(maxSlow)
+		}
 		interval, err := c.Step(context.Background())
 		if errors.Is(err, shipper.ErrSuperseded) {
 			n.watchHead()

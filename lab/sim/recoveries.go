@@ -30,7 +30,6 @@ func (w *world) recoveries() {
 		w.work()
 		w.mix.Joins = false
 	}
-	w.trap = trap{}
 	w.recoverAndEmpty()
 }
 
@@ -74,6 +73,9 @@ func (w *world) wakings() {
 		w.punctual = true
 	}
 	w.bootstrap()
+	if w.chance(0.3) {
+		w.leaveIdleClusterBehind()
+	}
 	w.client(w.upTo(w.mix.Span), w.recoverByMistake)
 	w.work()
 	if w.chance(0.3) {
@@ -86,27 +88,57 @@ func (w *world) wakings() {
 // recoverByMistake recovers some shards whose old nodes are not gone. They stand still, or are cut off from the
 // bucket, and come back during the recovery or after it. Some clients and shards still reach them.
 func (w *world) recoverByMistake() {
-	shards := w.oneShardOrAll()
-	old := &site{partial: len(shards) < len(w.shards)}
-	w.sites = append(w.sites, old)
 	absence := oneOf(w, w.upTo(6*w.period()), 6*w.period()+w.upTo(w.mix.Span), 6*w.period()+w.mix.Span)
-	standsStill := w.chance(0.4)
-	for _, c := range shards {
-		c.site, old.shards[c.id] = old, c
-		if standsStill {
-			w.freeze(c, absence)
-		} else {
-			w.cutOffFor(c, absence)
-		}
-		w.shards[c.id] = w.startCopy(c, nil, newLedger().version, w.stall())
-		w.shards[c.id].loads = true
-	}
-	w.current.site = nil
+	w.recoverWhileAbsent(w.oneShardOrAll(), absence, oneOf(w, w.freeze, w.freeze, w.cutOffFor, w.cutOffFor, w.cutOffFor))
 	for range 12 {
 		w.client(w.upTo(absence+maxSlow), oneOf(w, w.pinTemplate, w.keepFork, w.restore, w.restore, w.endOne, w.rename, w.checkpoint))
 	}
 	w.sleep(w.upTo(absence))
 	w.afterLoss()
+}
+
+// recoverWhileAbsent returns the site that has the old nodes.
+func (w *world) recoverWhileAbsent(shards []*shardHistory, absence time.Duration, remove func(*shardHistory, time.Duration)) *site {
+	old := &site{partial: len(shards) < len(w.shards)}
+	w.sites = append(w.sites, old)
+	for _, c := range shards {
+		c.site, old.shards[c.id] = old, c
+		remove(c, absence)
+		w.shards[c.id] = w.startCopy(c, nil, newLedger().version, w.stall())
+		w.shards[c.id].loads = true
+	}
+	w.current.site = nil
+	return old
+}
+
+// leaveIdleClusterBehind asks a deposed shard for changes that need no write there, since it does not know their subjects. It
+// gets no call until then, because after its first write all such answers would wait, whether or not their code says so.
+func (w *world) leaveIdleClusterBehind() {
+	c := oneOf(w, w.shards[0], w.anyShard())
+	w.try(w.pauseCollector(c.id))
+	old := w.recoverWhileAbsent([]*shardHistory{c}, maxLate, w.cutOffFor)
+	w.sites = nil
+	c.idle = true
+	for c.deposed == 0 {
+		w.sleep(time.Second)
+	}
+	w.try(w.resumeCollector(c.id))
+	known := len(w.oracle.refs)
+	w.forkAround()
+	if s := w.anySnapshot(); s != nil {
+		w.try(w.setName(w.newNaming(oneOf(w, snapshotNames...), s)))
+	}
+	old.everybody = true
+	w.sites = []*site{old}
+	w.once(w.pauseCollector(c.id))
+	for _, r := range w.oracle.refs[known:] {
+		w.once(w.end(r))
+	}
+	old.everybody, c.idle = false, false
+	w.try(w.getName(oneOf(w, snapshotNames...)))
+	if w.oracle.pauses[c.id].since != 0 {
+		w.breach("acknowledged decision lost: %s has confirmed a pause", c.name)
+	}
 }
 
 // freeze stops a history's processes for a while. Its leader then looks at its head before it answers again (G19).

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A path is a rare situation that the schedules are meant to reach. The tests count them, so that a
@@ -151,4 +154,15 @@ func (n nicknames) shorten(line string) string {
 		}
 		return n[id]
 	})
+}
+
+// logHolds adds the holds that still have rows to the trace, which explains most leaks.
+func (w *world) logHolds() {
+	for _, c := range w.shards {
+		view := c.ledger.view(c.id)
+		for _, key := range view.Keys(schema.Table(schema.TableHold), schema.Table(schema.TableHold).End(), maxSteps) {
+			hold, _ := holdIn(view, ids.Hold{Shard: c.id, Holder: key.HolderAt(1), Serial: key.LastSerial()})
+			w.logf("%v, under %v, still holds %v", hold.ID, hold.Token, hold.Layer)
+		}
+	}
 }

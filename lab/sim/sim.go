@@ -194,7 +194,12 @@ func (f Family) run(seed uint64, tracing bool) Result {
 // ordinary is the script of the family Ordinary.
 func (w *world) ordinary() {
 	w.chooseEngine(0.7)
+	hasLinks := w.mix.Template && w.mix.Shards > 1
+	w.freshLoads = w.freshLoads || hasLinks && w.chance(0.3)
 	w.bootstrap()
+	if hasLinks && w.chance(0.25) {
+		w.trapFirstLink()
+	}
 	w.work()
 	w.heal()
 	w.finish()

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -31,16 +32,18 @@ var baits = []bait{
 	{"VoidLinks", (*world).loseGrants, 0.3, 0.7},
 }
 
-// A trap delays a call between shards, or its answer, and meanwhile has one end or both lose what they have
-// not shipped. Random delays alone would seldom make a message outlast both a loss and the doubt that follows.
+// A trap delays a call between shards, or its answer, while something else happens. Random delays
+// alone would seldom make a message outlast both a loss and the doubt that follows.
 type trap struct {
 	bait
 	left int
+	// meanwhile happens while the message waits.
+	meanwhile func(author, reader *shardHistory)
 }
 
 // baitTrap sets a trap. It often turns most other faults off, so that they do not get in its way.
 func (w *world) baitTrap() {
-	w.trap = trap{oneOf(w, baits...), 1 + w.rand.IntN(2)}
+	w.trap = trap{oneOf(w, baits...), 1 + w.rand.IntN(2), w.loseEitherEnd}
 	w.mix.Pace = w.mix.Span / 16
 	w.mix.Shards = max(w.mix.Shards, 2)
 	w.mix.Joins = w.mix.Joins || w.trap.call == "JoinShard"
@@ -118,25 +121,45 @@ func (w *world) awaitRecovery() {
 	}
 }
 
-// spring causes the losses while the message waits. Most often the sender suffers them, and may forget why it sent the message.
 func (w *world) spring(author, reader *shardHistory) {
-	bait := w.trap.bait
-	if bait.call == "" {
+	trap := w.trap
+	if trap.call == "" {
 		return // the faults have ended
 	}
-	w.logf("a trap holds up %s", bait.call)
-	w.reach(trapSprung)
+	w.logf("a trap holds up %s", trap.call)
 	w.busy++
+	trap.meanwhile(author, reader)
+	w.logf("the trap lets go of %s", trap.call)
+	w.busy--
+}
+
+// loseEitherEnd has shards lose what they have not shipped. Most often that is the sender, which may forget why it sent the message.
+func (w *world) loseEitherEnd(author, reader *shardHistory) {
+	outlasts := w.chance(w.trap.outlasts)
+	w.reach(trapSprung)
 	w.sleep(w.upTo(oneOf(w, maxHop, 10*maxHop)))
 	for _, c := range oneOf(w, [][]*shardHistory{{author}, {author}, {author}, {reader}, {author, reader}}...) {
 		w.regroup(c, nil)
 	}
-	if w.chance(bait.outlasts) {
+	if outlasts {
 		w.awaitRecovery()
 		w.sleep(maxSlow / 2) // until the others forward to it again
 		w.forkAround()
 	}
 	w.sleep(w.upTo(oneOf(w, 10*maxHop, maxSlow, w.mix.Span/2)))
-	w.logf("the trap lets go of %s", bait.call)
-	w.busy--
+}
+
+// trapFirstLink has the popular parent lose all its references while a link's pin is on its way.
+func (w *world) trapFirstLink() {
+	w.trap = trap{bait{call: "PinForLink"}, 1, func(_, _ *shardHistory) {
+		for end := w.now + maxLate/2; w.template.doomed == 0 && w.now < end; w.sleep(time.Second) {
+			for _, r := range w.oracle.refs {
+				if !r.endAsked {
+					end := w.end(r)
+					w.client(0, func() { w.try(end) })
+				}
+			}
+		}
+	}}
+	w.client(0, w.forkAround)
 }

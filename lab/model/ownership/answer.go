@@ -1,17 +1,14 @@
 package ownership
 
 // This file models what keeps old disks from deleting under a pin that a client was told of. Either
-// the answer waits for a record that names its commit, or a cold start pauses deletion. One pin is
-// enough to show that, and it is never released.
+// the answer waits for a record that names its commit, or a cold start begins a doubt. One pin is
+// enough to show that, and it is never released. Package early has the rest of the doubt.
 
 func (m *stepper) answerSteps(i int) {
 	h := &m.from.h[i]
 	if m.answers == switching {
 		_, h := m.step("has its setting changed", i, 0, false)
 		h.waitsForStore = !h.waitsForStore
-	}
-	if h.recovery == repairing {
-		m.repeatPins(i)
 	}
 	if m.check&toldKept == 0 || m.from.pinned || !m.grants(h) || !m.usable(h, P) {
 		return
@@ -54,24 +51,11 @@ func (m *stepper) answer(s *state, h *history, r *round) {
 // promises that nothing was answered after it.
 func (m *stepper) judgeStart(s *state, h *history, record point) {
 	promised := (s.complete|s.final)>>record&1 != 0
-	if m.is(pauseBySetting) {
+	if m.is(doubtBySetting) {
 		promised = h.waitsForStore || s.final>>record&1 != 0
 	}
-	if m.answers == 0 || promised || m.is(noPause) || h.recovery == fencing || h.recovery == scanning {
+	if m.answers == 0 || promised || m.is(noDoubt) {
 		return
 	}
-	h.recovery = repairing
-}
-
-// repeatPins is the rounds that follow an unclean stop. The model "relink" has their details.
-func (m *stepper) repeatPins(i int) {
-	j := m.from.peer(&m.from.h[i])
-	if !m.grants(&m.from.h[i]) || m.twoShards && (j < 0 || !m.grants(&m.from.h[j])) {
-		return
-	}
-	s, h := m.step("comes to agree with the other shards", i, 0, true)
 	h.recovery = paused
-	if m.twoShards && h.shard == shardA && !m.is(noRepeatedPins) {
-		m.repeatPin(s, h, &s.h[j])
-	}
 }

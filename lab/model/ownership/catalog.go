@@ -4,7 +4,7 @@ package ownership
 
 func (m *model) grants(h *history) bool {
 	switch {
-	case h.status != running, h.stopping && !m.is(grantsWhileStopping), h.recovery == fencing, h.recovery == scanning:
+	case h.status != running, h.stopping && !m.is(grantsWhileStopping), h.offline():
 		return false
 	case h.foreign && !m.is(foreignStillGrants):
 		return false
@@ -139,7 +139,7 @@ func (m *stepper) collectorSteps(i int) {
 		s, h := m.decide("deletes and confirms", i, k, true)
 		if real {
 			m.send(s, k)
-			m.remove(s, k)
+			s.objects &^= k
 		}
 		h.forget(k)
 	}
@@ -160,13 +160,6 @@ func (m *stepper) send(s *state, k keys) {
 		s.bad = parentFirst
 	}
 	s.deletes |= k
-}
-
-func (m *stepper) remove(s *state, k keys) {
-	if m.check&lateDeletesToo == 0 {
-		s.killed |= k & s.objects & s.oldDeletes
-	}
-	s.objects &^= k
 }
 
 // linkSteps offers the steps of a history of shard B that involve shard A.
@@ -200,12 +193,11 @@ func (m *stepper) linkSteps(i int) {
 			s.objects |= D
 		}
 	}
-	if h.missing&h.live&L != 0 && a.recovery != fencing && a.recovery != scanning && m.usable(a, P) {
+	if h.missing&h.live&L != 0 && !a.offline() && m.usable(a, P) {
 		s, h := m.decide("repeats the link's pin, and clears its mark", i, 0, true)
 		m.repeatPin(s, &s.h[j], h)
 		h.unmark(L)
 	}
-	m.denialSteps(i, j)
 	if !m.collects(h) || h.condemned&L == 0 {
 		return
 	}
@@ -218,36 +210,9 @@ func (m *stepper) linkSteps(i int) {
 	}
 }
 
-// denialSteps offers the two calls in which history j of shard A asks history i of shard B whether
-// any link still owns the hold.
-func (m *stepper) denialSteps(i, j int) {
-	h := &m.from.h[i]
-	if m.from.h[j].held&L == 0 {
-		return
-	}
-	linked := (h.open|h.live)&L != 0
-	dying := h.condemned&L != 0
-	if h.ticket == noTicket && (m.earlyTickets || !linked && !dying) {
-		_, h := m.decide("is asked about the link, and gives a ticket", i, 0, true)
-		h.ticket = ticketGiven
-		h.ranges |= L // a link that it made later would have another ID
-	}
-	switch {
-	case linked, h.ticket == noTicket:
-	case h.ticket != ticketCovered && !m.is(denyUnrecorded):
-	case dying && !m.is(denyDyingLink):
-	case !m.collects(h) && !m.is(denyWhilePaused):
-	default:
-		s, h := m.decide("denies that it has a link, and shard A releases the hold", i, 0, true)
-		m.releaseLink(s, &s.h[j], h)
-	}
-}
-
 // releaseLink ends the hold that history a has for the link of history b.
 func (m *stepper) releaseLink(s *state, a, b *history) {
 	b.linkGrant = 0
-	b.ticket = noTicket
-	b.round.ticket = false
 	a.linkGrant = 0
 	a.held &^= L
 	a.ranges |= L

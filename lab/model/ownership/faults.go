@@ -84,6 +84,10 @@ func (whole *model) steps(from *state, emit func(label, *state)) {
 		if h.status != running {
 			continue
 		}
+		if h.offline() {
+			m.salvageSteps(i)
+			continue
+		}
 		m.hostSteps(i)
 		m.answerSteps(i)
 		m.collectorSteps(i)
@@ -96,7 +100,7 @@ func (whole *model) steps(from *state, emit func(label, *state)) {
 				m.waitSteps(i)
 			}
 		}
-		m.recoverySteps(i)
+		m.operatorSteps(i)
 		if m.acceptance {
 			m.acceptanceSteps(i)
 		}
@@ -123,7 +127,7 @@ func (whole *model) steps(from *state, emit func(label, *state)) {
 	}
 	for k := range (from.deletes & from.objects).each {
 		s, _ := m.step("a delayed DELETE lands:", -1, k, false)
-		m.remove(s, k)
+		s.objects &^= k
 	}
 	m.flush()
 }
@@ -195,7 +199,6 @@ func (m *stepper) stop(s *state, i int) {
 	h.unanswered = false
 	h.waitsSince = 0
 	m.forgetProgress(h)
-	h.ticket = noTicket
 	if int(s.deposed.of) == i+1 {
 		s.deposed.of = 0
 		s.deposed.head = 0
@@ -219,9 +222,7 @@ const (
 	beside   = 1 << iota // as a second cluster
 	crossed              // beside the original, and talking to its other shard
 	oldDisks             // in the original's place, and nobody notices
-	blank                // in its place, because a majority of the disks is empty
-	forced               // in its place, while the old replicas may still run, cut off
-	restored             // as a second cluster, by an operator's restore
+	salvaged             // in its place, while the old replicas may still run, cut off
 )
 
 func (m *stepper) startSteps(i int) {
@@ -236,8 +237,7 @@ func (m *stepper) startSteps(i int) {
 	}
 	for n, text := range []string{
 		"starts beside the original", "starts, and talks to the original's other shard",
-		"replaces the original's disks", "replaces the original, a majority of whose disks is blank",
-		"is forced to start", "is restored",
+		"replaces the original's disks", "is chosen for a salvage",
 	} {
 		way := uint8(1) << n
 		if ways&way == 0 {
@@ -245,13 +245,13 @@ func (m *stepper) startSteps(i int) {
 		}
 		s, h := m.step(text, i, 0, false)
 		block := s.h[original].next
-		if way&(oldDisks|blank) != 0 {
+		if way == oldDisks {
 			m.stop(s, original)
 		}
-		if way&(crossed|oldDisks|blank|forced) != 0 {
+		if way != beside {
 			h.cluster = 0
 		}
-		if way == forced {
+		if way == salvaged {
 			s.h[original].cluster = 3
 		}
 		m.coldStart(s, i)
@@ -261,7 +261,7 @@ func (m *stepper) startSteps(i int) {
 		if m.is(countedEpochs) && s.epochs == 1 { // both are in epoch 2, and numbers can be reached
 			h.head = s.h[0].head
 		}
-		if way&(forced|restored) != 0 || way == blank && !m.is(blankGoesOn) {
+		if way == salvaged {
 			h.recovery = fencing
 		}
 	}

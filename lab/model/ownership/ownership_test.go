@@ -36,31 +36,28 @@ var (
 	healthyChain    = shape{layers: P | C | G, newLayers: true, failovers: true, check: progress | leavesFirst | uniqueIDs}
 
 	// Two or three histories of one shard, with nothing assumed about time.
-	clone       = shape{layers: P, copied: ways(beside|oldDisks, 0), failovers: true, deposedRun: true, powerCuts: true, lateWrites: 1}
-	cloneChain  = shape{layers: P | C | G, copied: ways(beside|oldDisks, 0), failovers: true}
-	buckets     = shape{layers: P | C, twoBuckets: true, copied: ways(beside|oldDisks, 0), failovers: true, lateWrites: 1, forgetOvertaken: true}
-	twoRoots    = shape{layers: X | Y, twoBuckets: true, copied: ways(beside, 0), coarse: true, check: oneWinner}
-	rollback    = shape{layers: P, copied: ways(oldDisks, 0), failovers: true, powerCuts: true, lateWrites: 1}
-	lostDisks   = shape{layers: P | C, copied: ways(blank, 0), failovers: true, lateWrites: 1, check: untilResume}
-	takeover    = shape{layers: P | C, lateUploads: C, copied: ways(forced, 0), false404: true, coarse: true}
-	takeLate    = shape{layers: P, copied: ways(forced, 0), failovers: true, deposedRun: true, lateWrites: 1, forgetOvertaken: true}
-	takeBoth    = shape{layers: P, twoBuckets: true, copied: ways(forced, 0), failovers: true}
-	retake      = shape{layers: P, copied: ways(restored, 0), takeBack: true, lateWrites: 1, coarse: true}
-	takeTwice   = shape{layers: P, copied: ways(restored, 0), secondCopy: true, coarse: true}
-	orphans     = shape{newLayers: true, copied: ways(beside|oldDisks, 0), coarse: true}
-	orphanForce = shape{newLayers: true, copied: ways(blank, 0), coarse: true}
-	founders    = shape{newLayers: true, founding: true, failovers: true, false404: true, check: oneFounder | uniqueIDs}
+	clone          = shape{layers: P, copied: ways(beside|oldDisks, 0), failovers: true, deposedRun: true, powerCuts: true, lateWrites: 1}
+	cloneChain     = shape{layers: P | C | G, copied: ways(beside|oldDisks, 0), failovers: true}
+	buckets        = shape{layers: P | C, twoBuckets: true, copied: ways(beside|oldDisks, 0), failovers: true, lateWrites: 1, forgetOvertaken: true}
+	twoRoots       = shape{layers: X | Y, twoBuckets: true, copied: ways(beside, 0), coarse: true, check: oneWinner}
+	rollback       = shape{layers: P, copied: ways(oldDisks, 0), failovers: true, powerCuts: true, lateWrites: 1}
+	salvage        = shape{layers: P | C, lateUploads: C, copied: ways(salvaged, 0), false404: true, coarse: true}
+	salvageLate    = shape{layers: P, copied: ways(salvaged, 0), failovers: true, deposedRun: true, lateWrites: 1, forgetOvertaken: true}
+	salvageBuckets = shape{layers: P, twoBuckets: true, copied: ways(salvaged, 0), failovers: true}
+	orphans        = shape{newLayers: true, copied: ways(beside|oldDisks, 0), coarse: true}
+	orphanSalvage  = shape{newLayers: true, copied: ways(salvaged, 0), coarse: true}
+	founders       = shape{newLayers: true, founding: true, failovers: true, false404: true, check: oneFounder | uniqueIDs}
 
 	// Two shards and a link.
-	linkClone   = shape{layers: P, twoShards: true, copied: ways(beside, beside), coarse: true}
-	linkBackA   = shape{layers: P, twoShards: true, copied: ways(oldDisks, 0), failovers: true}
-	linkBackB   = shape{layers: P, twoShards: true, copied: ways(0, oldDisks|crossed), failovers: true}
-	linkForceA  = shape{layers: P, twoShards: true, copied: ways(forced, 0), false404: true, coarse: true}
-	linkForceB  = shape{layers: P, twoShards: true, copied: ways(0, forced), false404: true, coarse: true}
-	linkRestore = shape{layers: P, twoShards: true, copied: ways(blank, blank), coarse: true}
+	linkClone       = shape{layers: P, twoShards: true, copied: ways(beside, beside), coarse: true}
+	linkBackA       = shape{layers: P, twoShards: true, copied: ways(oldDisks, 0), failovers: true}
+	linkBackB       = shape{layers: P, twoShards: true, copied: ways(0, oldDisks|crossed), failovers: true}
+	linkSalvageA    = shape{layers: P, twoShards: true, copied: ways(salvaged, 0), false404: true, coarse: true}
+	linkSalvageB    = shape{layers: P, twoShards: true, copied: ways(0, salvaged), false404: true, coarse: true}
+	linkSalvageBoth = shape{layers: P, twoShards: true, copied: ways(salvaged, salvaged), coarse: true}
 
 	// A copy beside an original that runs, and reaches the bucket.
-	live         = shape{layers: P, copied: ways(beside|restored, 0), failovers: true, deposedRun: true, lateWrites: 1, forgetOvertaken: true, timed: true}
+	live         = shape{layers: P, copied: ways(beside, 0), failovers: true, deposedRun: true, lateWrites: 1, forgetOvertaken: true, timed: true}
 	liveShards   = shape{layers: P, twoShards: true, copied: ways(beside, beside), shardDown: true, timed: true, coarse: true}
 	liveBuckets  = shape{layers: P, twoBuckets: true, privateBucket: true, copied: ways(beside, 0), failovers: true, timed: true}
 	liveRestarts = shape{layers: P, copied: ways(beside, 0), restarts: true, failovers: true, deposedRun: true, lateWrites: 1, forgetOvertaken: true, timed: true, check: originalStays}
@@ -74,31 +71,18 @@ var (
 	answered          = shape{layers: P, copied: ways(beside|oldDisks, 0), failovers: true, powerCuts: true, lateWrites: 1, forgetOvertaken: true, coarse: true, check: toldKept}
 	answeredTwice     = shape{layers: P, twoBuckets: true, copied: ways(oldDisks, 0), coarse: true, check: toldKept}
 	answeredAfterStop = shape{layers: P, copied: ways(oldDisks, 0), restarts: true, failovers: true, answers: neverWait, check: toldKept}
-	lostLink          = shape{layers: P, twoShards: true, copied: ways(oldDisks, 0), failovers: true, coarse: true, answers: neverWait, check: linksToo | parentKept}
-	lostSeal          = shape{layers: P, unsealed: true, twoShards: true, copied: ways(oldDisks, 0), coarse: true, answers: neverWait, check: parentKept}
 	crashes           = shape{layers: P, twoShards: true, powerCuts: true, restless: true, coarse: true, check: progress}
 
 	// Findings, their acceptance, and a record that somebody deletes.
 	acceptOrphans   = shape{newLayers: true, copied: ways(beside, 0), acceptance: true, coarse: true}
-	acceptMarks     = shape{layers: P | C, copied: ways(forced, 0), acceptance: true, false404: true, coarse: true}
-	acceptLink      = shape{layers: P, unsealed: true, twoShards: true, copied: ways(blank, 0), acceptance: true, coarse: true}
-	acceptLinkMarks = shape{layers: P, twoShards: true, copied: ways(blank, 0), acceptance: true, false404: true, coarse: true}
+	acceptMarks     = shape{layers: P | C, copied: ways(salvaged, 0), acceptance: true, false404: true, coarse: true}
+	acceptLink      = shape{layers: P, unsealed: true, twoShards: true, copied: ways(salvaged, 0), acceptance: true, coarse: true}
+	acceptLinkMarks = shape{layers: P, twoShards: true, copied: ways(salvaged, 0), acceptance: true, false404: true, coarse: true}
 	erased          = shape{layers: P, copied: ways(beside, 0), erasures: 1, failovers: true, coarse: true}
-	erasedTwice     = shape{layers: P, copied: ways(beside, 0), erasures: 2, coarse: true}
-	erasedLate      = shape{layers: P, copied: ways(beside, 0), erasures: 2, lateWrites: 1, coarse: true}
-
-	// The denial of a link.
-	denial       = shape{layers: P, twoShards: true, copied: ways(0, oldDisks), earlyTickets: true, coarse: true}
-	denialPaused = shape{layers: P, twoShards: true, copied: ways(0, blank), earlyTickets: true, coarse: true, check: untilResume}
 )
 
 func (s shape) answering(how uint8) shape {
 	s.answers = how
-	return s
-}
-
-func (s shape) announcing() shape {
-	s.announces = true
 	return s
 }
 
@@ -134,21 +118,18 @@ var cases = []testCase{
 	{"large/holds/buckets", buckets.with(onlyForward), 0, ""},
 	{"holds/bucketsOneWinner", twoRoots, 0, ""},
 	{"holds/rollback", rollback.with(everyGrant), 0, ""},
-	{"holds/lostDisks", lostDisks, 0, ""},
-	{"holds/takeover", takeover, 0, ""},
-	{"large/holds/takeLate", takeLate.with(onlyForward), 0, ""},
-	{"large/holds/takeBoth", takeBoth.with(onlyForward), 0, ""},
-	{"holds/retake", retake.with(moves), 0, ""},
-	{"holds/takeTwice", takeTwice.with(moves), 0, ""},
+	{"holds/salvage", salvage.with(untilResume), 0, ""},
+	{"large/holds/salvageLate", salvageLate.with(onlyForward), 0, ""},
+	{"large/holds/salvageBuckets", salvageBuckets.with(onlyForward), 0, ""},
 	{"holds/strays", orphans.with(uniqueIDs), 0, ""},
-	{"holds/strayForce", orphanForce.with(uniqueIDs), 0, ""},
+	{"holds/straySalvage", orphanSalvage.with(uniqueIDs), 0, ""},
 	{"holds/founders", founders, 0, ""},
 	{"large/holds/linkClone", linkClone, 0, ""},
 	{"holds/linkBackA", linkBackA, 0, ""},
 	{"large/holds/linkBackB", linkBackB, 0, ""},
-	{"holds/linkForceA", linkForceA, 0, ""},
-	{"holds/linkForceB", linkForceB, 0, ""},
-	{"large/holds/linkRestore", linkRestore, 0, ""},
+	{"holds/linkSalvageA", linkSalvageA, 0, ""},
+	{"holds/linkSalvageB", linkSalvageB, 0, ""},
+	{"large/holds/linkSalvageBoth", linkSalvageBoth, 0, ""},
 	{"holds/live", live.with(originalStays | originalSafe), 0, ""},
 	{"large/holds/liveShards", liveShards.with(originalStays), 0, ""},
 	{"holds/liveBuckets", liveBuckets.with(originalStays | originalSafe), 0, ""},
@@ -161,27 +142,19 @@ var cases = []testCase{
 	{"large/holds/settingChanges", answered.answering(switching), 0, ""},
 	{"holds/settingChangesTwoBuckets", answeredTwice.answering(switching), 0, ""},
 	{"holds/answeredAfterStop", answeredAfterStop, 0, ""},
-	{"holds/lostLink", lostLink, 0, ""},
-	{"holds/lostSeal", lostSeal, 0, ""},
 	{"holds/crashesNeedNoOperator", crashes.answering(alwaysWait), 0, ""},
-	{"holds/deleteAfterTakeover", takeover.announcing().with(lateDeletesToo), 0, ""},
-	{"large/holds/deleteAfterTakeoverTwoBuckets", takeBoth.announcing().with(lateDeletesToo), 0, ""},
 	{"holds/acceptStrays", acceptOrphans, 0, ""},
 	{"holds/acceptMarks", acceptMarks, 0, ""},
 	{"holds/acceptLink", acceptLink, 0, ""},
 	{"holds/acceptLinkMarks", acceptLinkMarks, 0, ""},
 	{"holds/erased", erased, 0, ""},
-	{"holds/erasedTwice", erasedTwice, 0, ""},
-	{"holds/denial", denial, 0, ""},
-	{"holds/denialPaused", denialPaused, 0, ""},
 
 	// Each rule is needed.
 	{"without/anyStray", orphans, anyOrphan, lostOwn},
 	{"without/noStraySweep", healthy, noOrphanSweep, stuck},
 	{"without/wholeBlockIsOurs", orphans, wholeBlockIsOurs, lostOwn},
 	{"without/blockOnDisk", orphans.with(uniqueIDs), blockOnDisk, twice},
-	{"without/dropOn404", takeover, dropOn404, lostBytes},
-	{"without/blankGoesOn", lostDisks, blankGoesOn, lostOrig},
+	{"without/dropOn404", salvage, dropOn404, lostBytes},
 	{"without/firstBucketOnly", liveBuckets.with(originalSafe), firstBucketOnly, lostBytes},
 	{"without/countedEpochs", clone, countedEpochs, lostBytes},
 	{"without/noNumber", clone, noNumber, lostBytes},
@@ -193,7 +166,6 @@ var cases = []testCase{
 	{"without/noWriteOnStop", stopped, noWriteOnStop, displaced},
 	{"without/readThenDelete", clone, readThenDelete, lostBytes},
 	{"without/releaseUnrecorded", linkBackB, releaseUnrecorded, lostBytes},
-	{"without/denyUnrecorded", linkBackB, denyUnrecorded, lostBytes},
 	{"without/foreignStillGrants", rollback.with(everyGrant), foreignStillGrants, badPin},
 	{"without/verdictOutsideCommit", healthy, verdictOutsideCommit, falseAlarm},
 	{"without/refusalIsForeign", healthy, refusalIsForeign, falseAlarm},
@@ -202,12 +174,11 @@ var cases = []testCase{
 	{"without/noWait", live.with(originalStays), noWait, displaced},
 	{"without/markEndsWait", liveRestarts, markEndsWait, displaced},
 	{"without/ownBucketOnly", twoRoots, ownBucketOnly, lostBoth},
-	{"without/takeoverFlag", takeTwice.with(onlyForward), takeoverFlag, notForward},
-	{"without/checkBeforeTakeover", takeover, checkBeforeTakeover, lostBytes},
+	{"without/scansBeforeFence", salvage, scansBeforeFence, lostBytes},
 	{"without/blockPerProcess", orphans, blockPerProcess, lostOwn},
-	{"without/onlyMissingRefuses", takeover, onlyMissingRefuses, badPin},
+	{"without/onlyMissingRefuses", salvage, onlyMissingRefuses, badPin},
 	// Either of these two rules protects a parent that is sealed and only marked.
-	{"without/missingRefusesLink", linkForceA, missingRefusesLink | resumeBeforeAcceptance, lostBytes},
+	{"without/missingRefusesLink", linkSalvageA, missingRefusesLink | resumeBeforeAcceptance, lostBytes},
 	{"without/noCommitFirst", live.with(originalStays), noCommitFirst, displaced},
 	{"without/grantAtOnce", rollback.with(everyGrant), grantAtOnce, badPin},
 	{"without/oneBatch", healthyChain, oneBatch, notLeaves},
@@ -219,21 +190,16 @@ var cases = []testCase{
 	{"without/answersOnFailure", answered.answering(alwaysWait), answersOnFailure, forgot},
 	{"without/answersUnderComplete", answeredTwice.answering(switching), answersUnderComplete, lostTold},
 	{"without/answersUnderFinal", answeredAfterStop, answersUnderComplete, lostTold},
-	{"without/noPause", answered.answering(neverWait), noPause, lostTold},
-	{"without/pauseBySetting", answeredTwice.answering(switching), pauseBySetting, lostTold},
-	{"without/noRepeatedPins", lostLink, noRepeatedPins, lostBytes},
-	{"without/condemnsWhileWaiting", lostLink, condemnsWhileWaiting, lostTold},
-	{"without/announcing", takeover.with(lateDeletesToo), 0, badPin},
-	{"without/announcingTwoBuckets", takeBoth.with(lateDeletesToo), 0, badPin},
-	{"without/denyDyingLink", denial, denyDyingLink, lostBytes},
-	{"without/denyWhilePaused", denialPaused, denyWhilePaused, lostOrig},
+	{"without/noDoubt", answered.answering(neverWait), noDoubt, lostTold},
+	{"without/doubtBySetting", answeredTwice.answering(switching), doubtBySetting, lostTold},
+	{"without/condemnsWhileWaiting", answered.answering(neverWait).with(parentKept), condemnsWhileWaiting, lostTold},
+	{"without/noWaitForDeletes", salvage, noWaitForDeletes, lostBytes},
 	{"without/acceptsUnshown", acceptOrphans, acceptsUnshown, lostOwn},
 	{"without/resumeBeforeAcceptance", acceptLink, resumeBeforeAcceptance, lostUnaccepted},
 	{"without/recreatesRecord", erased, recreatesRecord, lostBytes},
-	{"without/noRecordAcceptedForEver", erasedTwice, noRecordAcceptedForEver, lostBytes},
 
 	// In these shapes, these rules only add a margin of safety.
-	{"large/slack/resumeBeforeAcceptance", linkForceA, resumeBeforeAcceptance, ""},
+	{"large/slack/resumeBeforeAcceptance", linkSalvageA, resumeBeforeAcceptance, ""},
 	{"slack/noStopMark", stopped, noStopMark, ""},
 	{"slack/firstBucketOnlySameBuckets", buckets, firstBucketOnly, ""},
 	{"large/slack/foreignStillDeletes", clone, foreignStillDeletes, ""},
@@ -242,14 +208,13 @@ var cases = []testCase{
 	{"residual/copyWins", clone.with(originalSafe), 0, lostOrig},
 	{"residual/oldDisksWin", rollback.with(originalSafe), 0, lostOrig},
 	{"residual/copyWinsWhileDown", liveShards.with(originalStays | whileDownToo), 0, displaced},
-	{"residual/crashNeedsAnOperator", crashes.answering(neverWait), 0, stuck},
+	{"residual/othersNeedAnOperator", crashes.answering(neverWait), 0, stuck},
 	{"residual/loserGrants", clone.with(everyGrant), 0, badPin},
 	{"residual/linkOnLostCommit", linkBackA.with(linksToo), 0, lostBytes},
 	{"residual/shardsSplit", linkClone.with(linksToo), 0, lostBytes},
-	{"residual/lostHoldAfterResume", lostDisks.with(originalSafe), 0, lostOrig},
+	{"residual/lostHoldAfterResume", salvage.with(originalSafe), 0, lostOrig},
 	{"residual/copyWinsAfterFinal", liveRestarts.with(afterFinalToo), 0, displaced},
 	{"residual/staleMarkAccepted", acceptMarks.with(intactKept), 0, intactLost},
-	{"residual/lateCreate", erasedLate, 0, lostBytes},
 
 	// These show how many writes of the record a dead chain needs. The "violation" that everything
 	// was reclaimed means that so many writes are enough.

@@ -4,8 +4,8 @@ package ownership
 //
 //   - A history that contains a record of its shard has every object of every chain that it holds.
 //     Beyond a link, that is required only if the commit which granted the link's hold is in the
-//     same history as the record of the parent's shard. There are two exceptions: a DELETE that was
-//     allowed before a takeover, and an object whose loss the operator has accepted.
+//     same history as the record of the parent's shard. The one exception is
+//     an object whose loss the operator has accepted.
 //   - Such a history grants no pin on objects that are gone.
 //   - The parent of a marked link stays until the operator accepts the loss.
 //   - A layer that only one history has issued stays while that history holds it.
@@ -13,25 +13,24 @@ package ownership
 type checks uint32
 
 const (
-	progress       checks = 1 << iota // from every state, fair steps reclaim everything, and all shards grant
-	leavesFirst                       // no DELETE of a parent is sent before its children's
-	uniqueIDs                         // no key is issued twice
-	originalSafe                      // the original keeps its bytes, whoever has the record
-	originalStays                     // the original never loses a record
-	everyGrant                        // no history at all grants a pin on bytes that have gone
-	untilResume                       // lost holds keep their bytes until the operator resumes
-	lateDeletesToo                    // no DELETE is excused
-	linksToo                          // a link's parent is kept, whatever happened on its shard
-	oneWinner                         // the two clusters do not both lose bytes
-	oneFounder                        // a history that has granted is never outside the record
-	onlyForward                       // a write extends what it replaces, unless the operator saw that very value
-	noABA                             // a write that has been overtaken never lands
-	intactKept                        // no acceptance drops a chain that has all its bytes
-	afterFinalToo                     // an epoch that follows a final value is promised its record at once
-	toldKept                          // until the resume, a pin that a client was told of keeps its bytes, whatever disks are used
-	parentKept                        // until the resume, a link's parent stays, even if it has lost its seal
-	whileDownToo                      // a shard that is down is promised its record too
-	neverClean                        // fails if everything can be reclaimed; it counts writes
+	progress      checks = 1 << iota // from every state, fair steps reclaim everything, and all shards grant
+	leavesFirst                      // no DELETE of a parent is sent before its children's
+	uniqueIDs                        // no key is issued twice
+	originalSafe                     // the original keeps its bytes, whoever has the record
+	originalStays                    // the original never loses a record
+	everyGrant                       // no history at all grants a pin on bytes that have gone
+	untilResume                      // lost holds keep their bytes until the operator resumes
+	linksToo                         // a link's parent is kept, whatever happened on its shard
+	oneWinner                        // the two clusters do not both lose bytes
+	oneFounder                       // a history that has granted is never outside the record
+	onlyForward                      // a write extends what it replaces, unless the operator saw that very value
+	noABA                            // a write that has been overtaken never lands
+	intactKept                       // no acceptance drops a chain that has all its bytes
+	afterFinalToo                    // an epoch that follows a final value is promised its record at once
+	toldKept                         // until the resume, a pin that a client was told of keeps its bytes, whatever disks are used
+	parentKept                       // until the resume, the layer of such a pin is not condemned either
+	whileDownToo                     // a shard that is down is promised its record too
+	neverClean                       // fails if everything can be reclaimed; it counts writes
 )
 
 const (
@@ -89,7 +88,7 @@ func (m *model) needs(s *state, h *history, k keys, anyLink bool) keys {
 
 func (m *model) granted(s *state, h *history, k keys) {
 	all := m.check&everyGrant != 0
-	if (all || m.inRecord(s, h) > 0 && m.check&oneWinner == 0) && m.needs(s, h, k, all)&^s.objects&^s.killed&^s.conceded != 0 {
+	if (all || m.inRecord(s, h) > 0 && m.check&oneWinner == 0) && m.needs(s, h, k, all)&^s.objects&^s.conceded != 0 {
 		s.bad = pinnedNothing
 	}
 }
@@ -108,7 +107,7 @@ func (m *model) violation(s *state) string {
 			continue // a copy is judged once it has started
 		}
 		held := (h.held | h.dropped) &^ h.open
-		absent := ^(s.objects | s.killed | s.conceded | h.gone)
+		absent := ^(s.objects | s.conceded | h.gone)
 		lost := m.needs(s, h, held, m.check&linksToo != 0) & absent
 		lostAny := m.needs(s, h, held, true) & absent
 		if lostAny != 0 {
@@ -121,7 +120,7 @@ func (m *model) violation(s *state) string {
 			}
 		}
 		switch {
-		case h.recovery == fencing || h.recovery == scanning:
+		case h.offline():
 		case h.held&D != 0 && h.underMark&absent != 0:
 			return lostUnaccepted
 		case lost != 0 && in > 0 && m.check&oneWinner == 0:
@@ -141,9 +140,9 @@ func (m *model) violation(s *state) string {
 	parentGone := s.objects&P == 0 && !s.resumed
 	parentCondemned := s.h[1].status == running && s.h[1].condemned&P != 0 && !s.resumed
 	switch {
-	case m.check&toldKept != 0 && parentGone && s.told && s.killed&P == 0:
+	case m.check&toldKept != 0 && parentGone && s.told:
 		return lostTold
-	case m.check&parentKept != 0 && (parentGone || parentCondemned) && s.h[2].held&D != 0:
+	case m.check&parentKept != 0 && parentCondemned && s.told:
 		return lostTold
 	case m.check&oneWinner != 0 && losers == 3:
 		return lostBoth

@@ -32,7 +32,6 @@ func (m *stepper) beginEpoch(s *state, h *history) {
 	m.abandon(s, h, &h.round)
 	// What a write covers is known only to the epoch that made it.
 	h.cleared = 0
-	h.ticket = noTicket
 	// If the shard was about to stop and has not, the new epoch grants at once.
 	if h.stopping && m.check&afterFinalToo != 0 {
 		h.warm = true
@@ -134,7 +133,6 @@ func (m *stepper) roundSteps(i int, deposed bool) {
 				continue
 			}
 			w := write{shard: h.shard, store: m.store(h, b), ifMatch: r.read[b], to: r.names}
-			w.ordered = w.ifMatch != 0 && w.ifMatch == h.accepted[b] || w.ifMatch == 0 && h.acceptsNoRecord && h.recovery == fencing
 			if m.accepts(m.from, w) {
 				s, h, r := step("writes the record", b, true)
 				m.land(s, w)
@@ -174,12 +172,7 @@ func (s *state) lastValue(shard, store uint8) point {
 func (m *model) land(s *state, w write) {
 	old := s.lastValue(w.shard, w.store)
 	forward := old == 0 || s.contains(w.to, old)
-	switch {
-	case w.ordered: // a takeover
-		for _, h := range s.h {
-			s.oldDeletes |= (s.deletes | h.cleared) & ofShard[w.shard]
-		}
-	case !forward && m.check&onlyForward != 0:
+	if !forward && m.check&onlyForward != 0 {
 		s.bad = wentBack
 	}
 	if w.overtaken && m.check&noABA != 0 {
@@ -221,7 +214,7 @@ func (m *stepper) judge(s *state, h *history, r *round, deposed bool) {
 	own := true
 	absent := false
 	mustWait := false
-	for b, p := range r.read[:m.records()] {
+	for _, p := range r.read[:m.records()] {
 		marked := s.final>>p&1 != 0
 		newer := s.contains(head, p) && !s.contains(h.waitsSince, p)
 		mustWait = mustWait || h.waitsSince != 0 && !marked && !newer && !r.late
@@ -232,7 +225,7 @@ func (m *stepper) judge(s *state, h *history, r *round, deposed bool) {
 		case p == 0:
 			absent = true
 			own = own && !(h.owned && m.is(absentIsForeign))
-		case p == h.accepted[b], h.accepted[b] != 0 && m.is(takeoverFlag), m.is(noCheck):
+		case m.is(noCheck):
 		default:
 			own = own && s.contains(head, p)
 		}
@@ -257,7 +250,7 @@ func (m *stepper) judge(s *state, h *history, r *round, deposed bool) {
 			}
 		}
 	}
-	mayCreate := !h.owned || h.acceptsNoRecord || m.is(recreatesRecord)
+	mayCreate := !h.owned || m.is(recreatesRecord)
 	r.late = false
 	if !own || absent && !mayCreate || mustWait {
 		m.abandon(s, h, r)
@@ -277,10 +270,6 @@ func (m *stepper) judge(s *state, h *history, r *round, deposed bool) {
 	if !deposed {
 		m.prepareAnswer(s, h, r)
 		r.covers = h.condemned
-		if m.announces {
-			s.announced |= r.covers
-		}
-		r.ticket = h.ticket == ticketGiven
 	}
 	if m.is(readThenDelete) {
 		h.cleared |= r.covers
@@ -298,24 +287,12 @@ func (m *stepper) wrote(s *state, h *history, r *round, bucket uint8) {
 	}
 	h.cleared |= r.covers
 	if r == &h.round {
-		if r.ticket {
-			h.ticket = ticketCovered
-		}
-		if !m.is(noRecordAcceptedForEver) {
-			h.acceptsNoRecord = false
-		}
 		h.owned = true
 		h.unchecked = false
 		m.endWait(h)
 		m.answer(s, h, r)
 		h.warm = m.restarts
 		m.tick(s, h, originalReads, originalWrote)
-		if m.is(takeoverFlag) {
-			h.accepted = [2]point{}
-		}
-		if h.recovery == fencing {
-			h.recovery = scanning
-		}
 	}
 	if m.maxWrites > 0 {
 		s.writes++

@@ -65,7 +65,6 @@ type round struct {
 	written uint8    // the buckets that have accepted it, as bits
 	covers  keys     // what was condemned at that point
 	answers bool     // the lasting pin was waiting for its answer at that point
-	ticket  bool     // a ticket for a denial had been given at that point
 }
 
 const (
@@ -74,22 +73,12 @@ const (
 	running
 )
 
-// These are the phases of a recovery.
+// These are the phases of a salvage. No node runs during the first two. A doubt is modelled as the last.
 const (
-	normal    = iota
-	fencing   // it has not yet written the record
-	scanning  // it has not yet checked the bucket and the links
-	repairing // it grants after an unclean stop, and the links have yet to repeat their pins
-	paused    // it grants, and waits for the operator to resume deletion
-)
-
-// Denying that a link exists takes two calls. The first returns a ticket. The second denies the
-// link, but only once a write of the ownership record has covered that ticket. These are the phases
-// of the ticket.
-const (
-	noTicket = iota
-	ticketGiven
-	ticketCovered
+	normal   = iota
+	fencing  // it has not yet replaced the record
+	scanning // it has not yet checked the bucket and the links
+	paused   // it grants, and waits for the operator to resume deletion
 )
 
 // A history is one sequence of commits of one shard, with its present leader. The model assumes
@@ -100,13 +89,11 @@ type history struct {
 	// These fields are the catalog, which is copied with the disks.
 	head                  point
 	open, live, condemned keys
-	held                  keys     // by a hold or a snapshot; on shard A, L is the link's hold on P
-	ranges                keys     // the IDs that it believes it has issued
-	missing               keys     // the layers and links that are marked, because an object seemed to be missing
-	unaccounted           keys     // objects that it has found, and never issued
-	shown                 keys     // the findings that come before the serial which the operator was shown
-	accepted              [2]point // the values that the operator saw at the last takeover
-	acceptsNoRecord       bool     // the operator saw no record at the last takeover
+	held                  keys // by a hold or a snapshot; on shard A, L is the link's hold on P
+	ranges                keys // the IDs that it believes it has issued
+	missing               keys // the layers and links that are marked, because an object seemed to be missing
+	unaccounted           keys // objects that it has found, and never issued
+	shown                 keys // the findings that come before the serial which the operator was shown
 	foreign, owned        bool
 	unchecked             bool  // it has not found its history in the record since a cold start
 	waitsSince            point // its last commit before that start, while the wait lasts
@@ -120,7 +107,6 @@ type history struct {
 	cleared       keys // what the record allows it to delete
 	next          keys // the next serial of its block
 	stopping      bool
-	ticket        uint8
 	unanswered    bool // the lasting pin waits for a record
 	waitsForStore bool // its setting
 
@@ -136,7 +122,6 @@ type history struct {
 type write struct {
 	shard, store uint8
 	ifMatch, to  point
-	ordered      bool // ghost: it replaces the value that the operator saw
 	overtaken    bool // ghost: the record has had another value since
 }
 
@@ -155,14 +140,11 @@ type state struct {
 	objects          keys
 	uploads, deletes keys // sent, and able to land for ever
 	blocks           uint8
-	announced        keys // the list of layers that may be deleted
 
 	// These are ghost variables, which only the properties read.
 	points         uint8
 	clock          [2]uint8
 	used           keys // IDs that any history has issued
-	oldDeletes     keys // layers whose deletion was allowed before a takeover
-	killed         keys // those of them that were deleted after it
 	writes, epochs uint8
 	resumed        bool
 	copyLacksPin   bool
@@ -205,8 +187,6 @@ func (s *state) renumber() {
 	for i := range s.h {
 		if h := &s.h[i]; h.status != unused {
 			visit(&h.head)
-			visit(&h.accepted[0])
-			visit(&h.accepted[1])
 			visit(&h.linkGrant)
 			visit(&h.waitsSince)
 			visitRound(&h.round)

@@ -1,4 +1,6 @@
-package model
+//go:build alternatives
+
+package rounds
 
 import "slices"
 

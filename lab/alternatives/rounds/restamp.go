@@ -1,4 +1,6 @@
-package model
+//go:build alternatives
+
+package rounds
 
 // The model "restamp" has one snapshot on shard 1, two names for it on shard 0, and forced starts
 // of either shard. In its recovery, shard 0 prepares each named snapshot again (I11, I12).

@@ -1,27 +1,42 @@
 package ownership
 
-// This file models recovery, and what the operator does during it.
+// This file models a salvage (B15), and what the operator does after it.
 
-func (m *stepper) recoverySteps(i int) {
+// offline reports whether a salvage is at work on a history.
+func (h *history) offline() bool { return h.recovery == fencing || h.recovery == scanning }
+
+func (m *stepper) salvageSteps(i int) {
 	h := &m.from.h[i]
-	recordDeleted := m.from.erased != 0 && !h.acceptsNoRecord
-	if recordDeleted || h.foreign && (h.recovery != normal && i%2 == 1 || m.takeBack && i == 0) {
-		m.takeOver(i)
+	fencesNow := h.recovery == fencing
+	if m.is(scansBeforeFence) {
+		fencesNow = !fencesNow
+	}
+	if fencesNow {
+		m.fence(i)
+		return
+	}
+	m.scan(i, 0)
+	for k := range (h.live & m.from.objects).each {
+		if m.false404 {
+			m.scan(i, k)
+		}
+	}
+}
+
+func (m *stepper) operatorSteps(i int) {
+	h := &m.from.h[i]
+	if m.from.erased != 0 {
+		s, h := m.step("is stopped for a salvage, since its record is gone", i, 0, false)
+		m.stop(s, i)
+		m.coldStart(s, i)
+		h.recovery = fencing
 	}
 	if h.recovery == paused && h.waitsSince == 0 && m.mayResume(h) {
 		s, h := m.decide("is told by the operator to resume deletion", i, 0, false)
 		h.recovery = normal
 		s.resumed = m.check&(untilResume|toldKept|parentKept) != 0
 	}
-	if h.recovery == scanning || h.recovery == fencing && m.is(checkBeforeTakeover) {
-		m.scan(i, 0)
-		for k := range (h.live & m.from.objects).each {
-			if m.false404 {
-				m.scan(i, k)
-			}
-		}
-	}
-	for k := range (h.missing & m.from.objects &^ (h.gone & m.from.announced)).each {
+	for k := range (h.missing & m.from.objects).each {
 		_, h := m.decide("sees again", i, k, true)
 		h.unmark(k)
 	}
@@ -42,27 +57,28 @@ func (m *stepper) mayResume(h *history) bool {
 	return j < 0 || m.from.h[j].missing&L == 0 || m.is(resumeBeforeAcceptance)
 }
 
-func (m *stepper) takeOver(i int) {
-	s, h := m.step("is told by the operator to take over the present record", i, 0, false)
+// fence replaces the records, and waits until the store refuses every DELETE that an earlier record has allowed.
+func (m *stepper) fence(i int) {
+	s, h := m.step("is salvaged, which replaces the records", i, 0, false)
+	h.head = s.after(h.head)
 	for b := range m.records() {
-		h.accepted[b] = s.record[h.shard][b]
+		s.record[h.shard][b] = h.head
 	}
-	h.acceptsNoRecord = h.accepted[0] == 0
+	s.erased = 0
+	m.markOvertaken(s)
 	h.foreign = false
-	if m.timed && !m.is(noWait) {
-		m.beginWait(s, h)
+	h.recovery++
+	if m.is(noWaitForDeletes) {
+		return
 	}
-	if !m.is(checkBeforeTakeover) {
-		h.recovery = fencing
+	layers := ofShard[h.shard] &^ L
+	s.deletes &^= layers
+	for j := range s.h {
+		s.h[j].cleared &^= layers
 	}
-	if m.timed {
-		s.clock[h.shard] = armed
-	}
-	m.beginEpoch(s, h)
 }
 
-// scan compares a history with the bucket, and makes the link repeat its pin. That is one step
-// here; the model "relink" has its rounds.
+// scan compares a history with the bucket, and makes the link repeat its pin.
 func (m *stepper) scan(i int, false404 keys) {
 	j := m.from.peer(&m.from.h[i])
 	if m.twoShards && j < 0 {
@@ -72,14 +88,14 @@ func (m *stepper) scan(i int, false404 keys) {
 	if false404 != 0 {
 		text = "checks the bucket, and gets a false 404 for"
 	}
-	if j >= 0 && m.from.h[i].shard == shardB && (m.from.h[j].recovery == fencing || m.from.h[j].recovery == scanning) {
+	if j >= 0 && m.from.h[i].shard == shardB && m.from.h[j].offline() {
 		return // shard A goes first
 	}
 	s, h := m.decide(text, i, false404, false)
-	h.gone = h.live & (^s.objects | s.announced) &^ L
+	h.gone = h.live & ^s.objects &^ L
 	h.missing = h.gone | false404
 	h.shown &= h.missing | h.unaccounted
-	h.recovery = paused
+	h.recovery++
 	if m.is(dropOn404) {
 		h.dropped = h.held & h.missing
 		h.held &^= h.missing
@@ -121,7 +137,7 @@ func (m *stepper) repeatPin(s *state, a, b *history) {
 // accept their loss.
 func (m *stepper) acceptanceSteps(i int) {
 	h := &m.from.h[i]
-	if h.foreign || h.recovery == fencing || h.recovery == scanning {
+	if h.foreign {
 		return
 	}
 	for k := range (m.from.objects & ofShard[h.shard] &^ h.ranges &^ h.condemned &^ h.unaccounted).each {

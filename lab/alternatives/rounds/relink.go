@@ -1,4 +1,6 @@
-package model
+//go:build alternatives
+
+package rounds
 
 // The model "relink" has one chain with a layer on each of two or three shards, and a link between
 // each layer and its parent. Forced starts take shards back in time, and the shards then recover

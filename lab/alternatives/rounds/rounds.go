@@ -1,4 +1,6 @@
-package model
+//go:build alternatives
+
+package rounds
 
 // This file has what the three models of forced starts share: relink, restamp and refence.
 //
