@@ -84,6 +84,7 @@ func (tx *Tx) deleteTrashed(t schema.Trashed) {
 func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64, names []string) (schema.Snapshot, error) {
 	t, found := tx.Trashed(id.Serial)
 	if !found {
+		tx.RestsOnItself() // A deposed group does not know that the snapshot has been deleted.
 		return tx.Snapshot(id)
 	}
 	s := t.Snapshot

@@ -25,7 +25,7 @@ func (s *Shard) PauseCollector(ctx context.Context, req *api.PauseCollectorReque
 	if err != nil {
 		return nil, err
 	}
-	if err := s.AwaitRecord(ctx); err != nil {
+	if err := s.do(ctx, (*catalog.Tx).RestsOnItself); err != nil { // A deposed group may have been paused already.
 		return nil, api.Errorf(api.Unavailable, "the pause is in force, but old disks could still forget it, so repeat this call until it succeeds: %v", err)
 	}
 	return &api.PauseCollectorResponse{}, nil

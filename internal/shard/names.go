@@ -77,6 +77,7 @@ func (s *Shard) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.Inte
 // ClearSnapshot is the step of a deletion that runs on shard 0.
 func (s *Shard) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
 	return s.withIntent(ctx, req, func(tx *catalog.Tx, id ids.Snapshot) (*api.IntentResponse, error) {
+		tx.RestsOn(req.Intent) // A deposed group has never shipped a later one's intent, and knows nothing of its name.
 		if req.Unnaming != 0 {
 			return &api.IntentResponse{}, names.ClearForUnnaming(tx, id, req.Unnaming)
 		}

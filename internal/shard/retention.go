@@ -181,6 +181,7 @@ func (s *Shard) ClearSnapshots(ctx context.Context, req *api.ClearSnapshotsReque
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.ClearSnapshotsResponse, error) {
 		reply := &api.ClearSnapshotsResponse{Paused: whyNotRetaining(tx.State)}
 		for i, id := range snapshots {
+			tx.RestsOn(req.Intents[i].Intent) // as in ClearSnapshot
 			reply.Named = append(reply.Named, names.Clear(tx, id, req.Intents[i].Intent) != nil)
 		}
 		return reply, nil

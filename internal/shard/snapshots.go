@@ -162,6 +162,9 @@ func (s *Shard) deleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 			if req.TrashMode == api.TrashMode_TRASH_MODE_PURGE {
 				tx.Purge(id.Serial)
 			}
+			if toClear == 0 {
+				tx.RestsOnItself() // A deposed group may find nothing to delete.
+			}
 			return toClear, nil
 		})
 		done()

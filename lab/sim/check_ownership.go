@@ -183,7 +183,9 @@ func (r *ownershipChecker) layerWritten(c *shardHistory, was, is *schema.View, s
 func (r *ownershipChecker) snapshotWritten(c *shardHistory, was, is *schema.View, id ids.Snapshot) {
 	_, absent := was.Snapshot(id)
 	_, gone := is.Snapshot(id)
+	_, wasInTrash := was.Trashed(id.Serial)
 	switch {
+	case wasInTrash:
 	case absent != nil && gone == nil:
 		r.issue(c, was, id.String())
 	case absent == nil && gone != nil:

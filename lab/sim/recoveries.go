@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -125,17 +126,18 @@ func (w *world) leaveIdleClusterBehind() {
 	w.try(w.resumeCollector(c.id))
 	known := len(w.oracle.refs)
 	w.forkAround()
-	if s := w.anySnapshot(); s != nil {
-		w.try(w.setName(w.newNaming(oneOf(w, snapshotNames...), s)))
+	name, named := oneOf(w, snapshotNames...), w.anySnapshot()
+	if named != nil {
+		w.try(w.setName(w.newNaming(name, named)))
 	}
 	old.everybody = true
 	w.sites = []*site{old}
-	w.once(w.pauseCollector(c.id))
-	for _, r := range w.oracle.refs[known:] {
-		w.once(w.end(r))
+	if r := pickRecent(w, w.oracle.refs[known:]); r != nil && w.chance(0.8) {
+		w.once(w.end(oneOf(w, r, cmp.Or(named, r))))
 	}
+	w.once(w.pauseCollector(c.id))
 	old.everybody, c.idle = false, false
-	w.try(w.getName(oneOf(w, snapshotNames...)))
+	w.try(w.getName(name))
 	if w.oracle.pauses[c.id].since != 0 {
 		w.breach("acknowledged decision lost: %s has confirmed a pause", c.name)
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // Trash schedules are ordinary ones in which a few named snapshots are also deleted, undeleted and purged, by requests
-// that arrive late and often (I17). The oracle does not know these snapshots, only that something keeps their layers.
+// that arrive late and often (I17), sometimes across a recovery.
+// The oracle does not know these snapshots, only that something keeps their layers.
 var Trash = Family{script: (*world).trash}
 
 const (
@@ -37,6 +38,11 @@ func (w *world) trash() {
 	w.chooseEngine(0.7)
 	w.mix.Weights["clock"] = 0 // The store's clock, which makes up for a slow node, is not simulated.
 	w.mix.Actions /= 3
+	losesDisks := w.chance(0.3)
+	if losesDisks {
+		w.ownershipChecker = newOwnershipChecker(w)
+		w.mix.Joins = false
+	}
 	w.bootstrap()
 	var all []*recycled
 	for i := range 1 + w.rand.IntN(3) {
@@ -54,8 +60,16 @@ func (w *world) trash() {
 			w.client(w.upTo(w.mix.Span), func() { w.recycle(s) })
 		}
 	}
+	if losesDisks {
+		w.client(w.upTo(w.mix.Span), w.destroySomeDisks)
+	}
 	w.work()
 	w.endFaults()
+	if losesDisks {
+		w.onEachShard(w.resumeCollector)
+		w.keepOneCluster()
+		w.fenceUnknownHolds()
+	}
 	for _, s := range all {
 		w.eventually(func() string { return w.checkNameOf(s) })
 	}
@@ -86,6 +100,9 @@ func (w *world) newRecycled(name string) *recycled {
 	}})
 	if s.id == "" {
 		return nil
+	}
+	if w.ownershipChecker != nil {
+		w.ownershipChecker.endAsked[s.id] = true // sawStage checks that.
 	}
 	w.updateGuard(s)
 	w.untilAnswered(w.end(added.made))
