@@ -27,6 +27,9 @@ type ownershipChecker struct {
 	landed   [maxBuckets][maxShards][]landing
 	byRecord map[string]*commit       // what named has found
 	owners   [maxShards]*shardHistory // the last to have written each head, other than by a claim
+
+	// After a salvage, the operator gives up every object that is unaccounted for, and then resumes deletion.
+	salvaged, awaitsResume bool
 }
 
 // A commit is a vertex in the tree that all of a shard's histories form.
@@ -373,7 +376,10 @@ func (r *ownershipChecker) recordLanded(n *node, bucket int, isFirst bool, value
 func (r *ownershipChecker) deleteSent(c *shardHistory, id ids.Layer) {
 	w := r.w
 	history := c.ledger.commit
-	if !history.issuedLayer(id) && !r.wasLostUnshipped(id) {
+	if r.awaitsResume {
+		w.breach("deleted before the resume: %s was salvaged, and sent a DELETE for %v", c.name, id)
+	}
+	if isOwn := history.issuedLayer(id) || r.wasLostUnshipped(id); !isOwn && !r.salvaged {
 		w.breach("deleted without acceptance: %s never issued %v, and sent a DELETE for it", c.name, id)
 	}
 	for bucket := range w.bucket.count {

@@ -33,7 +33,10 @@ func (w *world) withCopies(script func()) {
 	w.endFaults()
 	w.eventually(w.unawareLoser)
 	if w.reached[recordDeleted] != 0 {
-		return // Only a salvage mends that.
+		w.salvage()
+		w.bucket.lied = false
+		w.empty()
+		return
 	}
 	w.keepOneCluster()
 	w.bucket.lied = false

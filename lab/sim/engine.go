@@ -237,3 +237,15 @@ func stateIn(v *schema.View, id ids.Layer) schema.LayerState {
 	}
 	return schema.Deleted
 }
+
+func keysOf(v *schema.View, table byte) []schema.Key {
+	return v.Keys(schema.Table(table), schema.Table(table).End(), maxSteps)
+}
+
+func allHolds(v *schema.View) (holds []schema.Hold) {
+	for _, key := range keysOf(v, schema.TableHold) {
+		hold, _ := holdIn(v, ids.Hold{Shard: v.Shard, Holder: key.HolderAt(1), Serial: key.LastSerial()})
+		holds = append(holds, hold)
+	}
+	return holds
+}

@@ -47,6 +47,7 @@ func (w *world) note(m *moment) {
 type holder struct {
 	name, host string
 	fenceAsked bool
+	retired    bool   // a salvage has voided its ID
 	fenced     moment // when FenceHost replied
 	born       moment
 	ticket     []byte

@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
-
-	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A path is a rare situation that the schedules are meant to reach. The tests count them, so that a
@@ -97,6 +94,16 @@ const (
 	deposedAlive       path = "a history was deposed while it ran"
 	grantedByDeposed   path = "a ticket holder acted on the grant of a deposed history"
 	oldGroupRejected   path = "a ticket holder rejected an earlier group's grant"
+
+	shardGivenUp  path = "a salvage gave up a whole shard"
+	chainLost     path = "a salvage lost a layer above another shard's reference"
+	sealLost      path = "a salvage lost a seal above another shard's reference"
+	objectLost    path = "a salvage brought back a reference whose object was deleted"
+	fenceLost     path = "a salvage chose rows that lacked a fence"
+	nameDangled   path = "a salvage found a name dangling"
+	returnedWhole path = "a salvage brought back a whole reference"
+	linkSalvaged  path = "a salvage kept a chain that crosses shards"
+	lossAccepted  path = "an operator accepted a loss"
 )
 
 // Paths counts the schedules that reached each rare path.
@@ -159,9 +166,7 @@ func (n nicknames) shorten(line string) string {
 // logHolds adds the holds that still have rows to the trace, which explains most leaks.
 func (w *world) logHolds() {
 	for _, c := range w.shards {
-		view := c.ledger.view(c.id)
-		for _, key := range view.Keys(schema.Table(schema.TableHold), schema.Table(schema.TableHold).End(), maxSteps) {
-			hold, _ := holdIn(view, ids.Hold{Shard: c.id, Holder: key.HolderAt(1), Serial: key.LastSerial()})
+		for _, hold := range allHolds(c.ledger.view(c.id)) {
 			w.logf("%v, under %v, still holds %v", hold.ID, hold.Token, hold.Layer)
 		}
 	}

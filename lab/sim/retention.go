@@ -55,7 +55,7 @@ func (w *world) retention() {
 }
 
 func (c *retentionChecker) token() string {
-	return ids.TokenAt(startTime.Add(c.w.now).UnixMilli(), clientShard, c.w.rand.Uint64()>>2).String()
+	return c.w.newToken().String()
 }
 
 func (c *retentionChecker) setRule() {

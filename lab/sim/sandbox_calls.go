@@ -18,7 +18,7 @@ type tokenCall struct {
 // underToken makes a call whose token may have only one outcome. The function serve describes a success,
 // and is given the moment at which the first copy arrived, since the decision may be any copy's.
 func (w *world) underToken(to ids.Shard, token *string, what string, serve func(n *node, arrived moment) (outcome string, err error)) clientCall {
-	*token = ids.TokenAt(startTime.Add(w.now).UnixMilli(), clientShard, w.rand.Uint64()>>2).String()
+	*token = w.newToken().String()
 	call := &tokenCall{}
 	call.clientCall = clientCall{to, saying("%s, under %s", what, *token), func(n *node, _ moment) error {
 		w.note(&call.arrived)

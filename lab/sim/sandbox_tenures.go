@@ -28,7 +28,7 @@ func (w *world) newTenure(h *holder, seen *api.Sandbox) *tenure {
 	c := w.sandboxChecker
 	t := &tenure{
 		opening: opening{box: c.box(seen.Id), holder: h, takeOver: oneOf(w, 0, seen.Generation), provisional: true},
-		w:       w, token: ids.TokenAt(startTime.Add(w.now).UnixMilli(), clientShard, w.rand.Uint64()>>2).String(),
+		w:       w, token: w.newToken().String(),
 	}
 	t.box.mayEnd[t.takeOver] = true
 	c.tenures = append(c.tenures, t)

@@ -13,7 +13,7 @@
 // the faults end, and all garbage must be deleted. Last, most schedules end every reference, and
 // nothing at all may be left (heal.go). Other families of schedules add cold starts (gate.go, restarts.go, waits.go),
 // the loss of what was not shipped (early.go), old disks and copies of the cluster (rollbacks.go, copies.go),
-// recoveries from the bucket (recoveries.go) and upgrades (upgrades.go).
+// recoveries from the bucket (recoveries.go), salvages (salvages.go) and upgrades (upgrades.go).
 //
 // These checkers watch a schedule:
 //
@@ -22,6 +22,7 @@
 //   - The ownership checker (check_ownership.go) requires proof for each deletion, in every
 //     schedule in which shards start cold or have more than one history.
 //   - The log checker (check_log.go) requires that the bucket alone gives each shard's rows.
+//   - The salvage checker (check_salvage.go) starts a new oracle with all that a salvage must keep.
 package sim
 
 import (
@@ -103,6 +104,10 @@ var (
 	ShippingCopies = Family{(*world).shippingCopies, []path{segmentReplayed, logObjectLandedLate, logTrimmed}}
 	// TrimmingCopies are ShippingCopies whose logs are trimmed while the faults last, and not mostly afterwards.
 	TrimmingCopies = Family{(*world).trimmingCopies, []path{segmentReplayed, logObjectLandedLate, logTrimmed, logTrimmedLate}}
+	// Salvages take each shard back to a time of its own, and make them agree with the product's code.
+	Salvages = Family{(*world).salvages, []path{
+		shardGivenUp, chainLost, sealLost, objectLost, fenceLost, nameDangled, returnedWhole, linkSalvaged, lossAccepted,
+	}}
 	// Upgrades migrate shards that have no log yet, and lose disks meanwhile.
 	Upgrades = Family{(*world).upgrades, []path{shippedWithoutBase, loadedFromBucket, oldDisksRegrouped}}
 )
@@ -157,8 +162,9 @@ type world struct {
 	onDatabase bool
 	noTickets  bool
 
-	template  *layer   // the popular parent, if there is one
-	linkHolds []string // the IDs of links' holds, seen in calls between shards
+	template     *layer       // the popular parent, if there is one
+	linkReleases []clientCall // all that shards have sent, so that they can arrive again after a salvage
+	linkHolds    []string     // the IDs of links' holds, seen in calls between shards
 
 	busy       int           // clients, and their requests, that have not finished
 	lastDue    time.Duration // when the longest delay so far ends

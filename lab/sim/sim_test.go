@@ -49,6 +49,7 @@ func TestASecondHistoryOfAReplicatedShardLosesOnlyEarlyGrants(t *testing.T) {
 
 func TestRecoveries(t *testing.T)        { try(t, Recoveries) }
 func TestAnOldClusterWakes(t *testing.T) { try(t, Wakings) }
+func TestSalvages(t *testing.T)          { tryFewer(t, Salvages, 2) }
 func TestUpgrades(t *testing.T)          { tryFewer(t, Upgrades, 8) }
 
 func try(t *testing.T, f Family) { tryFewer(t, f, 1) }

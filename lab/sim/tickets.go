@@ -30,9 +30,9 @@ func (h *holder) learnGroups(progress []*api.Progress) (isOutdated bool) {
 // keepTicket takes a ticket for a holder, and answers the roll calls until the holder is fenced.
 func (w *world) keepTicket(h *holder) {
 	var token ids.Token
-	for reason := api.TokenExpired; h.ticket == nil && h.fenced == 0; {
+	for reason := api.TokenExpired; h.ticket == nil && h.runs(); {
 		if reason == api.TokenExpired {
-			token = ids.TokenAt(startTime.Add(w.now).UnixMilli(), clientShard, w.rand.Uint64()>>2)
+			token = w.newToken()
 		}
 		reason = w.once(w.takeTicket(h, token))
 		if reason != "" {
@@ -42,7 +42,7 @@ func (w *world) keepTicket(h *holder) {
 	if w.ownershipChecker == nil {
 		return // With no cold start there is no roll call.
 	}
-	for answers := uint64(0); h.fenced == 0; {
+	for answers := uint64(0); h.runs(); {
 		w.current.site = nil
 		if len(w.sites) > 0 && w.chance(0.2) {
 			w.current.site = oneOf(w, w.sites...)
@@ -181,3 +181,5 @@ func (p peers) VoidLinks(_ context.Context, req *api.VoidLinksRequest) (*api.Voi
 	p.n.w.reach(gapsVoided)
 	return relay(p, ids.Shard(req.Shard), (*shard.Shard).VoidLinks, req, saying("VoidLinks of shard %d", req.OfShard))
 }
+
+func (h *holder) runs() bool { return h.fenced == 0 && !h.retired }

@@ -62,6 +62,10 @@ func (r *request) String() string {
 // clientShard is the shard number in the clients' tokens. No link's token has it.
 const clientShard = ids.MaxShards - 1
 
+func (w *world) newToken() ids.Token {
+	return ids.TokenAt(startTime.Add(w.now).UnixMilli(), clientShard, w.rand.Uint64()>>2)
+}
+
 func (w *world) newRequest(r request) *request {
 	at := w.now
 	if w.chance(w.faults.WildToken) {

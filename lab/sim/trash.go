@@ -90,7 +90,7 @@ func (w *world) newRecycled(name string) *recycled {
 	s := &recycled{head: added.made.layer, mayEnd: map[uint64]bool{}, guard: &ref{endAsked: true}}
 	w.bucket.put(s.head, true)
 	newToken := func() string {
-		return ids.TokenAt(startTime.Add(w.now).UnixMilli(), clientShard, w.rand.Uint64()>>2).String()
+		return w.newToken().String()
 	}
 	publish := &api.PublishRequest{Token: newToken(), Holder: added.holder.name, Head: s.head.name, Namespace: trashNamespace, Labels: map[string]string{"of": name}}
 	w.untilAnswered(clientCall{s.head.id.Shard, saying("Publish of %s", name), func(n *node, _ moment) error {
