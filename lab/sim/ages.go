@@ -42,7 +42,7 @@ func (w *world) ages() {
 		w.ageChecker.popular = w.anySnapshot()
 	}
 	for range 4 + w.rand.IntN(12) {
-		w.client(w.upTo(w.mix.Span), oneOf(w, w.merge, w.squash, w.publishLate))
+		w.client(w.upTo(w.mix.Span), oneOf(w, w.merge, w.squash, w.publishLate, w.publishLate))
 	}
 	w.work()
 	w.heal()

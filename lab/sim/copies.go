@@ -160,12 +160,13 @@ func (w *world) runCopy() {
 	if w.chance(0.2) {
 		w.turnOff(oneOf(w, originals...))
 	}
-	outage := oneOf(w, 0, 0, w.upTo(w.mix.Span))
+	outage := oneOf(w, 0, 8*w.period()+w.upTo(w.mix.Span))
 	for _, c := range originals {
 		if outage > 0 {
 			w.cutOffFor(c, outage)
-			w.client(w.upTo(outage), w.pinTemplate)
-			w.client(w.upTo(outage), w.keepFork)
+			for range 4 {
+				w.client(outage-w.upTo(maxSlow), w.pinTemplate)
+			}
 		}
 		if stops {
 			w.writeFinalRecord(c)

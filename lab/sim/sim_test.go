@@ -66,7 +66,7 @@ func tryFewer(t *testing.T, f Family, every uint64) {
 		return
 	}
 	// The heap is tiny, and would otherwise be collected all the time.
-	defer debug.SetGCPercent(debug.SetGCPercent(2000))
+	defer debug.SetGCPercent(debug.SetGCPercent(600))
 	total, failed := runSeeds(f, *firstSeed, *firstSeed+count)
 	if len(failed) > 0 {
 		seed := slices.Min(failed)

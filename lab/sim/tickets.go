@@ -110,10 +110,14 @@ func (w *world) unsettledOf(h *holder) (unsettled []*request) {
 	return unsettled
 }
 
-// settleAll reports whether every grant that a holder still uses is now shipped.
+func (h *holder) awaitsEndedGroup(r *request) bool {
+	return slices.ContainsFunc(r.settlement.Progress, func(p *api.Progress) bool { return p.Awaits != 0 && p.Group < h.groups[p.Shard] })
+}
+
+// settleAll reports whether every grant of an ended group that a holder still uses is now shipped.
 func (w *world) settleAll(h *holder) bool {
 	for _, r := range w.unsettledOf(h) {
-		if !r.made.endAsked && w.once(w.settle(r)).Retryable() {
+		if !r.made.endAsked && h.awaitsEndedGroup(r) && w.once(w.settle(r)).Retryable() {
 			return false
 		}
 	}

@@ -137,8 +137,16 @@ func (w *world) spring(author, reader *shardHistory) {
 func (w *world) loseEitherEnd(author, reader *shardHistory) {
 	outlasts := w.chance(w.trap.outlasts)
 	w.reach(trapSprung)
-	w.sleep(w.upTo(oneOf(w, maxHop, 10*maxHop)))
-	for _, c := range oneOf(w, [][]*shardHistory{{author}, {author}, {author}, {reader}, {author, reader}}...) {
+	losers := oneOf(w, [][]*shardHistory{{author}, {author}, {author}, {reader}, {author, reader}}...)
+	if w.chance(0.7) {
+		for _, c := range losers {
+			w.stopShipping(c)
+			w.client(0, w.keepFork)
+			w.client(0, w.keepFork)
+		}
+	}
+	w.sleep(w.upTo(oneOf(w, maxHop, maxSlow, maxSlow)))
+	for _, c := range losers {
 		w.regroup(c, nil)
 	}
 	if outlasts {
@@ -152,7 +160,7 @@ func (w *world) loseEitherEnd(author, reader *shardHistory) {
 // trapFirstLink has the popular parent lose all its references while a link's pin is on its way.
 func (w *world) trapFirstLink() {
 	w.trap = trap{bait{call: "PinForLink"}, 1, func(_, _ *shardHistory) {
-		for end := w.now + maxLate/2; w.template.doomed == 0 && w.now < end; w.sleep(time.Second) {
+		for end := w.now + 4*maxLate; w.template.doomed == 0 && w.now < end; w.sleep(time.Second) {
 			for _, r := range w.oracle.refs {
 				if !r.endAsked {
 					end := w.end(r)
