@@ -139,6 +139,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 
 - [The product, the lab, and the field's words](product-and-lab.md)
 - [The simulation](simulation.md)
+- [Simulating the log in the bucket](simulating-the-log.md)
 - [Testing upgrades](testing-upgrades.md)
 - [A review of the tests that the log and sandboxes replaced](replaced-tests.md)
 - [The promise check up to 1eaaa134](runs-of-the-promise-check.md)
