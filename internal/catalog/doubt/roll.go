@@ -1,7 +1,6 @@
 package doubt
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -127,7 +126,11 @@ func IsUpToDate(v *schema.View, holder uint32, enrolment ids.Token) bool {
 func Answer(tx *catalog.Tx, holder ids.Holder, enrolment ids.Token, answered uint64) (next uint64, _ error) {
 	t, enrolled := ticketOf(&tx.View, holder.Number, enrolment)
 	if !enrolled {
-		return 0, cmp.Or(tx.AdmitHolder(holder), ErrUnknownTicket)
+		if err := tx.AdmitHolder(holder); err != nil {
+			return 0, err
+		}
+		tx.RestsOnItself() // A deposed group lacks the later tickets, and their holders must not drop them.
+		return 0, ErrUnknownTicket
 	}
 	latest := latestCall(&tx.View)
 	if t.Answered < answered && answered <= latest {
