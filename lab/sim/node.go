@@ -198,6 +198,9 @@ func (n *node) start() (err error) {
 	if w.ownershipChecker != nil { // In other schedules these tasks would never find any work.
 		tasks = append(tasks, n.DoubtTasks(w.mix.Sizes.Batch)...)
 	}
+	if w.ownershipChecker != nil && w.ownershipChecker.salvaged {
+		tasks = append(tasks, n.Dropping(w.mix.Sizes.Batch, n.collector.Log))
+	}
 	tasks = append(tasks, n.sandboxTasks()...)
 	for _, c := range n.owner.Tasks() { // grants wait for these
 		w.spawn(n.name, 0, func() { n.repeat(c) })

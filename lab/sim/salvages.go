@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -215,4 +216,12 @@ func (w *world) resumeSalvaged(shard ids.Shard) clientCall {
 		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{Restored: true, AbandonVolumes: true})
 		return err
 	}}
+}
+
+func (p peers) DropDependents(_ context.Context, req *api.DropDependentsRequest) (*api.DropDependentsResponse, error) {
+	return relay(p, ids.Shard(req.Shard), (*shard.Shard).DropDependents, req, saying("DropDependents"))
+}
+
+func (p peers) CountLosses(_ context.Context, req *api.CountLossesRequest) (*api.CountLossesResponse, error) {
+	return relay(p, ids.Shard(req.Shard), (*shard.Shard).CountLosses, req, saying("CountLosses"))
 }
