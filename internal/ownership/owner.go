@@ -56,6 +56,7 @@ const (
 type Store interface {
 	Generation() int
 	Buckets() int
+	Founded(ctx context.Context, shard ids.Shard) (bool, error)
 	ReadRecords(ctx context.Context, shard ids.Shard) ([]store.Record, error)
 	WriteRecords(ctx context.Context, shard ids.Shard, read []store.Record, data []byte) (written []store.Record, err error)
 	WriteHead(ctx context.Context, shard ids.Shard, read []store.Record, data []byte) (written []store.Record, err error)
@@ -307,6 +308,9 @@ func (o *Owner) readRecords(ctx context.Context) ([]store.Record, recovery.Readi
 func (o *Owner) replaceRecords(ctx context.Context) (recovery.RecordWrite, error) {
 	read, reading, err := o.readRecords(ctx)
 	if err != nil {
+		return recovery.RecordWrite{}, err
+	}
+	if err := o.refuseSecondFounding(ctx, read); err != nil {
 		return recovery.RecordWrite{}, err
 	}
 	write, err := decide(ctx, o, func(tx *catalog.Tx) (recovery.RecordWrite, error) { return recovery.JudgeRecords(tx, reading) })

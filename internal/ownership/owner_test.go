@@ -190,3 +190,5 @@ func TestARecordThatWitnessesHaveDeniedIsNotPutToThemAgain(t *testing.T) {
 		}
 	})
 }
+
+func (*testShard) Founded(context.Context, ids.Shard) (bool, error) { return false, nil }

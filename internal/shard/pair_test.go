@@ -313,3 +313,5 @@ func (p *pair) collect() int {
 	p.do(0, func(tx *catalog.Tx) { tx.Condemn(proposals) })
 	return len(view.Doomed(p.record(0), schema.From(0), 1000).Doomed)
 }
+
+func (*bucket) Founded(context.Context, ids.Shard) (bool, error) { return false, nil }

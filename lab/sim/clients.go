@@ -148,7 +148,12 @@ func (w *world) client(after time.Duration, run func()) {
 // join adds a shard, often in a race with a fence.
 func (w *world) join() {
 	w.addShard()
-	if w.chance(0.7) {
+	if w.trap.left == 0 && w.chance(0.4) {
+		w.trap = trap{bait{call: "JoinShard", answer: 0.8}, 1, func(_, _ *shardHistory) {
+			w.client(0, w.fenceOne)
+			w.sleep(maxSlow / 2)
+		}}
+	} else if w.chance(0.7) {
 		// The shard joins once it has written its ownership record.
 		newest := w.shards[len(w.shards)-1].id
 		for end := w.now + maxSlow; w.bucket.records[newest][0].Data == nil && w.now < end; {

@@ -132,6 +132,7 @@ func (w *world) resolveOpenCalls() {
 	}
 	w.retryUntilAnswered(unresolved...)
 	w.eventually(w.garbage)
+	w.checkFences()
 	w.onEachShard(w.check)
 	w.onEachShard(w.listSnapshots)
 }
@@ -151,6 +152,20 @@ func (w *world) fenceUnlessRecorded(h *holder) clientCall {
 		}
 		return fence.serve(n, asked)
 	}}
+}
+
+// checkFences requires that each shard which has joined refuses every holder whose fence was acknowledged.
+func (w *world) checkFences() {
+	for _, c := range w.shards {
+		fenced := c.ledger.view(c.id).Fenced(0, maxSteps)
+		for _, h := range w.oracle.holders {
+			id, _ := ids.ParseHolder(h.name)
+			mustRefuse := h.fenced != 0 && c.state().Ready
+			if mustRefuse && !slices.Contains(fenced, id.Number) {
+				w.breach("fence lost: shard %d does not refuse %s", c.id, h.name)
+			}
+		}
+	}
 }
 
 // garbage describes an object that should have been deleted by now, or returns "". A layer whose

@@ -35,6 +35,13 @@ func (b *bucket) Buckets() int { return b.count }
 // NoteMissing does nothing, because no simulated node has other buckets than the rest.
 func (b *bucket) NoteMissing(ids.Shard, bool) {}
 
+func (b *bucket) Founded(_ context.Context, shard ids.Shard) (bool, error) {
+	if b.fails() {
+		return false, errStore
+	}
+	return b.served[shard], nil
+}
+
 // ClaimSerials may claim a block even when it returns an error.
 func (b *bucket) ClaimSerials(_ context.Context, shard ids.Shard, lowest uint64) (uint64, error) {
 	b.w.sleep(b.w.delay())

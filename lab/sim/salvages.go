@@ -140,6 +140,7 @@ func (w *world) mendAndWrite(found []*salvagedRows) {
 		_ = c.ledger.apply(c.ledger.guard, &rows.writes)
 		w.shards[id] = c
 		w.ownershipChecker.owners[id] = c
+		w.ownershipChecker.byRecord[records[id].String()] = c.ledger.commit // All shards share this epoch.
 		w.logOf(c.id).beginAnew(c.ledger.version, records[id])
 	}
 }
