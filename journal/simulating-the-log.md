@@ -52,3 +52,5 @@ each as a copy of its function behind a switch. `make mutants` could do the same
 `relink`, `restamp` and `refence` checked the rounds after a forced start. They are in [lab/alternatives/rounds](../lab/alternatives/rounds/), and run only with `-tags alternatives`.
 `ownership` had takeovers, denials of links and lists of deletions until a0af3bdb. It now has a salvage, and no longer excuses a DELETE that was allowed before one.
 `group` shows that skipping 1,024 groups is not enough by itself: two recoveries from the same head skip to the same number.
+
+Two planted bugs can no longer do harm, and are gone. `serialsUnclaimed` is refused by the reservation of the block, and `holdersOfAFounder` needed a takeover by a copy from before the founding.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -243,4 +244,30 @@ func TestGapsAreSentOnlyOnceTheDoubtHasEnded(t *testing.T) {
 			t.Errorf("the doubt has ended, and the gaps are %v", gaps)
 		}
 	})
+}
+
+// A recovery and a salvage count the shards by their heads, so none may join without one.
+func TestANewShardJoinsOnlyOnceItHasARecord(t *testing.T) {
+	ctx := t.Context()
+	first := newEarlyShard(t)
+	loop := arbiter.NewLoop(must(arbiter.Begin(ctx, memory.New(), arbiter.Settings{Shard: 1, Clock: &stopped{}, TokenWindow: time.Hour})))
+	go loop.Run(ctx)
+	errBucket := errors.New("the bucket is down")
+	second := &Shard{ID: 1, Arbiter: loop, Peers: joinedTo{first: first.Shard}, Announce: func(context.Context) error { return errBucket }}
+	if err := second.Start(ctx, 1); !errors.Is(err, errBucket) {
+		t.Errorf("the shard has joined with no record: %v", err)
+	}
+}
+
+type joinedTo struct {
+	api.PeerServiceClient
+	first *Shard
+}
+
+func (p joinedTo) CountShards(ctx context.Context, req *api.CountShardsRequest) (*api.CountShardsResponse, error) {
+	return p.first.CountShards(ctx, req)
+}
+
+func (p joinedTo) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.JoinShardResponse, error) {
+	return p.first.JoinShard(ctx, req)
 }

@@ -120,7 +120,7 @@ func (c *ageChecker) published(r *request, s *api.Snapshot) {
 	w := c.w
 	if first := c.told[r.made]; first != nil {
 		if !s.Deleted && (s.CreatedUnixMs != first.CreatedUnixMs || s.BeganUnixMs != first.BeganUnixMs) {
-			w.failf("wrong age: %s was %v, and is now %v", s.Id, first, s)
+			w.breach("wrong age: %s was %v, and is now %v", s.Id, first, s)
 		}
 		return
 	}
@@ -131,20 +131,20 @@ func (c *ageChecker) published(r *request, s *api.Snapshot) {
 	if original := c.told[r.copyOf]; original != nil {
 		w.reachIf(shardOf(original.Id) != shardOf(s.Id), copiedAcrossShards)
 		if s.CreatedUnixMs != original.CreatedUnixMs || s.BeganUnixMs != original.BeganUnixMs {
-			w.failf("wrong age: %v is a copy of %v", s, original)
+			w.breach("wrong age: %v is a copy of %v", s, original)
 		}
 	}
 	if earlier := c.told[r.follows]; earlier != nil && !c.unanswered[earlier.Id] {
 		w.reachIf(shardOf(earlier.Id) != shardOf(s.Id), followedAcrossShards)
 		if s.CreatedUnixMs <= earlier.CreatedUnixMs {
-			w.failf("wrong age: %v follows %v", s, earlier)
+			w.breach("wrong age: %v follows %v", s, earlier)
 		}
 	}
 	// Under a rule, a snapshot displaces all that were published before its writer began.
 	if writer, found := c.basedOn[r]; found && !writer.hold.endAsked && !w.oracle.sawFuture {
 		w.reachIf(writer.hold.layer.id.Shard != shardOf(s.Id) && s.BeganUnixMs > policy.LongAgo, datedByForeignHold)
 		if s.BeganUnixMs > writer.began.UnixMilli() {
-			w.failf("a late publish displaces newer snapshots: the writer of %v has held its parent since %d", s, writer.began.UnixMilli())
+			w.breach("a late publish displaces newer snapshots: the writer of %v has held its parent since %d", s, writer.began.UnixMilli())
 		}
 	}
 }

@@ -47,7 +47,7 @@ func (w *world) try(e clientCall) bool {
 // returns whether it succeeded.
 func (w *world) expect(call string, err error) bool {
 	if err != nil && !reasonOf(err).Retryable() {
-		w.failf("wrongful refusal: %s got %v", call, err)
+		w.breach("wrongful refusal: %s got %v", call, err)
 	}
 	return err == nil
 }
@@ -65,7 +65,7 @@ func (w *world) register(h *holder) clientCall {
 			w.note(&h.born)
 			w.offerTicket(h)
 		case h.name != reply.Holder:
-			w.failf("executed twice: %s was registered as %s, and then as %s", h.host, h.name, reply.Holder)
+			w.breach("executed twice: %s was registered as %s, and then as %s", h.host, h.name, reply.Holder)
 		}
 		return err
 	}}
@@ -191,7 +191,7 @@ func (w *world) check(shard ids.Shard) clientCall {
 	return clientCall{shard, saying("Check"), func(n *node, _ moment) error {
 		report, err := n.collector.Check(context.Background())
 		if report.GetProblemCount() > 0 && !w.bucket.lied {
-			w.failf("alarm raised: Check found %q", report.Problems)
+			w.breach("alarm raised: Check found %q", report.Problems)
 		}
 		return err
 	}}

@@ -116,10 +116,10 @@ func (l *shardLog) checkRows(head bucketlog.Head, loaded version) {
 		}
 		_, absent := view.Snapshot(id)
 		if absent != nil && !r.endAsked {
-			w.failf("acknowledged decision lost: the log under %s lacks the publish of %s", head.Record, r.name)
+			w.breach("acknowledged decision lost: the log under %s lacks the publish of %s", head.Record, r.name)
 		}
 		if absent == nil && r.ended != 0 {
-			w.failf("acknowledged decision lost: the log under %s lacks the deletion of %s", head.Record, r.name)
+			w.breach("acknowledged decision lost: the log under %s lacks the deletion of %s", head.Record, r.name)
 		}
 	}
 }

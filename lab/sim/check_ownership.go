@@ -30,6 +30,7 @@ type ownershipChecker struct {
 
 	// After a salvage, the operator gives up every object that is unaccounted for, and then resumes deletion.
 	salvaged, awaitsResume bool
+	givenUp                map[string]bool // objects and references
 }
 
 // A commit is a vertex in the tree that all of a shard's histories form.
@@ -57,7 +58,8 @@ type landing struct {
 func newOwnershipChecker(w *world) *ownershipChecker {
 	return &ownershipChecker{
 		w: w, issued: map[string]bool{}, hosts: map[uint32]string{}, parents: map[ids.Layer]ids.Layer{},
-		tokens: map[ids.Hold]ids.Token{}, grants: map[ids.Hold][]*commit{}, byRecord: map[string]*commit{},
+		tokens: map[ids.Hold]ids.Token{}, grants: map[ids.Hold][]*commit{}, givenUp: map[string]bool{},
+		byRecord: map[string]*commit{},
 		endAsked: map[string]bool{}, linkPins: map[ids.Token][]*commit{}, prepared: map[string][]preparation{},
 	}
 }
@@ -208,6 +210,8 @@ func (r *ownershipChecker) holdWritten(c *shardHistory, was, is *schema.View, id
 	old, stood := holdIn(was, id)
 	hold, stands := holdIn(is, id)
 	switch {
+	case !stood && !stands: // It was granted or restored, and released, in this one commit.
+		r.grants[id] = append(r.grants[id], c.ledger.commit)
 	case stood == stands:
 	case stands && r.tokens[id] == hold.Token: // A receipt has restored it.
 		r.grants[id] = append(r.grants[id], c.ledger.commit)
@@ -379,7 +383,7 @@ func (r *ownershipChecker) deleteSent(c *shardHistory, id ids.Layer) {
 	if r.awaitsResume {
 		w.breach("deleted before the resume: %s was salvaged, and sent a DELETE for %v", c.name, id)
 	}
-	if isOwn := history.issuedLayer(id) || r.wasLostUnshipped(id); !isOwn && !r.salvaged {
+	if isOwn := history.issuedLayer(id) || r.wasLostUnshipped(id); !isOwn && !r.givenUp[id.String()] {
 		w.breach("deleted without acceptance: %s never issued %v, and sent a DELETE for it", c.name, id)
 	}
 	for bucket := range w.bucket.count {

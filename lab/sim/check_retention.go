@@ -88,7 +88,7 @@ func (c *retentionChecker) deletionSent(id string, successors []string) {
 		return !slices.ContainsFunc(successors, func(id string) bool { return c.byID[id].files == f })
 	})
 	if len(named) < c.keepLast {
-		c.w.failf("a rule loses a write: %s goes in favour of %v, of which %d supersede it, and not %d", id, successors, len(named), c.keepLast)
+		c.w.breach("a rule loses a write: %s goes in favour of %v, of which %d supersede it, and not %d", id, successors, len(named), c.keepLast)
 	}
 	c.w.oracle.endAsked(doomed.ref)
 }
@@ -122,7 +122,7 @@ func (c *retentionChecker) problemAtTheEnd() string {
 			}
 		}
 		if !live[s.files] && superseding < c.keepLast {
-			c.w.failf("a rule loses a write: %s is gone, and only %d that supersede it are left", s.ref.name, superseding)
+			c.w.breach("a rule loses a write: %s is gone, and only %d that supersede it are left", s.ref.name, superseding)
 		}
 		if live[s.files] && descendants >= c.keepLast && !c.mayLackMarks {
 			return fmt.Sprintf("leak: %s is kept beside %d descendants", s.ref.name, descendants)

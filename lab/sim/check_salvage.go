@@ -69,6 +69,7 @@ func (c *salvageChecker) noteReference(name string, head ids.Layer, h *holder) {
 		w.reachIf(hadEnded, returnedWhole)
 	} else {
 		c.broken = append(c.broken, name)
+		w.ownershipChecker.endAsked[name] = w.ownershipChecker.givenUp[name] // These rows may be in the middle of dropping it.
 	}
 }
 
@@ -171,6 +172,7 @@ func (c *salvageChecker) acceptAndResume() {
 	w := c.w
 	for _, name := range c.broken {
 		w.ownershipChecker.endAsked[name] = true
+		w.ownershipChecker.givenUp[name] = true
 	}
 	w.eventually(func() string {
 		if hadFindings := w.acceptAll(); hadFindings {

@@ -129,7 +129,7 @@ func (c *sandboxChecker) deletionAsked(box *boxHistory) {
 
 func (c *sandboxChecker) notBehind(box *boxHistory, sequence uint64, asked moment) {
 	if confirmed := box.acknowledged(asked); sequence < confirmed {
-		c.w.failf("back in time: %s was taken to be at sequence %d, after %d had been confirmed", box.id, sequence, confirmed)
+		c.w.breach("back in time: %s was taken to be at sequence %d, after %d had been confirmed", box.id, sequence, confirmed)
 	}
 }
 
@@ -137,7 +137,7 @@ func (c *sandboxChecker) notBehind(box *boxHistory, sequence uint64, asked momen
 func (c *sandboxChecker) resolved(name, id string, asked moment) {
 	for _, other := range c.boxes {
 		if other.name == name && other.id != id && other.shownLive.before(asked) && !other.mayBeDeleted {
-			c.w.failf("name lost: %s leads to %q, and nobody has deleted %s", name, id, other.id)
+			c.w.breach("name lost: %s leads to %q, and nobody has deleted %s", name, id, other.id)
 		}
 	}
 }
@@ -157,7 +157,7 @@ func (c *sandboxChecker) shown(told *api.Sandbox, asked moment) {
 	c.w.note(&box.shownLive)
 	for _, o := range box.openings {
 		if o.done.before(asked) && o.mustHavePlace() && told.Writer != o.holder.name {
-			c.w.failf("writer deposed: %s has the writer %q, and nobody has ended generation %d", box.id, told.Writer, o.generation)
+			c.w.breach("writer deposed: %s has the writer %q, and nobody has ended generation %d", box.id, told.Writer, o.generation)
 		}
 	}
 }
@@ -190,7 +190,7 @@ func (c *sandboxChecker) forkedFrom(original *boxHistory, forked *boxCheckpoint,
 			return
 		}
 	}
-	c.w.failf("back in time: a fork of %s starts from %s, after sequence %d had been confirmed", original.id, forked.layer.name, confirmed)
+	c.w.breach("back in time: a fork of %s starts from %s, after sequence %d had been confirmed", original.id, forked.layer.name, confirmed)
 }
 
 // opened checks the reply to an open. Its first copy arrived at one moment, and this copy at the other.
@@ -211,7 +211,7 @@ func (c *sandboxChecker) opened(o *opening, reply *api.PinResponse, arrived, ask
 	c.notBehind(o.box, o.sequence, arrived)
 	for _, other := range o.box.openings {
 		if other.done.before(arrived) && other.generation >= o.generation {
-			c.w.failf("generation repeated: %s got %d after %d", o.box.id, o.generation, other.generation)
+			c.w.breach("generation repeated: %s got %d after %d", o.box.id, o.generation, other.generation)
 		}
 	}
 	c.checkHistory(o.box)
@@ -221,16 +221,16 @@ func (c *sandboxChecker) opened(o *opening, reply *api.PinResponse, arrived, ask
 func (c *sandboxChecker) checkHistory(box *boxHistory) {
 	for _, o := range box.openings {
 		if want := box.layerAt(o.sequence); want != nil && want != o.hold.layer {
-			c.w.failf("wrong head: %s was opened at %s, and its sequence %d is %s", box.id, o.hold.layer.name, o.sequence, want.name)
+			c.w.breach("wrong head: %s was opened at %s, and its sequence %d is %s", box.id, o.hold.layer.name, o.sequence, want.name)
 		}
 		for _, earlier := range box.openings {
 			if earlier.generation < o.generation && earlier.mustHavePlace() {
-				c.w.failf("writer deposed: %s was opened as %d, and nobody has ended generation %d", box.id, o.generation, earlier.generation)
+				c.w.breach("writer deposed: %s was opened as %d, and nobody has ended generation %d", box.id, o.generation, earlier.generation)
 			}
 		}
 		for sequence := o.sequence + 1; sequence <= box.highestAsked; sequence++ {
 			if saved := box.checkpoints[sequence]; saved != nil && saved.generation != 0 && saved.generation < o.generation {
-				c.w.failf("stale writer accepted: generation %d saved %d of %s, after %d had opened it", saved.generation, sequence, box.id, o.generation)
+				c.w.breach("stale writer accepted: generation %d saved %d of %s, after %d had opened it", saved.generation, sequence, box.id, o.generation)
 			}
 		}
 	}
@@ -240,7 +240,7 @@ func (c *sandboxChecker) checkHistory(box *boxHistory) {
 func (c *sandboxChecker) advanced(box *boxHistory, saved *boxCheckpoint) bool {
 	if known := box.checkpoints[saved.sequence]; known != nil {
 		if known.token != saved.token {
-			c.w.failf("lost write: both %s and %s have replaced sequence %d of %s", known.token, saved.token, saved.sequence-1, box.id)
+			c.w.breach("lost write: both %s and %s have replaced sequence %d of %s", known.token, saved.token, saved.sequence-1, box.id)
 		}
 		return false
 	}
@@ -252,14 +252,14 @@ func (c *sandboxChecker) advanced(box *boxHistory, saved *boxCheckpoint) bool {
 
 func (c *sandboxChecker) checkpointed(o *opening, saved *boxCheckpoint, told *api.Snapshot, arrived moment) {
 	if o.ended.before(arrived) {
-		c.w.failf("stale writer accepted: generation %d saved %s after it had ended", o.generation, told.Id)
+		c.w.breach("stale writer accepted: generation %d saved %s after it had ended", o.generation, told.Id)
 	}
 	if !told.Deleted && (told.Sandbox != o.box.id || told.Sequence != saved.sequence) {
-		c.w.failf("lost write: %s was to be checkpoint %d of %s, and is %d of %s", told.Id, saved.sequence, o.box.id, told.Sequence, told.Sandbox)
+		c.w.breach("lost write: %s was to be checkpoint %d of %s, and is %d of %s", told.Id, saved.sequence, o.box.id, told.Sequence, told.Sandbox)
 	}
 	for _, writer := range o.box.openings {
 		if o.generation == 0 && writer.done.before(arrived) && writer.mustHavePlace() {
-			c.w.failf("writer deposed: %s was pushed, and nobody has ended generation %d", told.Id, writer.generation)
+			c.w.breach("writer deposed: %s was pushed, and nobody has ended generation %d", told.Id, writer.generation)
 		}
 	}
 	saved.generation = o.generation
@@ -272,7 +272,7 @@ func (c *sandboxChecker) checkpointed(o *opening, saved *boxCheckpoint, told *ap
 func (c *sandboxChecker) checkpointRefused(o *opening, err error) {
 	lostPlace := reasonOf(err) == api.SandboxTaken || api.UnknownSandbox.In(shard.Explain(err))
 	if lostPlace && o.mustHavePlace() {
-		c.w.failf("writer deposed: nobody has ended generation %d of %s, and its checkpoint got %v", o.generation, o.box.id, err)
+		c.w.breach("writer deposed: nobody has ended generation %d of %s, and its checkpoint got %v", o.generation, o.box.id, err)
 	}
 }
 
@@ -284,7 +284,7 @@ func (c *sandboxChecker) changed(seen *api.Sandbox, arrived moment) {
 		if o.generation <= seen.Generation {
 			c.w.note(&o.ended)
 		} else if o.done.before(arrived) {
-			c.w.failf("writer deposed: a change of %s that expected generation %d came after %d", box.id, seen.Generation, o.generation)
+			c.w.breach("writer deposed: a change of %s that expected generation %d came after %d", box.id, seen.Generation, o.generation)
 		}
 	}
 }

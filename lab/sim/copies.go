@@ -227,6 +227,12 @@ func (w *world) loseRecord() {
 	w.logf("somebody deletes the record of shard %d from bucket %d", shard, bucket)
 	w.bucket.records[shard][bucket] = store.Record{}
 	w.reach(recordDeleted)
+	if first := w.shards[shard].ledger.commit; first != nil && w.chance(0.3) { // Such disks have never had a record.
+		for first.parent != nil {
+			first = first.parent
+		}
+		w.replaceDisksOf(shard, first.version)
+	}
 }
 
 // unawareLoser describes a running history that has lost the ownership record and still grants, or

@@ -182,7 +182,7 @@ func (w *world) garbage() string {
 			return fmt.Sprintf("leak: nothing keeps %s, and it is not deleted", l.name)
 		}
 		if l.guards > 0 && l.sealed != 0 && !w.bucket.intact(l.id) {
-			w.failf("protected bytes missing: %s", l.name)
+			w.breach("protected bytes missing: %s", l.name)
 		}
 	}
 	return ""
@@ -203,7 +203,7 @@ func (w *world) listSnapshots(shard ids.Shard) clientCall {
 		}
 		slices.Sort(want)
 		if err == nil && !slices.Equal(got, want) {
-			w.failf("wrong listing: shard %d has the snapshots %v, and should have %v", shard, got, want)
+			w.breach("wrong listing: shard %d has the snapshots %v, and should have %v", shard, got, want)
 		}
 		return err
 	}}
@@ -277,7 +277,7 @@ func (w *world) countsAreZero(shard ids.Shard) clientCall {
 	return clientCall{shard, saying("GetCollector"), func(n *node, _ moment) error {
 		s, err := n.collector.Status(context.Background())
 		if err == nil && s.Layers|s.Bytes|s.Snapshots|s.Holds|s.Links != 0 {
-			w.failf("wrong counts: empty shard %d reports %v", shard, s)
+			w.breach("wrong counts: empty shard %d reports %v", shard, s)
 		}
 		return err
 	}}

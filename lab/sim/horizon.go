@@ -16,9 +16,9 @@ func (o *oracle) tokenExpired(r *request) {
 	w.reachIf(r.made != nil, expiredAfterGrant)
 	switch {
 	case r.made != nil && !r.made.endAsked:
-		w.failf("one token, two results: %v got token_expired while %s stands", r, r.made.name)
+		w.breach("one token, two results: %v got token_expired while %s stands", r, r.made.name)
 	case o.age(r) < w.mix.Window-clockGrain && !o.misled:
-		w.failf("young token expired: %v is %v old", r, o.age(r))
+		w.breach("young token expired: %v is %v old", r, o.age(r))
 	}
 }
 
@@ -63,5 +63,5 @@ func (w *world) catchUp() {
 			return
 		}
 	}
-	w.failf("horizon stays behind: shard %d trails by %v, and its window is %v", c.id, lag, window)
+	w.breach("horizon stays behind: shard %d trails by %v, and its window is %v", c.id, lag, window)
 }

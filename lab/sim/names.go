@@ -117,7 +117,7 @@ func (o *oracle) tookEffect(s *naming) {
 			continue // It was over by then, even if the network has delayed its BeginChange.
 		}
 		if later.req.Name == s.req.Name && s.begun.before(later.beginArrived) && later.done.before(s.arrived) && s.begun.before(s.arrived) {
-			o.w.failf("late naming: %s has undone %s, which was begun after it", s.req.Token, later.req.Token)
+			o.w.breach("late naming: %s has undone %s, which was begun after it", s.req.Token, later.req.Token)
 		}
 	}
 }
@@ -135,12 +135,12 @@ func (w *world) setName(s *naming) clientCall {
 			w.oracle.stands(w.oracle.refNames[s.req.Snapshot], false, asked)
 		case s.req.Expected == nil || reason != api.NameMoved:
 			if w.expect("SetName", err) && s.req.Expected != nil && *s.req.Expected != reply.Previous {
-				w.failf("wrong swap: %s expected %s, and replaced %q", s.req.Token, *s.req.Expected, reply.Previous)
+				w.breach("wrong swap: %s expected %s, and replaced %q", s.req.Token, *s.req.Expected, reply.Previous)
 			}
 		}
 		outcome := fmt.Sprintf("%s %q", string(reason), reply.GetPrevious())
 		if s.outcome != "" && s.outcome != outcome {
-			w.failf("one token, two results: SetName %s got %s, and then %s", s.req.Token, s.outcome, outcome)
+			w.breach("one token, two results: SetName %s got %s, and then %s", s.req.Token, s.outcome, outcome)
 		}
 		s.outcome = outcome
 		s.refused = err != nil
@@ -169,9 +169,9 @@ func (o *oracle) named(name, to string, asked moment, call *naming) {
 	switch {
 	case to == "" && latest == 0, slices.ContainsFunc(o.namings, explains):
 	case to == "":
-		o.w.failf("name lost: %s points to nothing, and nobody has removed it since it was set", name)
+		o.w.breach("name lost: %s points to nothing, and nobody has removed it since it was set", name)
 	default:
-		o.w.failf("wrong name: %s points to %s, which it was never set to, or has been moved from", name, to)
+		o.w.breach("wrong name: %s points to %s, which it was never set to, or has been moved from", name, to)
 	}
 }
 
@@ -194,7 +194,7 @@ func (w *world) getName(name string) clientCall {
 			w.oracle.named(name, "", asked, nil)
 		} else if w.expect("GetName", err) {
 			if w.oracle.refNames[reply.Snapshot].ended.before(asked) {
-				w.failf("dangling name: %s points to %s, which is deleted", name, reply.Snapshot)
+				w.breach("dangling name: %s points to %s, which is deleted", name, reply.Snapshot)
 			}
 			w.oracle.named(name, reply.Snapshot, asked, nil)
 		}

@@ -202,10 +202,6 @@ func (p peers) PinForLink(_ context.Context, req *api.PinForLinkRequest) (*api.P
 
 func (p peers) ReleaseLink(_ context.Context, req *api.ReleaseLinkRequest) (*api.ReleaseResponse, error) {
 	p.n.w.reach(linkReleased)
-	p.n.w.linkReleases = append(p.n.w.linkReleases, clientCall{shardOf(req.Hold), saying("an old ReleaseLink %s", req.Hold), func(n *node, _ moment) error {
-		_, err := n.ReleaseLink(context.Background(), req)
-		return err
-	}})
 	reply, err := relay(p, shardOf(req.Hold), (*shard.Shard).ReleaseLink, req, saying("ReleaseLink %s", req.Hold))
 	if w := p.n.w; w.chance(w.mix.Faults.LateBetweenShards) { // even after the faults have ended, which is when most links go
 		return nil, errNoReply

@@ -100,7 +100,7 @@ func newOracle(w *world) *oracle {
 func (o *oracle) newLayer(name string, spec *api.LayerSpec, parent *layer) *layer {
 	id, err := ids.ParseLayer(name)
 	if err != nil || o.byID[id] != nil {
-		o.w.failf("reused ID: %q is not a new layer", name)
+		o.w.breach("reused ID: %q is not a new layer", name)
 	}
 	l := &layer{id: id, name: name, spec: spec, parent: parent, depth: 1, born: moment(o.w.step), deleteConfirmed: o.unnamed[id]}
 	if parent != nil {
@@ -114,7 +114,7 @@ func (o *oracle) newLayer(name string, spec *api.LayerSpec, parent *layer) *laye
 
 func (o *oracle) newRef(name string, head *layer, h *holder) *ref {
 	if o.refNames[name] != nil {
-		o.w.failf("reused ID: %s was granted to two tokens", name)
+		o.w.breach("reused ID: %s was granted to two tokens", name)
 	}
 	r := &ref{name: name, layer: head, holder: h, born: moment(o.w.step), endAsked: h != nil && h.fenceAsked}
 	o.refs = append(o.refs, r)
@@ -122,7 +122,7 @@ func (o *oracle) newRef(name string, head *layer, h *holder) *ref {
 	for l := head; l != nil && !r.endAsked; l = l.parent {
 		l.guards++
 		if l.doomed != 0 {
-			o.w.failf("protected layer condemned: %s keeps %s, but %s", name, l.name, l.condemnedHow)
+			o.w.breach("protected layer condemned: %s keeps %s, but %s", name, l.name, l.condemnedHow)
 		}
 	}
 	return r
@@ -149,10 +149,10 @@ func (o *oracle) fenceAsked(h *holder) {
 // to the layer may be in force, now or later (P1, P2, P3).
 func (o *oracle) condemned(l *layer, how string) {
 	if l.guards > 0 {
-		o.w.failf("protected layer condemned: %s is held or published, but %s", l.name, how)
+		o.w.breach("protected layer condemned: %s is held or published, but %s", l.name, how)
 	}
 	if o.pauses[l.id.Shard].since.before(l.dropped) {
-		o.w.failf("collected while paused: %s was protected after the pause began, but %s", l.name, how)
+		o.w.breach("collected while paused: %s was protected after the pause began, but %s", l.name, how)
 	}
 	if l.doomed == 0 {
 		l.condemnedHow = how
@@ -166,7 +166,7 @@ func (o *oracle) sealed(head *layer) {
 	for l := head; l != nil && l.sealed == 0; l = l.parent {
 		o.w.note(&l.sealed)
 		if l.doomed == 0 && !o.w.bucket.intact(l.id) {
-			o.w.failf("protected bytes missing: %s is sealed, and its object is missing or wrong", l.name)
+			o.w.breach("protected bytes missing: %s is sealed, and its object is missing or wrong", l.name)
 		}
 	}
 }
@@ -192,7 +192,7 @@ func (o *oracle) deleteSent(from *shardHistory, id ids.Layer) {
 	o.condemned(l, "a DELETE was sent for it")
 	for _, child := range l.children {
 		if !child.deleteConfirmed && !o.w.early.mayOutlive(child) {
-			o.w.failf("not leaves first: a DELETE was sent for %s before the store confirmed that of its child %s", l.name, child.name)
+			o.w.breach("not leaves first: a DELETE was sent for %s before the store confirmed that of its child %s", l.name, child.name)
 		}
 	}
 }
@@ -212,7 +212,7 @@ func (o *oracle) alarm(shard ids.Shard, why string) {
 		return // the alarm must end by itself once the store answers truthfully again
 	}
 	if l := o.removed; l == nil || l.id.Shard != shard || !strings.Contains(why, l.name) {
-		o.w.failf("alarm raised: shard %d is paused with %q", shard, why)
+		o.w.breach("alarm raised: shard %d is paused with %q", shard, why)
 	}
 	o.alarmed = true
 	o.w.reach(lossNoticed)
@@ -225,7 +225,7 @@ func (o *oracle) described(l *layer, told *api.Layer, asked moment) {
 		parent = l.parent.name
 	}
 	if s := told.Spec; told.Id != l.name || told.Parent != parent || s.Kind != l.spec.Kind || s.Size != l.spec.Size || s.Sha256 != l.spec.Sha256 {
-		o.w.failf("wrong layer: %s, child of %q, was described as %v", l.name, parent, told)
+		o.w.breach("wrong layer: %s, child of %q, was described as %v", l.name, parent, told)
 	}
 	o.inState(l, told.State, asked)
 }
@@ -235,17 +235,17 @@ func (o *oracle) inState(l *layer, state api.LayerState, asked moment) {
 	case state >= api.LayerState_LAYER_STATE_CONDEMNED:
 		o.condemned(l, "a reply called it condemned or deleted")
 	case l.doomed.before(asked):
-		o.w.failf("condemned layer lives again: %s is %v, but earlier %s", l.name, state, l.condemnedHow)
+		o.w.breach("condemned layer lives again: %s is %v, but earlier %s", l.name, state, l.condemnedHow)
 	case state == api.LayerState_LAYER_STATE_SEALED:
 		o.sealed(l)
 	case l.sealed.before(asked):
-		o.w.failf("seal lost: %s is open again", l.name)
+		o.w.breach("seal lost: %s is open again", l.name)
 	}
 }
 
 func (o *oracle) chain(head *layer, told []*api.Layer, asked moment) {
 	if len(told) != head.depth {
-		o.w.failf("wrong chain: %s has %d layers, and the reply has %d", head.name, head.depth, len(told))
+		o.w.breach("wrong chain: %s has %d layers, and the reply has %d", head.name, head.depth, len(told))
 		return
 	}
 	for l := head; l != nil; l = l.parent {
@@ -258,9 +258,9 @@ func (o *oracle) chain(head *layer, told []*api.Layer, asked moment) {
 func (o *oracle) stands(r *ref, stands bool, asked moment) {
 	switch {
 	case stands && r.ended.before(asked):
-		o.w.failf("ended reference lives again: %s", r.name)
+		o.w.breach("ended reference lives again: %s", r.name)
 	case !stands && !r.endAsked:
-		o.w.failf("reference lost: %s is gone, and nobody asked for that", r.name)
+		o.w.breach("reference lost: %s is gone, and nobody asked for that", r.name)
 	case !stands:
 		o.w.note(&r.ended)
 	}

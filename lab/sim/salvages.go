@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"github.com/tidemark/tidemark/internal/catalog/names"
 	"slices"
 
 	"github.com/tidemark/tidemark/api"
@@ -30,6 +31,7 @@ func (w *world) salvages() {
 		w.client(0, w.forkAround)
 		w.client(w.upTo(w.mix.Span/2), w.changeTemplate)
 		w.client(w.upTo(w.mix.Span), oneOf(w, w.purge, w.rename, w.nameAndDrop))
+		w.client(w.mix.Span*3/4, func() { w.nameOnOtherShard() })
 		w.work()
 		w.mix.Joins = false
 		w.salvage()
@@ -54,7 +56,7 @@ func (w *world) salvage() {
 	w.endFaults() // This also waits for the late DELETEs.
 	w.sleep(maxSlow)
 
-	found := w.chooseRows()
+	found, oldLinkHolds := w.chooseRows(), w.linkHolds
 	check := newSalvageChecker(w, found)
 	w.mendAndWrite(found)
 	check.checkRows()
@@ -69,10 +71,22 @@ func (w *world) salvage() {
 		return ""
 	})
 	w.retryUntilAnswered(w.register(&holder{host: fmt.Sprint("newcomer", w.step)}))
-	w.retryUntilAnswered(w.linkReleases...)
+	w.releaseOldLinkHolds(oldLinkHolds)
 	check.checkAnswers()
 	check.acceptAndResume()
 	w.pace = pace
+}
+
+// releaseOldLinkHolds delivers the release of each link's hold, since any link may have died in the commits that are lost.
+func (w *world) releaseOldLinkHolds(holds []string) {
+	var calls []clientCall
+	for _, hold := range slices.Compact(slices.Sorted(slices.Values(holds))) {
+		calls = append(calls, clientCall{shardOf(hold), saying("an old ReleaseLink %s", hold), func(n *node, _ moment) error {
+			_, err := n.ReleaseLink(context.Background(), &api.ReleaseLinkRequest{Hold: hold})
+			return err
+		}})
+	}
+	w.retryUntilAnswered(calls...)
 }
 
 // salvagedRows are the rows that a salvage has chosen for a shard, and changes in place.
@@ -95,17 +109,47 @@ func (r *salvagedRows) Delete(key []byte) {
 func (*salvagedRows) Uncommitted(_, _ []byte) bool { return false }
 
 func (w *world) chooseRows() (found []*salvagedRows) {
+	isDependedOn := w.anyDependence()
 	for _, c := range w.shards {
 		latest := cmp.Or(w.ownershipChecker.owners[c.id], c)
 		chosen := w.olderLog(latest, oneOf(w, 1, 1, 20, 60, 200, maxSteps))
-		if w.chance(0.05) {
+		if isDependedOn != nil {
+			chosen = latest.ledger.version
+			for isDependedOn(chosen.view(c.id)) && chosen.commit.parent != nil {
+				chosen = chosen.commit.parent.version
+			}
+		} else if w.chance(0.07) {
 			chosen = newLedger().version
 			w.reach(shardGivenUp)
 		}
 		w.logf("a salvage takes shard %d from commit %d back to commit %d", c.id, latest.ledger.index, chosen.index)
-		found = append(found, &salvagedRows{version: version{rows: chosen.rows.Copy()}, chosen: chosen, newest: latest.ledger.version})
+		newest := latest.ledger.version
+		if w.chance(0.25) { // Its log is lost, and these rows are from a disk.
+			newest = chosen
+		}
+		found = append(found, &salvagedRows{version: version{rows: chosen.rows.Copy()}, chosen: chosen, newest: newest})
 	}
 	return found
+}
+
+// anyDependence often returns a test for a seal or a snapshot on which another shard may depend. Only that is then undone.
+func (w *world) anyDependence() func(*schema.View) bool {
+	named := names.List(w.ownershipChecker.owners[0].ledger.view(0), ids.Snapshot{}, "", "", maxSteps)
+	named = slices.DeleteFunc(named, func(n schema.Name) bool { return n.Snapshot.Shard == 0 })
+	switch {
+	case len(named) > 0 && w.chance(0.6):
+		lowestIntent := oneOf[uint64](w, 0, 1) // With 1 the snapshot stays, and only forgets that it is named.
+		return func(v *schema.View) bool {
+			s, gone := v.Snapshot(named[0].Snapshot)
+			exists := v.Shard == named[0].Snapshot.Shard && gone == nil
+			return exists && s.Intent >= lowestIntent
+		}
+	case w.template != nil && w.chance(0.25):
+		return func(v *schema.View) bool {
+			return v.Shard == w.template.id.Shard && stateIn(v, w.template.id) == schema.Sealed
+		}
+	}
+	return nil
 }
 
 // mendAndWrite runs the product's agreement of the shards, and leaves each shard's rows as a new log in the bucket.
@@ -147,10 +191,9 @@ func (w *world) mendAndWrite(found []*salvagedRows) {
 
 func (w *world) absentLayers(v *schema.View) version {
 	absent := newLedger().version
-	layers, _ := v.Layers(0, maxSteps)
-	for _, l := range layers {
-		if l.State == schema.Sealed && !w.bucket.intact(l.ID) {
-			absent.rows.Set(string(schema.LayerKey(l.ID.Serial)), nil)
+	for _, key := range keysOf(v, schema.TableLayer) {
+		if id := (ids.Layer{Shard: v.Shard, Serial: key.LastSerial()}); stateIn(v, id) == schema.Sealed && !w.bucket.intact(id) {
+			absent.rows.Set(string(key), nil)
 		}
 	}
 	return absent
@@ -199,6 +242,13 @@ func (w *world) acceptLoss(shard ids.Shard) clientCall {
 		status, err := n.collector.Status(context.Background())
 		if err != nil {
 			return err
+		}
+		for _, key := range keysOf(n.shardHistory.ledger.view(shard), schema.TableUnaccounted) {
+			id := ids.Layer{Shard: shard, Serial: key.LastSerial()}
+			w.ownershipChecker.givenUp[id.String()] = true
+			if n.shardHistory.ledger.commit.issuedLayer(id) {
+				w.breach("needs an operator: %s has issued %v, and cannot account for it", n.name, id)
+			}
 		}
 		for req := (&api.AcceptLossRequest{FoundBefore: status.Losses.GetFoundBefore()}); ; {
 			reply, err := n.collector.AcceptLoss(context.Background(), req)

@@ -29,7 +29,7 @@ func (w *world) underToken(to ids.Shard, token *string, what string, serve func(
 			outcome = string(reason)
 		}
 		if call.outcome != "" && call.outcome != outcome {
-			w.failf("one token, two results: %s got %s, and then %s", call.what(), call.outcome, outcome)
+			w.breach("one token, two results: %s got %s, and then %s", call.what(), call.outcome, outcome)
 		}
 		call.outcome = outcome
 		w.logf("decides %s: %s", *token, outcome)
@@ -184,7 +184,7 @@ func (w *world) removeCheckpoint(box *boxHistory, doomed *boxCheckpoint) clientC
 	return clientCall{shardOf(box.id), saying("the deletion of checkpoint %s", doomed.ref.name), func(n *node, _ moment) error {
 		_, err := n.DeleteSnapshot(context.Background(), &api.DeleteSnapshotRequest{Snapshot: doomed.ref.name})
 		if err == nil && !box.mayBeDeleted && box.highestAsked <= doomed.sequence {
-			w.failf("head deleted: %s was the last checkpoint of %s", doomed.ref.name, box.id)
+			w.breach("head deleted: %s was the last checkpoint of %s", doomed.ref.name, box.id)
 		}
 		return err
 	}}

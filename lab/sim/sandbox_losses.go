@@ -131,7 +131,7 @@ func (w *world) endTenures() {
 	}
 	w.retryUntilAnswered(w.findSandbox(w.sandboxChecker.names[0], func(box *api.Sandbox) {
 		if box.Writer != "" {
-			w.failf("leak: every open is closed, and generation %d still has %s", box.Generation, box.Id)
+			w.breach("leak: every open is closed, and generation %d still has %s", box.Generation, box.Id)
 		}
 	}))
 }

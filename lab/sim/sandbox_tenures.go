@@ -104,7 +104,7 @@ func (t *tenure) begin(reply *api.PinResponse, asked moment) {
 	t.hold = w.sandboxChecker.guard(t.held.Id, w.oracle.byID[head], false)
 	w.oracle.stands(t.hold, !t.held.Released, asked)
 	if box, found := t.shipped(); found && box.Sequence < t.sequence {
-		w.failf("lost write: %s was opened at sequence %d, which the bucket lacks", t.box.id, t.sequence)
+		w.breach("lost write: %s was opened at sequence %d, which the bucket lacks", t.box.id, t.sequence)
 	}
 }
 
@@ -124,7 +124,7 @@ func (t *tenure) confirm() clientCall {
 		next := t.box.checkpoints[t.sequence+1]
 		overtaken := next != nil && next.generation != t.generation && next.done.before(asked)
 		if overtaken && t.w.deposedSource() == 0 {
-			t.w.failf("stale writer accepted: generation %d has its place after a checkpoint of %d", t.generation, next.generation)
+			t.w.breach("stale writer accepted: generation %d has its place after a checkpoint of %d", t.generation, next.generation)
 		}
 		return nil
 	}}

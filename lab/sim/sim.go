@@ -162,9 +162,8 @@ type world struct {
 	onDatabase bool
 	noTickets  bool
 
-	template     *layer       // the popular parent, if there is one
-	linkReleases []clientCall // all that shards have sent, so that they can arrive again after a salvage
-	linkHolds    []string     // the IDs of links' holds, seen in calls between shards
+	template  *layer   // the popular parent, if there is one
+	linkHolds []string // the IDs of links' holds, seen in calls between shards
 
 	busy       int           // clients, and their requests, that have not finished
 	lastDue    time.Duration // when the longest delay so far ends
@@ -226,9 +225,6 @@ func (w *world) chooseEngine(replicated float64) {
 	w.answersEarly = w.replicated
 	w.onDatabase = !w.replicated && w.chance(0.6)
 }
-
-// failf reports a violation that the oracle has found.
-func (w *world) failf(format string, args ...any) { w.breach(format, args...) }
 
 func (w *world) logf(format string, args ...any) {
 	if w.tracing && w.violation == "" {

@@ -151,7 +151,7 @@ func (w *world) settle(r *request) clientCall {
 		case !hold.Released:
 			w.addedAgain(r, added, asked)
 		case !old.endAsked:
-			w.failf("reference lost: %s was not made again", old.name)
+			w.breach("reference lost: %s was not made again", old.name)
 		}
 		return err
 	}}
@@ -160,7 +160,7 @@ func (w *world) settle(r *request) clientCall {
 // addedAgain takes the layers that replace those of a lost grant.
 func (w *world) addedAgain(r *request, reply *api.AddLayersResponse, asked moment) {
 	if !r.lost || r.again != nil && r.again.outcome != reply.Hold.Id {
-		w.failf("executed twice: the receipt of %v made %s", r, reply.Hold.Id)
+		w.breach("executed twice: the receipt of %v made %s", r, reply.Hold.Id)
 	}
 	if r.again != nil {
 		return

@@ -188,11 +188,11 @@ func (r *request) labels() map[string]string {
 func (o *oracle) decided(r *request, outcome string, asked moment) bool {
 	switch {
 	case r.reusesToken:
-		o.w.failf("one token, two requests: %v got %s", r, outcome)
+		o.w.breach("one token, two requests: %v got %s", r, outcome)
 	case r.outcome != "" && outcome != r.outcome:
-		o.w.failf("one token, two results: %v got %s, and then %s", r, r.outcome, outcome)
+		o.w.breach("one token, two results: %v got %s, and then %s", r, r.outcome, outcome)
 	case r.expired.before(asked):
-		o.w.failf("one token, two results: %v got token_expired, and then %s", r, outcome)
+		o.w.breach("one token, two results: %v got token_expired, and then %s", r, outcome)
 	}
 	r.outcome = outcome
 	return o.w.violation == ""
@@ -204,15 +204,15 @@ func (o *oracle) granted(r *request, name string, asked moment) bool {
 	o.w.logf("grants %s to %v", name, r.token)
 	switch {
 	case r.made != nil && name != r.made.name:
-		o.w.failf("executed twice: %v made %s, and then %s", r, r.made.name, name)
+		o.w.breach("executed twice: %v made %s, and then %s", r, r.made.name, name)
 	case r.holder.fenced.before(r.arrived):
-		o.w.failf("grant after FenceHost replied: %v", r)
+		o.w.breach("grant after FenceHost replied: %v", r)
 	case r.layer != nil && r.layer.doomed.before(r.arrived):
-		o.w.failf("condemned layer lives again: %v was granted, but earlier %s", r, r.layer.condemnedHow)
+		o.w.breach("condemned layer lives again: %v was granted, but earlier %s", r, r.layer.condemnedHow)
 	case r.snapshot != nil && r.snapshot.ended.before(r.arrived):
-		o.w.failf("ended reference lives again: %v was granted", r)
+		o.w.breach("ended reference lives again: %v was granted", r)
 	case r.depth() > schema.MaxDepth:
-		o.w.failf("chain too deep: %v was granted", r)
+		o.w.breach("chain too deep: %v was granted", r)
 	}
 	return o.decided(r, name, asked)
 }
@@ -245,7 +245,7 @@ func (o *oracle) pinned(r *request, reply *api.PinResponse, asked moment) {
 
 func (o *oracle) added(r *request, reply *api.AddLayersResponse, asked moment) {
 	if len(reply.Layers) != len(r.specs) || reply.Hold.Layer != reply.Layers[len(r.specs)-1].Id {
-		o.w.failf("wrong layer: %v got %v", r, reply)
+		o.w.breach("wrong layer: %v got %v", r, reply)
 		return
 	}
 	top := r.layer
@@ -295,7 +295,7 @@ func (o *oracle) refused(r *request, reason api.Reason, asked moment) {
 	}
 	consistent := o.decided(r, string(reason), asked)
 	if consistent && !rightly {
-		w.failf("wrongful refusal: %v got %s", r, reason)
+		w.breach("wrongful refusal: %v got %s", r, reason)
 	}
 	if r.snapshot == nil && r.layer != nil && (reason == api.LayerCondemned || reason == api.NotFound) {
 		o.condemned(r.layer, "a request got "+string(reason))

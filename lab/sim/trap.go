@@ -69,14 +69,22 @@ func (w *world) abandonLinks() {
 	}
 }
 
-func (w *world) nameAndDrop() {
-	w.forkAround()
-	// The loss of shard 0 would end both sides of the call.
-	elsewhere := slices.DeleteFunc(slices.Clone(w.oracle.refs), func(r *ref) bool { return r.holder != nil || r.layer.id.Shard == 0 })
-	s := pickRecent(w, elsewhere)
-	name := oneOf(w, snapshotNames...)
+// nameOnOtherShard names a snapshot that is not on shard 0. It returns nil if there is none.
+func (w *world) nameOnOtherShard() (s *ref, name string) {
+	s = pickRecent(w, slices.DeleteFunc(slices.Clone(w.oracle.refs), func(r *ref) bool {
+		isLiveSnapshot := r.holder == nil && !r.endAsked
+		return !isLiveSnapshot || r.layer.id.Shard == 0
+	}))
+	name = oneOf(w, snapshotNames...)
 	if s != nil {
 		w.try(w.setName(w.newNaming(name, s)))
+	}
+	return s, name
+}
+
+func (w *world) nameAndDrop() {
+	w.forkAround()
+	if s, name := w.nameOnOtherShard(); s != nil {
 		if w.trap.call == "ClearSnapshot" {
 			w.try(w.setName(w.newNaming(name, nil)))
 		}

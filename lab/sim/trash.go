@@ -211,7 +211,7 @@ func (w *world) getRecycled(s *recycled) clientCall {
 			stage++
 		}
 		if stage < before || len(reply.Snapshot.Labels) != 1 {
-			w.failf("wrong snapshot: %s had reached stage %d, and is now %v", s.id, before, reply.Snapshot)
+			w.breach("wrong snapshot: %s had reached stage %d, and is now %v", s.id, before, reply.Snapshot)
 		}
 		w.sawStage(s, stage)
 		return nil
@@ -221,7 +221,7 @@ func (w *world) getRecycled(s *recycled) clientCall {
 // sawStage records evidence that a snapshot has reached a stage, or a later one.
 func (w *world) sawStage(s *recycled, stage uint64) {
 	if stage > s.allowed {
-		w.failf("undone by a late request: %s has reached stage %d, and nobody has asked for more than %d", s.id, stage, s.allowed)
+		w.breach("undone by a late request: %s has reached stage %d, and nobody has asked for more than %d", s.id, stage, s.allowed)
 	}
 	s.reached = max(s.reached, stage)
 	w.updateGuard(s)
@@ -229,7 +229,7 @@ func (w *world) sawStage(s *recycled, stage uint64) {
 
 func (w *world) sawGone(s *recycled) {
 	if !s.mayEnd[s.reached/2] {
-		w.failf("emptied early: %s is gone for good", s.id)
+		w.breach("emptied early: %s is gone for good", s.id)
 	}
 	s.reached |= 1
 }
@@ -247,7 +247,7 @@ func (w *world) updateGuard(s *recycled) {
 	for l := s.head; l != nil; l = l.parent {
 		l.guards++
 		if l.doomed != 0 {
-			w.failf("protected layer condemned: %s is back and keeps %s, but %s", s.id, l.name, l.condemnedHow)
+			w.breach("protected layer condemned: %s is back and keeps %s, but %s", s.id, l.name, l.condemnedHow)
 		}
 	}
 }
@@ -267,9 +267,9 @@ func (w *world) checkNameOf(s *recycled) string {
 		switch named := len(reply.GetNames()) > 0; {
 		case err != nil:
 		case named && s.reached%2 == 1:
-			w.failf("dangling name: %s points to %s, which was deleted with it", s.name, s.id)
+			w.breach("dangling name: %s points to %s, which was deleted with it", s.name, s.id)
 		case !named && s.reached == 0:
-			w.failf("name lost: %s is gone, and %s was never deleted", s.name, s.id)
+			w.breach("name lost: %s is gone, and %s was never deleted", s.name, s.id)
 		}
 		return err
 	}})
