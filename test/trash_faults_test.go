@@ -16,6 +16,10 @@ func TestNothingSkipsTheTrashDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
 	u := beginUpgrade(t, buildPrevious(t), config.EngineRaft)
 	snapshots := u.publishOnEveryShard()
+	u.expect(u.sdk.SetTrash(u.within(time.Second), u.namespace(), time.Hour) != nil, "an old leader to confirm a trash")
+	rule := &api.RetentionRule{OlderThanMs: time.Hour.Milliseconds()}
+	u.expect(u.sdk.SetRetention(u.within(time.Second), u.namespace(), rule) != nil, "an old leader to take a rule whose deletions are meant for the trash")
+	u.check(u.sdk.SetRetentionNow(u.ctx, "unused", rule))
 	for _, node := range u.cluster.Nodes() {
 		for _, s := range snapshots {
 			// Each of these may fail, or may fill the trash.
