@@ -12,4 +12,6 @@ During an upgrade, `rm` and `prune` promised 30 minutes in the trash. A leader o
 ## The fix
 
 Whoever sends such a deletion first asks the node for its protocol, and gets `unavailable` from an old one. Nodes relay through the same client, so the check reaches the leader.
-A new rule's deletions and `SetTrash` have it too, though no test covers those two. The answer is not remembered, since a node can be rolled back.
+A new rule's deletions and `SetTrash` have it too. The answer is not remembered, since a node can be rolled back.
+
+The first test of those two showed that an old leader still took a new rule, and would have applied it with no trash. Such a rule is now recorded only once every shard's leader has one.

@@ -12,6 +12,19 @@ func (c *Client) RequireTrash(ctx context.Context) error {
 	return c.requireUpgrade(ctx, "a node has no trash, and would delete for good; finish upgrading the nodes, or delete with --now")
 }
 
+// SetRetention sends a rule whose first deletions are meant for the trash only to a node that has one.
+func (c *Client) SetRetention(ctx context.Context, req *api.SetRetentionRequest) (*api.SetRetentionResponse, error) {
+	if NeedsTrash(req) {
+		if err := c.RequireTrash(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return c.TenantServiceClient.SetRetention(ctx, req)
+}
+
+// NeedsTrash reports whether a request sets a rule whose first deletions go to the trash.
+func NeedsTrash(req *api.SetRetentionRequest) bool { return req.GetRule() != nil && !req.SkipTrash }
+
 func (c *Client) requireUpgrade(ctx context.Context, otherwise string) error {
 	topology, err := c.GetTopology(ctx, &api.GetTopologyRequest{Brief: true})
 	if err == nil && topology.Protocol == 0 {
