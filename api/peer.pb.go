@@ -3235,6 +3235,7 @@ func (*SyncUsageResponse) Descriptor() ([]byte, []int) {
 type ReadRetentionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	HasTrash      bool                   `protobuf:"varint,170,opt,name=has_trash,json=hasTrash,proto3" json:"has_trash,omitempty"` // the caller obeys `to_trash`; otherwise it is told that a new rule is paused
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3274,6 +3275,13 @@ func (x *ReadRetentionRequest) GetNamespace() string {
 		return x.Namespace
 	}
 	return ""
+}
+
+func (x *ReadRetentionRequest) GetHasTrash() bool {
+	if x != nil {
+		return x.HasTrash
+	}
+	return false
 }
 
 type ReadRetentionResponse struct {
@@ -4546,9 +4554,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x0eleast_trash_ms\x18? \x01(\x03R\fleastTrashMs\"(\n" +
 	"\x10SyncUsageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x13\n" +
-	"\x11SyncUsageResponse\"4\n" +
+	"\x11SyncUsageResponse\"R\n" +
 	"\x14ReadRetentionRequest\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"\xea\x01\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1c\n" +
+	"\thas_trash\x18\xaa\x01 \x01(\bR\bhasTrash\"\xea\x01\n" +
 	"\x15ReadRetentionResponse\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12.\n" +
 	"\x04rule\x18\x02 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\x04rule\x12\x18\n" +

@@ -51,9 +51,11 @@ Each round takes the shards in turn, each pass had at least seven pages, and eac
 The rounds are still serial, so their time grows with the number of shards times the store's latency.
 A page's cursor could leave without waiting, but that was rejected: where all answers wait, a rollback of unshipped commits begins no new round, so a page would be skipped.
 
-**A rule can take over a minute while a node cannot reach the store (37). This is open.** In the last run, publishes went on once that node had handed over, after about 17 s.
+**A rule can take over a minute while a node cannot reach the store (37).** In the last run, publishes went on once that node had handed over, after about 17 s.
 The rule then took 20 to 76 s more. The store was also losing a quarter of its replies, and the logs show passes that ended because one of their questions could not be shipped.
 In the first run, the listings that watch the rule hardly returned either.
+A pass needed about ten calls in a row to succeed. It now repeats each for 3 s, and `TestARuleIsAppliedAlthoughEveryOtherCallFails` fails without that.
+`retention` with seed 61 then held, with 64 faults and 67,119 calls. That is one run on a quieter machine, after other changes too, so it does not show what the repeats gain by themselves.
 
 **Slow listings are mostly the machine.** The guess was that a listing waits for each shard in turn, but it asks them side by side. 1eaaa134 and e4a8aea1 ran at the same time for 45 s, with no faults:
 

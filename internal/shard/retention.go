@@ -156,6 +156,9 @@ func (s *Shard) ReadRetention(ctx context.Context, req *api.ReadRetentionRequest
 		reply.NowUnixMs = expiry.RetentionTime(tx)
 		reply.ToTrash = reply.NowUnixMs < tx.Usage().RuleTrial(namespace)
 		reply.Paused = whyNotRetaining(tx.State)
+		if reply.ToTrash && !req.HasTrash && reply.Paused == "" {
+			reply.Paused = "a new rule's deletions go to the trash; finish upgrading the nodes"
+		}
 		return reply, nil
 	})
 }

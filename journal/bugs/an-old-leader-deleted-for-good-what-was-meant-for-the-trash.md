@@ -14,4 +14,5 @@ During an upgrade, `rm` and `prune` promised 30 minutes in the trash. A leader o
 Whoever sends such a deletion first asks the node for its protocol, and gets `unavailable` from an old one. Nodes relay through the same client, so the check reaches the leader.
 A new rule's deletions and `SetTrash` have it too. The answer is not remembered, since a node can be rolled back.
 
-The first test of those two showed that an old leader still took a new rule, and would have applied it with no trash. Such a rule is now recorded only once every shard's leader has one.
+The first test of those two showed that an old leader still took a new rule, and would have applied it with no trash. Such a rule now gets the same check, and shard 0 tells an old node's worker that it is paused.
+Asking every shard before recording the rule was dropped: one dead shard would have kept a user from correcting a rule that deletes too much.

@@ -53,7 +53,7 @@ type pass struct {
 }
 
 func (p *pass) readRule(ctx context.Context) (*api.ReadRetentionResponse, error) {
-	state, err := call(ctx, p.cluster.ReadRetention, &api.ReadRetentionRequest{Namespace: p.namespace})
+	state, err := call(ctx, p.cluster.ReadRetention, &api.ReadRetentionRequest{Namespace: p.namespace, HasTrash: true})
 	if err != nil {
 		return nil, fmt.Errorf("asking shard 0 for the rule: %v", err)
 	}

@@ -79,3 +79,20 @@ func TestADeletionWithNoCountNeverUndoesAnUndeletion(t *testing.T) {
 	wantRefusal(bare)
 	must(n.DeleteSnapshot(ctx, pruning))
 }
+
+// The worker of the last release knows no trash, but stops if shard 0 says that retention is paused.
+func TestAWorkerWithNoTrashAppliesNoNewRule(t *testing.T) {
+	c := newTestCluster(t, 1)
+	n := c.nodes[0]
+	must(n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: n.begun(c.token(0)), Rule: &api.RetentionRule{KeepLast: 1}}))
+	isPaused := func(hasTrash bool) bool {
+		return must(n.ReadRetention(t.Context(), &api.ReadRetentionRequest{HasTrash: hasTrash})).Paused != ""
+	}
+	if !isPaused(false) || isPaused(true) {
+		t.Error("a new rule should be paused for just the workers with no trash")
+	}
+	c.pass(48 * time.Hour)
+	if isPaused(false) {
+		t.Error("an old rule is paused")
+	}
+}

@@ -14,16 +14,13 @@ func (c *Client) RequireTrash(ctx context.Context) error {
 
 // SetRetention sends a rule whose first deletions are meant for the trash only to a node that has one.
 func (c *Client) SetRetention(ctx context.Context, req *api.SetRetentionRequest) (*api.SetRetentionResponse, error) {
-	if NeedsTrash(req) {
+	if req.GetRule() != nil && !req.SkipTrash {
 		if err := c.RequireTrash(ctx); err != nil {
 			return nil, err
 		}
 	}
-	return c.TenantServiceClient.SetRetention(ctx, req)
+	return c.Tenants().SetRetention(ctx, req)
 }
-
-// NeedsTrash reports whether a request sets a rule whose first deletions go to the trash.
-func NeedsTrash(req *api.SetRetentionRequest) bool { return req.GetRule() != nil && !req.SkipTrash }
 
 func (c *Client) requireUpgrade(ctx context.Context, otherwise string) error {
 	topology, err := c.GetTopology(ctx, &api.GetTopologyRequest{Brief: true})
