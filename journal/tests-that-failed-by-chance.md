@@ -36,3 +36,5 @@ The race step itself kept over 200 threads waiting for 32 cores, so it now runs 
 It also ships before each event, which G11 needs and it had only hoped for. And a replica that got in by a quorum confirmation did not learn the group's verdict; it now does.
 
 **`TestANodeTakesOnlySomeRebuildsAtATime`** slept to let the logs be cut, and a log that is not cut needs no rebuild. It now also waits for that. This was found by reading, and no log of its failure was kept.
+
+**`TestConformance/3nodes`** waited for balance only once, so any later election could move a leader under a later case. It now waits before each. That too is a guess from reading, and a pause of over 3 s within a case still fails it.

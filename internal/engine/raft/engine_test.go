@@ -20,16 +20,14 @@ func TestConformance(t *testing.T) {
 			c := newCluster(t, nodes, 12, 3)
 			c.steadyLeaders()
 			c.start(c.nodes...)
-			c.awaitBalance(nodes)
 			next := ids.Shard(0)
-			enginetest.Run(t, func(*testing.T) engine.Shard {
-				next++
-				return c.leading(next - 1)
-			})
-			enginetest.RunLog(t, func(*testing.T) engine.Shard {
+			open := func(*testing.T) engine.Shard {
+				c.awaitBalance(nodes) // An election on any shard is followed by handovers on others.
 				next++
 				return c.leading(next - 1).Shard
-			})
+			}
+			enginetest.Run(t, open)
+			enginetest.RunLog(t, open)
 		})
 	}
 }
