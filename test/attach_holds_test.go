@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -276,7 +277,7 @@ func TestAttachOutlastsARecoveryThatLosesItsHold(t *testing.T) {
 
 	urls.now()
 	w.run(a.compare(), identical)
-	w.wantHolds(w.host, holds...)
+	w.expect(slices.Equal(w.holdsOfAll(), holds), holds)
 	a.interrupt()
 }
 

@@ -27,7 +27,7 @@ func TestOldDisksAreSalvagedOnlyOnAnOperatorsWord(t *testing.T) {
 	w.killAll()
 	w.loseLogs()
 	w.rollBack(".old")
-	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_MISSING)
+	w.waitForStatus(1, "tidemark salvage")
 	w.wantText(w.cli(1, "recover", "--yes"), "tidemark salvage")
 	w.salvageDisks(w.cluster.Nodes()...)
 

@@ -113,6 +113,7 @@ func TestOldDisksFromBeforeTheUpgradeCanBeSalvaged(t *testing.T) {
 	m := moveBeforeTheUpgrade(t, 1)
 	m.switchTo(localtest.Binary(m), m.founders...)
 	m.waitForStatus(1, "names a commit that no voter's disk has")
+	m.cluster.Nodes()[1].Command[0] = localtest.Binary(m) // The joiner starts empty.
 	m.salvageDisks(m.founders...)
 	m.restore(m.before)
 	m.founders[0].Kill()

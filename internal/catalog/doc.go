@@ -57,5 +57,5 @@
 // These rules import two of them. Package schema has the keys and rows. Package policy has
 // quotas, encryption keys, snapshots' times and placement, and can refuse or forward a
 // request but cannot end a reference. The others build on these rules: registry (shards and
-// holders), names, expiry, recovery (ownership, repair and losses), inspect and synthetic.
+// holders), names, expiry, recovery (ownership, pauses and losses), inspect and synthetic.
 package catalog

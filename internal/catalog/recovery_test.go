@@ -22,7 +22,7 @@ func TestAChainWithAMissingLayerGetsNoNewLink(t *testing.T) {
 		if err != nil {
 			t.Errorf("while the chain was whole, a new link was refused: %v", err)
 		}
-		recovery.NoteMissingAtSalvage(tx, s.layers["Root"], 0)
+		recovery.NoteMissingAtSalvage(tx, s.layers["Root"], schema.Finding{})
 
 		_, err = tx.AnswerLink(catalog.LinkRequest{LinkPin: pin(2), ForChild: true})
 		if err == nil {

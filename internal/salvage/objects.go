@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -96,17 +98,20 @@ func (r *run) findAbsent(ctx context.Context, s *shard, sizes *scratch.Table) er
 // only errors counts as absent too. That drops nothing, and the new cluster goes on looking for it.
 func (r *run) askAbout(ctx context.Context, s *shard, layers []schema.Layer) {
 	const denials = 3
+	answered := catalog.Verdicts{}
 	for denied := 0; len(layers) > 0 && denied < denials; {
 		asking, cancel := context.WithTimeout(ctx, time.Minute)
 		present, err := r.hasty.VerifyNewer(asking, layers, r.beforeLostCommits(s))
 		cancel()
+		maps.Copy(answered, present)
 		layers = slices.DeleteFunc(layers, func(l schema.Layer) bool { return present[l.ID] })
 		if !errors.Is(err, store.ErrUnfinished) || ctx.Err() != nil {
 			denied++
 		}
 	}
 	for _, l := range layers {
-		s.absent.Put(schema.LayerKey(l.ID.Serial), nil)
+		_, denied := answered[l.ID]
+		s.absent.Put(schema.LayerKey(l.ID.Serial), schema.Encode(&schema.Finding{Size: l.Spec.Size, Unanswered: !denied}))
 	}
 }
 

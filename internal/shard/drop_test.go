@@ -181,7 +181,7 @@ func TestALinkIsGivenUpOnlyIfItsParentIsGone(t *testing.T) {
 		rollBack := p.remember(0)
 		parent := must(ids.ParseLayer(p.parent()))
 		snapshot := p.publish(must(p.child(parent.String())))
-		noteMissing := func(tx *catalog.Tx) { recovery.NoteMissingAtSalvage(tx, parent, 0) }
+		noteMissing := func(tx *catalog.Tx) { recovery.NoteMissingAtSalvage(tx, parent, schema.Finding{}) }
 		p.do(1, noteMissing)
 		var want error
 		switch parentIs {

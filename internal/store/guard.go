@@ -134,7 +134,7 @@ func (g *guard) mayRead(key string) error {
 	return g.layers.mayUseLayers()
 }
 
-// mayList allows the listing of a stale bucket, which a takeover needs for its new block of IDs.
+// mayList allows the listing of a stale bucket, since a listing alone proves nothing (I13).
 func (g *guard) mayList(prefix string) error {
 	if strings.HasPrefix(prefix, s3.OwnPrefix) {
 		return nil

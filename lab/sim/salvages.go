@@ -5,8 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/tidemark/tidemark/internal/catalog/names"
 	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog/names"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/mend"
@@ -193,7 +194,7 @@ func (w *world) absentLayers(v *schema.View) version {
 	absent := newLedger().version
 	for _, key := range keysOf(v, schema.TableLayer) {
 		if id := (ids.Layer{Shard: v.Shard, Serial: key.LastSerial()}); stateIn(v, id) == schema.Sealed && !w.bucket.intact(id) {
-			absent.rows.Set(string(key), nil)
+			absent.rows.Set(string(key), schema.Encode(&schema.Finding{}))
 		}
 	}
 	return absent

@@ -25,7 +25,9 @@ func (m *mender) markLosses() {
 func (m *mender) markAbsent(tx *catalog.Tx, absent *schema.View) {
 	for k := range keysUnder(absent, schema.Table(schema.TableLayer)) {
 		if layer, err := tx.SealedLayer(tx.LayerID(k.LastSerial())); err == nil {
-			recovery.NoteMissingAtSalvage(tx, layer.ID, layer.Spec.Size)
+			var finding schema.Finding
+			absent.Get(k, &finding)
+			recovery.NoteMissingAtSalvage(tx, layer.ID, finding)
 			m.followLoss(tx, layer.ID.Serial, layer.ID)
 		}
 	}
@@ -43,7 +45,7 @@ func (m *mender) isSealed(id ids.Layer) bool {
 
 func (m *mender) markLink(tx *catalog.Tx, parent, lost ids.Layer) {
 	if link, found := tx.LinkTo(parent); found {
-		recovery.NoteMissingAtSalvage(tx, parent, 0)
+		recovery.NoteMissingAtSalvage(tx, parent, schema.Finding{})
 		m.followLoss(tx, link.ID.Serial, lost)
 	}
 }

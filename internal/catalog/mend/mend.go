@@ -31,7 +31,7 @@ type Shard struct {
 	Newest engine.Reader
 	// FirstSerial is in a block that no history of the shard has used, and that is above all of theirs (I14).
 	FirstSerial uint64
-	// Absent is nil, or has the schema.LayerKey of each sealed layer that the bucket lacks.
+	// Absent is nil, or has a schema.Finding at the schema.LayerKey of each sealed layer that the bucket lacks.
 	Absent engine.Reader
 }
 

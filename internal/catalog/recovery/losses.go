@@ -55,11 +55,6 @@ func ReportLost(tx *catalog.Tx, id ids.Layer) bool {
 	return report(tx, id, schema.Finding{Damaged: true})
 }
 
-// ReportUnanswered is ReportMissing for an object about which the store gives only errors.
-func ReportUnanswered(tx *catalog.Tx, id ids.Layer) bool {
-	return report(tx, id, schema.Finding{Unanswered: true})
-}
-
 func report(tx *catalog.Tx, id ids.Layer, f schema.Finding) bool {
 	l, err := tx.SealedLayer(id)
 	if err != nil {

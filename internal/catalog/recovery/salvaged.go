@@ -34,8 +34,9 @@ func MarkSalvaged(tx *catalog.Tx) {
 
 // NoteMissingAtSalvage records that a layer, or a link's parent, cannot be served. A salvage expects
 // some, so this raises no alarm.
-func NoteMissingAtSalvage(tx *catalog.Tx, id ids.Layer, size int64) {
+func NoteMissingAtSalvage(tx *catalog.Tx, id ids.Layer, f schema.Finding) {
 	tx.UnmarkMissing(id)
-	tx.PutRow(schema.MissingKey(id), &schema.Finding{FoundAt: tx.NewSerial(), Size: size})
+	f.FoundAt = tx.NewSerial()
+	tx.PutRow(schema.MissingKey(id), &f)
 	tx.State.Losses.Missing++
 }

@@ -86,3 +86,16 @@ func TestAnUpgradeAfterACrashWaitsForAnOperator(t *testing.T) {
 		}
 	})
 }
+
+func TestASalvageLetsAStrandedShardServe(t *testing.T) {
+	upgrade(t, "takeover repairing", func(tx *catalog.Tx, _ recovery.Reading) {
+		recovery.BeginSalvage(tx, schema.FirstSerial(9))
+		recovery.MarkSalvaged(tx)
+		if err := tx.State.Serving(); err != nil || tx.State.Pauses.Reasons != schema.PausedBySalvage {
+			t.Errorf("the shard answers %v, and is paused for %q", err, tx.State.WhyPaused())
+		}
+		if !tx.State.Drop.UnderWay {
+			t.Error("it will not finish dropping what it had given up")
+		}
+	})
+}

@@ -31,17 +31,9 @@ func Heard(tx *catalog.Tx, holder ids.Holder) error {
 	return nil
 }
 
-// UnwatchAll is for a shard that has lost commits. Those may have fenced a silent holder, or
-// registered a later boot of its machine, which the fence agent must not power off. The holders that
-// live are watched again from their next heartbeat, and the others are left to an operator.
-func UnwatchAll(tx *catalog.Tx) {
-	for _, w := range tx.AllWatched() {
-		tx.Unwatch(w.Number)
-	}
-}
-
-// unwatchNamed is UnwatchAll but for the forgotten holders, for which the fence agent is never run.
-// If one of those were heard anew, it would end the watches again.
+// unwatchNamed is for a shard that has lost a registration. That may be of a later boot of a silent holder's machine,
+// which the fence agent must not power off. The holders that live are watched again from their next heartbeat.
+// It leaves the forgotten holders, because one of those that was heard anew would end the watches again.
 func unwatchNamed(tx *catalog.Tx) {
 	for _, w := range tx.AllWatched() {
 		if tx.HolderRow(w.Number).Host != "" {

@@ -207,12 +207,6 @@ func (s *State) Decode(data []byte) error {
 	return nil
 }
 
-// HasState reports whether a shard has served, or has been imported whole.
-func (v *View) HasState() bool { return v.Has(Table(TableState)) }
-
-// HasRow reports whether an import has got as far as a key.
-func (v *View) HasRow(k []byte) bool { return v.Has(k) }
-
 // Checkpoint records how far a pass has come, so that the next arbiter
 // resumes it. An after of 0 ends the pass.
 func (tx *Tx) Checkpoint(p *Pass, after uint64, seen int) {
