@@ -16,7 +16,7 @@ import (
 // answers. So no rule excuses anything, and the operator's only command is recover.
 func TestMainJobThroughLostDisks(t *testing.T) {
 	a := &audit{storms: 4 * time.Minute, onlyTickets: true}
-	a.start(t, local.Options{Secure: true})
+	a.start(t, local.Options{}) // With TLS, the connections that the race for names drops would take several cores.
 	a.raceForNames()
 	c := a.newChurn()
 	a.users.Go(func() {
