@@ -45,6 +45,21 @@ guest: system-packages .tools/vm/disk ## Install QEMU, and build a small Debian 
 test-tutorial: guest ## Run every command of docs/tutorial.md, with its VM (needs what demo-vm needs)
 	go test -count=1 -v -run WholeTutorial ./test/docs -vm
 
+.PHONY: kvm firecracker firecracker-kvm bench-firecracker
+REAL_VMS := go test -tags large -count=1 -timeout 2h -v ./lab/realvm
+ON_FIRECRACKER = $(REAL_VMS) -firecracker $(or $(realpath $(FIRECRACKER)),$(error give FIRECRACKER=PATH, with the jailer beside it))
+
+kvm: guest ## Run the main job under QEMU and KVM (needs what demo-vm needs, and /dev/kvm)
+	$(REAL_VMS) -run ^TestQEMU $(ARGS)
+
+firecracker: firecracker-kvm ## Run the main job on FIRECRACKER=PATH (needs what kvm needs)
+
+firecracker-kvm: system-packages
+	$(ON_FIRECRACKER) -run ^TestFirecracker $(ARGS)
+
+bench-firecracker: system-packages ## Time checkpoints of FIRECRACKER=PATH beside its own diffs (needs root, /dev/kvm and 16 GiB of memory)
+	$(ON_FIRECRACKER) -run ^TestTimes $(ARGS)
+
 .tools/vm/disk: $(wildcard lab/guest/image/*) | system-packages
 	@command -v mke2fs >/dev/null || { apt-get update && apt-get install -y --no-install-recommends e2fsprogs; }
 	lab/guest/image/build.sh $(@D)
