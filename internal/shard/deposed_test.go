@@ -34,7 +34,8 @@ func TestAnswersThatOthersActOnWaitEvenIfTheyWriteNothing(t *testing.T) {
 	const ofLaterGroup = 1 << 50
 	pause := func(s earlyShard) { must(s.PauseCollector(ctx, &api.PauseCollectorRequest{})) }
 	for name, call := range map[string]func(earlyShard){
-		"Pause": pause,
+		"Pause":  pause,
+		"Resume": func(s earlyShard) { must(s.ResumeCollector(ctx, &api.ResumeCollectorRequest{UncleanStop: true})) },
 		"Delete": func(s earlyShard) {
 			must(s.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: ids.Snapshot{Serial: ofLaterGroup}.String()}))
 		},

@@ -15,7 +15,10 @@ import (
 
 // ResumeCollector ends every pause, an alarm's too. With UncleanStop it only vouches for an unclean stop.
 func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
-	before, err := decide(ctx, s, func(tx *catalog.Tx) (schema.State, error) { return *tx.State, nil })
+	before, err := decide(ctx, s, func(tx *catalog.Tx) (schema.State, error) {
+		tx.RestsOnItself() // A deposed group does not know of a later pause.
+		return *tx.State, nil
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -19,10 +19,10 @@ const (
 	maxRounds = 100
 
 	// lastingTables are the first bytes of the keys of rows that are kept for ever: the state, the
-	// holders, their boots and the note that they have tags, the fences, the forced starts, the epochs
-	// that have written an ownership record, the ranges of IDs that were issued or skipped, the roll calls, and the last backup. Usage rows stay
-	// too, for holders and abandoned uploads, and a recount must explain all of them.
-	lastingTables = "$&*moiZfEOIyuv"
+	// holders and their boots, the fences, the epochs that have written an ownership record, the ranges of IDs
+	// that were issued or skipped, and the roll calls. Usage rows stay too, for holders and abandoned
+	// uploads, and a recount must explain all of them.
+	lastingTables = "$&*moifOIuv"
 )
 
 // eventually waits until problemNow returns "", and reports its last answer as a violation if that

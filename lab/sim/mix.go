@@ -113,7 +113,7 @@ func (m *mix) favourClocks(w *world) {
 	m.Weights["clock"] = 15
 }
 
-// favourLosses gives a forced start something to lose: links, names and fences, on several shards.
+// favourLosses gives a recovery something to lose: links, names and fences, on several shards.
 // The number of actions that it sets is for one period of faults.
 func (m *mix) favourLosses(w *world) {
 	m.Shards = oneOf(w, 1, 2, 2, 2, 3, 3)
