@@ -46,6 +46,12 @@ func TestAnswersThatOthersActOnWaitEvenIfTheyWriteNothing(t *testing.T) {
 		"ClearSnapshot": func(s earlyShard) {
 			must(s.ClearSnapshot(ctx, &api.Intent{Snapshot: s.snapshot, Intent: ofLaterGroup}))
 		},
+		"PrepareSnapshot": func(s earlyShard) {
+			_, _ = s.PrepareSnapshot(ctx, &api.Intent{Snapshot: ids.Snapshot{Serial: ofLaterGroup}.String(), Intent: 1})
+		},
+		"ReleaseLink": func(s earlyShard) {
+			must(s.ReleaseLink(ctx, &api.ReleaseLinkRequest{Hold: ids.Hold{Serial: ofLaterGroup}.String()}))
+		},
 		"ClearSnapshots": func(s earlyShard) {
 			must(s.ClearSnapshots(ctx, &api.ClearSnapshotsRequest{Intents: []*api.Intent{{Snapshot: s.snapshot, Intent: ofLaterGroup}}}))
 		},

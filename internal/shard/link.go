@@ -143,7 +143,10 @@ func (s *Shard) ReleaseLink(ctx context.Context, req *api.ReleaseLinkRequest) (*
 		return nil, f.err
 	}
 	s.Arbiter.Committed().PrefetchRelease(hold)
-	return &api.ReleaseResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.ReleaseLink(hold, req.GarbageMs) })
+	return &api.ReleaseResponse{}, s.do(ctx, func(tx *catalog.Tx) {
+		tx.RestsOn(hold.Serial) // as in a durable Release
+		tx.ReleaseLink(hold, req.GarbageMs)
+	})
 }
 
 // ExpireForwards returns the tokens that this shard will never answer for.

@@ -70,6 +70,7 @@ func (s *Shard) trySetName(ctx context.Context, naming names.Request, prepared n
 // PrepareSnapshot is the step of setting a name that runs on the snapshot's shard (I11).
 func (s *Shard) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
 	return s.withIntent(ctx, req, func(tx *catalog.Tx, id ids.Snapshot) (*api.IntentResponse, error) {
+		tx.RestsOnItself() // Shard 0 makes a refusal final, so no deposed group may give it.
 		return &api.IntentResponse{}, names.Prepare(tx, id, req.Intent)
 	})
 }
