@@ -27,7 +27,7 @@ A salvage does lose decisions. Its checker reads the chosen rows before they are
 2. **A deposed group confirmed changes that needed no write there.** It had never heard of the snapshot or the hold, so deleting it succeeded at once. A deposed shard 0
    also cleared a snapshot that its successor had named, and the snapshot's shard deleted it. Random schedules met this once in 400, because after the deposed group's first write
    all such answers wait. A script that leaves it idle met it in 29 of 150. Such an answer now rests on its own commit, or on its subject's serial, which a live group has already shipped.
-   2,000 schedules then showed three more of that kind: the release of a link, the refusal of a name, and "unknown ticket".
+   2,000 schedules then showed three more of that kind: the release of a link, the refusal of a name, and "unknown ticket". Reading showed a fourth, in `FindVacantNames`.
 3. **A history that did not serve called tickets invalid,** if it had been founded with another secret. A holder then drops its ticket.
 4. **Disks from the founding began the shard again once its head was deleted.** The engines ask for the shard's mark only if the disks are empty.
    The owner now asks too, before it creates a head.

@@ -130,6 +130,7 @@ func (s *Shard) FindVacantNames(ctx context.Context, req *api.FindVacantNamesReq
 		reply := &api.FindVacantNamesResponse{HorizonUnixMs: tx.State.Horizon}
 		for _, name := range likely {
 			if sandbox.IsVacant(&tx.View, name) {
+				tx.RestsOnItself() // The watermark does not cover the horizon, and a deposed group lacks the later sandboxes.
 				reply.Names = append(reply.Names, name.String())
 			}
 		}

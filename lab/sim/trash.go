@@ -42,6 +42,7 @@ func (w *world) trash() {
 	if losesDisks {
 		w.ownershipChecker = newOwnershipChecker(w)
 		w.mix.Joins = false
+		w.mix.Weights["pause"] = 0 // Any resume vouches for the callers with no ticket.
 	}
 	w.bootstrap()
 	var all []*recycled
@@ -66,7 +67,6 @@ func (w *world) trash() {
 	w.work()
 	w.endFaults()
 	if losesDisks {
-		w.onEachShard(w.resumeCollector)
 		w.keepOneCluster()
 		w.fenceUnknownHolds()
 	}
