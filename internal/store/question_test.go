@@ -1,0 +1,37 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/store/s3"
+)
+
+// An idle original writes only in response. If it missed the question, the copy would own the bucket that they share, and delete there.
+func TestTheOriginalHearsACopyThatSharesAnyOfItsBuckets(t *testing.T) {
+	for copied := range 2 {
+		buckets := []s3.Bucket{newMemoryBucket(), newMemoryBucket()}
+		original, err := Claim(t.Context(), buckets, []string{"a"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		ofCopy := slices.Clone(buckets)
+		ofCopy[copied] = &memoryBucket{objects: maps.Clone(buckets[copied].(*memoryBucket).objects)}
+		asker := NewLayers(original.Cluster(), ofCopy)
+		if err := asker.Check(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		var last string
+		for range 2 {
+			if err := asker.AskQuestion(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			question, err := original.ReadQuestion(t.Context())
+			if err != nil || question == last {
+				t.Fatalf("with bucket %d copied, the original hears no question (%v)", copied, err)
+			}
+			last = question
+		}
+	}
+}
