@@ -30,6 +30,8 @@ type Fencer struct {
 	Node     string // this node's URL, for the record
 	Agent    Agent
 	Fence    func(context.Context, *api.FenceHostRequest) (*api.FenceHostResponse, error)
+	// ConfirmGroup succeeds once shard 0 has written its head.
+	ConfirmGroup func(context.Context, *api.ConfirmGroupRequest) (*api.ConfirmGroupResponse, error)
 
 	// These record the last round in which each suspect, and each machine, had a turn.
 	turns        map[uint32]int
@@ -65,10 +67,7 @@ func (f *Fencer) runRound(ctx context.Context) (ran int, err error) {
 	for _, suspect := range f.queue(due, machines) {
 		f.turns[suspect.Number] = f.round
 		f.machineTurns[machines[suspect.Number]] = f.round
-		// The commit also proves that this node still leads.
-		h, err := arbiter.Decide(ctx, f.Detector.arbiter, arbiter.Background, func(tx *catalog.Tx) (*schema.Holder, error) {
-			return fenceable(tx, suspect.Number), nil
-		})
+		h, err := f.confirmSuspect(ctx, suspect.Number)
 		if err != nil {
 			return ran, err
 		}
@@ -81,6 +80,23 @@ func (f *Fencer) runRound(ctx context.Context) (ran int, err error) {
 		}
 	}
 	return ran, nil
+}
+
+// confirmSuspect returns a holder if the agent may be run for it now. It first proves that no recovery has deposed
+// this group, to which the hosts that use its successor would be silent (G19).
+func (f *Fencer) confirmSuspect(ctx context.Context, holder uint32) (*schema.Holder, error) {
+	look := func() (*schema.Holder, error) {
+		return arbiter.Decide(ctx, f.Detector.arbiter, arbiter.Background, func(tx *catalog.Tx) (*schema.Holder, error) {
+			return fenceable(tx, holder), nil
+		})
+	}
+	if h, err := look(); h == nil { // A suspect that is spared costs no write.
+		return nil, err
+	}
+	if _, err := f.ConfirmGroup(ctx, &api.ConfirmGroupRequest{}); err != nil {
+		return nil, err
+	}
+	return look()
 }
 
 // queue orders a round's suspects. Every machine has one suspect considered before any has a

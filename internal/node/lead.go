@@ -200,7 +200,10 @@ func (n *node) watchHosts(ctx context.Context, group *errgroup.Group, local *ser
 		return nil
 	})
 	if agent := hosts.NewAgent(hostList.FenceAgent); agent != nil {
-		fencer := &hosts.Fencer{Detector: local.Detector, Config: hostList.FenceAgent, Node: n.config.URL, Agent: agent, Fence: local.FenceHost}
+		fencer := &hosts.Fencer{
+			Detector: local.Detector, Config: hostList.FenceAgent, Node: n.config.URL, Agent: agent,
+			Fence: local.FenceHost, ConfirmGroup: local.ConfirmGroup,
+		}
 		group.Go(func() error {
 			fencer.Run(ctx)
 			return nil
