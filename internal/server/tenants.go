@@ -138,9 +138,12 @@ func (r *Router) Clocks() retention.Clocks {
 	}
 }
 
-// SyncUsage waits for the shard's next whole report.
+// SyncUsage waits for the shard's next whole report, and until its copies of the settings are shipped (W1).
 func (l *Local) SyncUsage(ctx context.Context, _ *api.SyncUsageRequest) (*api.SyncUsageResponse, error) {
-	return &api.SyncUsageResponse{}, l.Accountant.Sync(ctx)
+	if err := l.Accountant.Sync(ctx); err != nil {
+		return nil, err
+	}
+	return &api.SyncUsageResponse{}, l.AwaitRecord(ctx)
 }
 
 // CheckKept fails while the store fails to send one of the shard's layers, for the same reason as

@@ -153,6 +153,8 @@ type Outcome struct {
 	EndsSweep bool
 	// More says that the next round should follow at once.
 	More bool
+	// NewPolicy says that the shard's copy of a quota, a rule or a time in the trash has changed. That must not be lost.
+	NewPolicy bool
 }
 
 // Accept takes shard 0's reply to the last round that was prepared.
@@ -161,17 +163,17 @@ func (r *Reporter) Accept(tx Tx, round *Round, reply *api.UsageReply) (Outcome, 
 		return Outcome{}, errors.New("shard 0's reply does not match the report of usage")
 	}
 	r.queue.dropFirst(round.fromQueue)
+	var outcome Outcome
 	for _, p := range reply.Policies {
-		r.copyPolicy(tx, p)
+		r.copyPolicy(tx, p, &outcome)
 		r.policiesAfter = p.Changed
 	}
 	unanswered := map[Account][]*api.WantAnswer{}
 	for i, account := range reply.Accounts {
 		tx.acceptShare(round.Report.Accounts[i], account)
-		r.copyPolicy(tx, account.Policy)
+		r.copyPolicy(tx, account.Policy, &outcome)
 		unanswered[Account(round.Report.Accounts[i].Account)] = account.Answers
 	}
-	var outcome Outcome
 	for _, want := range round.wants {
 		outcome.Denied = append(outcome.Denied, denial(want, unanswered[want.Account][0]))
 		unanswered[want.Account] = unanswered[want.Account][1:]
@@ -219,12 +221,16 @@ func denial(want Want, answer *api.WantAnswer) *Exceeded {
 	return &Exceeded{Account: want.Account, Resource: r, Limit: answer.Limit, Asked: want.Amounts[r], Merge: want.Merge}
 }
 
-func (r *Reporter) copyPolicy(tx Tx, p *api.AccountPolicy) {
+func (r *Reporter) copyPolicy(tx Tx, p *api.AccountPolicy, outcome *Outcome) {
 	a := Account(p.Account)
 	tx.changeBalance(a, func(b balance) balance {
+		before := b
 		b.policy = policy{own: limitsOf(p.Quota), rule: p.RuleVersion}
 		b.full = p.Full
 		b.leastTrash = p.LeastTrashMs
+		if b.policy != before.policy || b.leastTrash != before.leastTrash {
+			outcome.NewPolicy = true
+		}
 		if b == (balance{full: b.full}) {
 			return balance{} // nothing would ever remove a row that had only this
 		}

@@ -254,8 +254,11 @@ func (a *Accountant) round(ctx context.Context, wants []tenants.Want, syncs int)
 		return tenants.Outcome{}, err
 	}
 	outcome, err := arbiter.Decide(ctx, a.arbiter, arbiter.Background, func(tx *catalog.Tx) (tenants.Outcome, error) {
-		tx.Housekeeping()
-		return reporter.Accept(tx.Tenants(), round, reply)
+		outcome, err := reporter.Accept(tx.Tenants(), round, reply)
+		if !outcome.NewPolicy {
+			tx.Housekeeping()
+		}
+		return outcome, err
 	})
 	if err != nil {
 		return tenants.Outcome{}, a.startOver(err)
