@@ -514,11 +514,11 @@ type PinForLinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Layer         string                 `protobuf:"bytes,2,opt,name=layer,proto3" json:"layer,omitempty"`
-	ForChild      bool                   `protobuf:"varint,3,opt,name=for_child,json=forChild,proto3" json:"for_child,omitempty"`     // the link is new, so it must be refused if a layer of the chain is missing
-	Durable       bool                   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`                      // as in PinRequest
-	HasTicket     bool                   `protobuf:"varint,71,opt,name=has_ticket,json=hasTicket,proto3" json:"has_ticket,omitempty"` // the caller that needs the link has one
-	EarlyHold     uint64                 `protobuf:"varint,72,opt,name=early_hold,json=earlyHold,proto3" json:"early_hold,omitempty"` // the serial of the hold that an early answer has given the link
-	Dying         bool                   `protobuf:"varint,73,opt,name=dying,proto3" json:"dying,omitempty"`                          // the pin is repeated only so that its hold can be released
+	ForChild      bool                   `protobuf:"varint,3,opt,name=for_child,json=forChild,proto3" json:"for_child,omitempty"`           // the link is new, so it must be refused if a layer of the chain is missing
+	MayBeEarly    bool                   `protobuf:"varint,180,opt,name=may_be_early,json=mayBeEarly,proto3" json:"may_be_early,omitempty"` // the link can be tentative; otherwise the answer waits until the hold is shipped
+	HasTicket     bool                   `protobuf:"varint,71,opt,name=has_ticket,json=hasTicket,proto3" json:"has_ticket,omitempty"`       // the caller that needs the link has one
+	EarlyHold     uint64                 `protobuf:"varint,72,opt,name=early_hold,json=earlyHold,proto3" json:"early_hold,omitempty"`       // the serial of the hold that an early answer has given the link
+	Dying         bool                   `protobuf:"varint,73,opt,name=dying,proto3" json:"dying,omitempty"`                                // the pin is repeated only so that its hold can be released
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,9 +574,9 @@ func (x *PinForLinkRequest) GetForChild() bool {
 	return false
 }
 
-func (x *PinForLinkRequest) GetDurable() bool {
+func (x *PinForLinkRequest) GetMayBeEarly() bool {
 	if x != nil {
-		return x.Durable
+		return x.MayBeEarly
 	}
 	return false
 }
@@ -4377,12 +4377,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\fR\x06tokens\"2\n" +
 	"\x16ExpireForwardsResponse\x12\x18\n" +
-	"\aexpired\x18\x01 \x03(\fR\aexpired\"\xca\x01\n" +
+	"\aexpired\x18\x01 \x03(\fR\aexpired\"\xd3\x01\n" +
 	"\x11PinForLinkRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1b\n" +
-	"\tfor_child\x18\x03 \x01(\bR\bforChild\x12\x18\n" +
-	"\adurable\x18F \x01(\bR\adurable\x12\x1d\n" +
+	"\tfor_child\x18\x03 \x01(\bR\bforChild\x12!\n" +
+	"\fmay_be_early\x18\xb4\x01 \x01(\bR\n" +
+	"mayBeEarly\x12\x1d\n" +
 	"\n" +
 	"has_ticket\x18G \x01(\bR\thasTicket\x12\x1d\n" +
 	"\n" +

@@ -89,7 +89,7 @@ func (u *unlink) noteFailure(link catalog.DyingLink, err error) {
 // release repeats a link's pin, and releases the hold if there is one. After
 // that, no late copy of the pin can be granted (I10).
 func (u *unlink) release(ctx context.Context, pin catalog.DyingLink) error {
-	pinned, err := u.Peers.PinForLink(ctx, &api.PinForLinkRequest{Token: pin.Token.String(), Layer: pin.Parent.String(), Durable: true, Dying: true})
+	pinned, err := u.Peers.PinForLink(ctx, &api.PinForLinkRequest{Token: pin.Token.String(), Layer: pin.Parent.String(), Dying: true})
 	switch api.ReasonOf(err) {
 	case "":
 		age := u.Clock.Wall().UnixMilli() - pin.Since()

@@ -20,7 +20,7 @@ func (c *Collector) askAboutParents(ctx context.Context, links []catalog.LinkPin
 	defer cancel()
 	var calls []func()
 	for i, link := range links {
-		req := &api.PinForLinkRequest{Token: link.Token.String(), Layer: link.Parent.String(), ForChild: true, Durable: true}
+		req := &api.PinForLinkRequest{Token: link.Token.String(), Layer: link.Parent.String(), ForChild: true}
 		calls = append(calls, func() { replies[i], errs[i] = c.Peers.PinForLink(asking, req) })
 	}
 	c.SideBySide.Run(calls)

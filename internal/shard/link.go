@@ -85,7 +85,7 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.NeedLink, caller cat
 	answer := catalog.LinkAnswer{Token: pin.Token}
 	pinned, err := s.Peers.PinForLink(ctx, &api.PinForLinkRequest{
 		Token: pin.Token.String(), Layer: pin.Parent.String(), ForChild: pin.EarlyHold == 0, EarlyHold: pin.EarlyHold,
-		Durable: caller.Durable, HasTicket: caller.HasTicket,
+		MayBeEarly: !caller.Durable, HasTicket: caller.HasTicket,
 	})
 	switch api.ReasonOf(err) {
 	case "":
@@ -120,7 +120,7 @@ func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 		return nil, f.err
 	}
 	asked := catalog.LinkRequest{
-		LinkPin: pin, Caller: catalog.Caller{Durable: req.Durable, HasTicket: req.HasTicket},
+		LinkPin: pin, Caller: catalog.Caller{Durable: !req.MayBeEarly, HasTicket: req.HasTicket},
 		ForChild: req.ForChild, Dying: req.Dying, EarlyHold: req.EarlyHold,
 	}
 	hold, err := decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) { return tx.AnswerLink(asked) }))

@@ -183,6 +183,9 @@ func (s *Shard) ClearSnapshots(ctx context.Context, req *api.ClearSnapshotsReque
 	}
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.ClearSnapshotsResponse, error) {
 		reply := &api.ClearSnapshotsResponse{Paused: whyNotRetaining(tx.State)}
+		if tx.State.AwaitsBases() { // A name may have moved to a copy that is in no backup and no log (C3).
+			reply.Paused = cmp.Or(reply.Paused, "retention spares the snapshots that have had a name until every shard has been upgraded")
+		}
 		for i, id := range snapshots {
 			tx.RestsOn(req.Intents[i].Intent) // as in ClearSnapshot
 			reply.Named = append(reply.Named, names.Clear(tx, id, req.Intents[i].Intent) != nil)

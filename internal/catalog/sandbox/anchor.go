@@ -83,6 +83,7 @@ func place(tx *catalog.Tx, name ids.SandboxName, token ids.Token) error {
 	found := tx.Get(schema.PlacementKey(name), &pointer)
 	if token.UnixMilli() < tx.State.Horizon {
 		if !found {
+			tx.RestsOnItself() // The watermark does not cover the horizon.
 			return schema.TokenExpired
 		}
 		return Elsewhere{Shard: pointer.Shard, OnlyRetry: true}

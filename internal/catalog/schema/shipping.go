@@ -12,7 +12,7 @@ type Shipping struct {
 	Watermark uint64
 	// Early is the stamp of the last early write, and Hold that of the last hold.
 	Early, Hold uint64
-	// Name is the stamp of the last change of a name, and Policy that of a quota or a rule.
+	// Name is the stamp of the last change of a name, and Policy that of a quota, a rule or a time in the trash.
 	Name, Policy uint64
 	// Restored is the stamp of the last hold that a receipt has brought back.
 	Restored uint64
