@@ -167,6 +167,9 @@ func TestASalvageKeepsTheLatestHoldersAndFences(t *testing.T) {
 	zombie := w.register("zombie", "first")
 	_, err := zombie.Pin(w.ctx, kept[1].Id)
 	w.check(err)
+	for shard := range kept { // Garbage that goes after the point would come back as missing.
+		eventually(w, "only the kept layer is left", func() bool { return w.collector(shard).Layers == 1 })
+	}
 	time.Sleep(2 * time.Millisecond) // Writes are dated in milliseconds.
 	point := time.Now().Format(time.RFC3339Nano)
 	lost := w.publishOnEveryShard()

@@ -165,3 +165,27 @@ func TestWritersLoseNothingWhenASalvageTakesTheirSandboxesBack(t *testing.T) {
 		w.wantSnapshot(w.sandbox("ml/"+name).Head, want)
 	}
 }
+
+func TestWritersKeepTheirPlacesWhenASalvageThatWentTooFarIsCorrected(t *testing.T) {
+	w := startWorld(t, 1, open, withSandboxes)
+	content := files{"disk": noise(16 * page)}
+	template := w.push(content)
+	h := w.startEnrolledHost("web-1")
+	other := w.startEnrolledHost("web-2")
+	tooEarly := strings.Fields(w.run("backup", "take"))[0]
+	w.run("sandbox", "create", "ml/box", template)
+	other.openSandbox("box", "--durable")
+	right := strings.Fields(w.run("backup", "take"))[0]
+	h.openSandbox("box", "--durable", "--take-over", fmt.Sprint(w.sandbox("ml/box").Generation))
+	h.scribble("box", content)
+
+	localtest.Salvage(t, w.cluster, "--to", tooEarly)
+	w.wantRefusal(api.NotFound, h.command("checkpoint", "box")...)
+	localtest.Salvage(t, w.cluster, "--to", right)
+
+	w.wantRefusal(api.SandboxTaken, other.command("open", "rival", "--sandbox", "ml/box")...)
+	w.wantRefusal(api.SandboxTaken, other.command("checkpoint", "box")...)
+	h.checkpoint("box")
+	w.wantSnapshot(w.sandbox("ml/box").Head, content)
+	h.awaitPromise("box")
+}

@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -171,7 +170,6 @@ func (r *run) saveHead(ctx context.Context, s *shard, stored []byte) error {
 	if unusable != nil {
 		return nil
 	}
-	s.oldBases = slices.Clone(head.Bases)
 	if strings.HasPrefix(head.Writer, r.name) {
 		return nil
 	}
@@ -229,7 +227,7 @@ func (r *run) catalog(at time.Time) mend.Catalog {
 		Writer: recovery.Writer{Epoch: r.epoch, Generation: r.layers.Generation() + 1, Buckets: r.layers.Buckets()},
 	}
 	for _, s := range r.shards {
-		found := mend.Shard{Rows: s.chosen.Rows, FirstSerial: s.firstSerial, Absent: s.absent}
+		found := mend.Shard{Rows: s.chosen.Rows, Ends: s.ends, FirstSerial: s.firstSerial, Absent: s.absent}
 		if s.newest != nil {
 			found.Newest = s.newest.Rows
 		}

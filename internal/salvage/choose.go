@@ -24,10 +24,13 @@ type shard struct {
 	seen []store.Record
 	// newest is nil unless it is later than chosen. It may have only the rows that outlast a salvage.
 	chosen, newest *Version
-	account        []string
+	// ends is as in mend.Shard.
+	ends []engine.Reader
+	// oldBases are those of its last head. The new head names them too, so they stay for as long as they would have.
+	oldBases []bucketlog.Base
+	account  []string
 
 	// Carry sets these.
-	oldBases    []bucketlog.Base
 	absent      *scratch.Table
 	firstSerial uint64
 }
@@ -57,15 +60,23 @@ func logOf(layers *store.Layers, keys bucketlog.Keys, id ids.Shard) Log {
 	return Log{Archive: layers.Archive(id, keys), List: layers.Log(id).List}
 }
 
+// salvagesSince returns none for the zero time, which stands for the present.
+func (p *Plan) salvagesSince(t time.Time) []store.Salvage {
+	return slices.DeleteFunc(slices.Clone(p.salvages), func(s store.Salvage) bool { return t.IsZero() || s.At.Before(t) })
+}
+
 func (p *Plan) find(ctx context.Context, id ids.Shard, q Query) (*Version, error) {
 	q.Unfinished = p.Store.UnfinishedSalvage()
+	if later := p.salvagesSince(q.Before); len(later) > 0 {
+		q.Unfinished = later[0].Name
+	}
 	return Find(ctx, logOf(p.Store, p.Keys, id), p.space, q)
 }
 
 // choose reads the rows with which a shard is to start.
 func (p *Plan) choose(ctx context.Context, s *shard) (err error) {
 	p.Progress(fmt.Sprintf("reading shard %d", s.id))
-	s.chosen, s.newest, s.account = nil, nil, nil
+	s.chosen, s.newest, s.ends, s.account = nil, nil, nil, nil
 	s.sayDamage(p.diskDamage[s.id])
 	if p.To.IsZero() {
 		err = p.chooseLatest(ctx, s)
@@ -105,6 +116,7 @@ func (p *Plan) chooseLatest(ctx context.Context, s *shard) error {
 	}
 	if logged != nil {
 		s.sayDamage(logged.Damage)
+		s.oldBases = logged.bases
 	}
 	switch {
 	case !onDisk:
@@ -142,6 +154,12 @@ func (p *Plan) chooseEarlier(ctx context.Context, s *shard) (err error) {
 	if s.newest, err = p.findNewest(ctx, s.id); err != nil {
 		return err
 	}
+	if s.newest != nil {
+		s.oldBases = s.newest.bases
+	}
+	if s.ends, err = p.findEnds(ctx, s.id); err != nil {
+		return err
+	}
 	id := backup.ID(p.To)
 	if slices.Contains(p.backups, id) {
 		s.chosen, err = p.readBackup(ctx, id, s.id, nil)
@@ -160,6 +178,19 @@ func (p *Plan) chooseEarlier(ctx context.Context, s *shard) (err error) {
 		s.say(" goes BACK to %s, because its log cannot be read any further", lastWrite(s.chosen))
 	}
 	return nil
+}
+
+// findEnds returns the rows that outlast a salvage, as they were just before each salvage that this one undoes.
+func (p *Plan) findEnds(ctx context.Context, id ids.Shard) (ends []engine.Reader, _ error) {
+	for _, undone := range p.salvagesSince(p.To) {
+		end, err := p.find(ctx, id, Query{Before: undone.At, Wanted: mend.Outlasts})
+		if err == nil {
+			ends = append(ends, end.Rows)
+		} else if !errors.Is(err, ErrNothing) {
+			return nil, err
+		}
+	}
+	return ends, nil
 }
 
 // findNewest returns the latest of the rows that outlast a salvage, or nil.

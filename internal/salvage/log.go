@@ -56,6 +56,8 @@ type Version struct {
 	Whole bool
 	// Damage has what could not be used.
 	Damage []error
+
+	bases []bucketlog.Base // those of the head in which its lineage ends
 }
 
 // state is zero if the rows have none that can be read.
@@ -67,7 +69,7 @@ type Query struct {
 	Before time.Time
 	// Wanted chooses the rows.
 	Wanted func(key []byte) bool
-	// Unfinished is the name of a salvage whose bases and heads do not count.
+	// Unfinished is the name of the first salvage that was not finished at that time. Its bases and heads do not count.
 	Unfinished string
 }
 
@@ -108,7 +110,7 @@ func (s *search) run(ctx context.Context) (best *Version, _ error) {
 	tried := 0
 	for _, name := range slices.Backward(s.bases) {
 		lineage, _ := bucketlog.LineageOf(name)
-		if tried == basesToTry || lineage < bestLineage {
+		if tried == basesToTry {
 			break
 		}
 		found := &Version{Rows: s.space.NewTable()}
@@ -125,8 +127,12 @@ func (s *search) run(ctx context.Context) (best *Version, _ error) {
 		if err != nil {
 			return nil, err
 		}
+		if lineage < bestLineage && !goesOnPast(found, best) {
+			found.Rows.Clear()
+			break
+		}
 		if found.Whole {
-			found.Whole = lineage == latestLineage
+			found.Whole = max(lineage, bestLineage) == latestLineage
 			return found, nil
 		}
 		if best == nil || best.At.Before(found.At) {
@@ -136,6 +142,10 @@ func (s *search) run(ctx context.Context) (best *Version, _ error) {
 	}
 	return best, nil
 }
+
+// goesOnPast reports whether a version from one lineage is later than one from a higher lineage. That is so
+// if a leader has uploaded the first base of the higher one, and was deposed before a head had named it.
+func goesOnPast(v, other *Version) bool { return ofOneCluster(v, other) && other.At.Before(v.At) }
 
 // noteIfDamage returns the damage that an error reports, if any, and remembers it once.
 func (s *search) noteIfDamage(err error) *bucketlog.DamageError {
@@ -232,6 +242,7 @@ func (s *search) from(ctx context.Context, name string, v *Version) error {
 		return err
 	}
 	if head != nil {
+		v.bases = head.Bases
 		if base.At.Index > head.End.Index || base.At.Index < head.Start.Index {
 			return nil // Its writer was deposed before a head had named it.
 		}

@@ -34,9 +34,9 @@ func Points(ctx context.Context, layers *store.Layers) (points []Point, _ error)
 	}
 	points = append(points, Point{reach, "the start of the logs; any later time will do too"})
 	salvages, err := layers.Salvages(ctx)
-	for _, at := range salvages {
-		if at.After(reach) {
-			points = append(points, Point{at, "just before a salvage"})
+	for _, s := range salvages {
+		if s.At.After(reach) {
+			points = append(points, Point{s.At, "just before a salvage"})
 		}
 	}
 	slices.SortStableFunc(points, func(a, b Point) int { return a.At.Compare(b.At) })

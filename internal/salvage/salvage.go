@@ -66,6 +66,7 @@ type Plan struct {
 	space *scratch.Space
 
 	backups    []string
+	salvages   []store.Salvage
 	replicas   map[ids.Shard]replica
 	diskDamage map[ids.Shard][]error
 	shards     []*shard
@@ -113,6 +114,9 @@ func (p *Plan) Close() {
 
 func (p *Plan) read(ctx context.Context) (err error) {
 	if p.backups, err = backup.List(ctx, p.Store); err != nil {
+		return err
+	}
+	if p.salvages, err = p.Store.Salvages(ctx); err != nil {
 		return err
 	}
 	if err := p.readDisks(ctx); err != nil {

@@ -86,3 +86,27 @@ func TestASalvageGetsAsFarAsTheDamageAllows(t *testing.T) {
 		c.Set(name, whole)
 	}
 }
+
+// A leader whose log had a hole has uploaded the base of a new lineage, and died. Its successor had no hole.
+func TestASalvagePassesOverALineageThatNoHeadHasNamed(t *testing.T) {
+	c := newChronicle(t)
+	head := c.head()
+	stray := c.archive().NewBase(head.Lineage+1, "deposed", engine.Point{At: head.Bases[0].At}, 0)
+	part, err := stray.Part(&engine.Batch{}, 0)
+	c.check(err)
+	_, list, err := stray.Finish()
+	c.check(err)
+	c.Set(part.Name, part.Data)
+	c.Set(list.Name, list.Data)
+
+	c.Set(bucketlog.HeadName, nil)
+	if found := c.salvage(); found.At != head.Segment.End || found.Whole {
+		t.Errorf("with no head it gets to %v (whole: %v), want %v", found.At, found.Whole, head.Segment.End)
+	}
+	saved, err := c.archive().SaveHead(head, "copy") // as a salvage that was killed leaves it
+	c.check(err)
+	c.Set(saved.Name, saved.Data)
+	if found := c.salvage(); found.At != head.End || !found.Whole {
+		t.Errorf("with a saved head it gets to %v (whole: %v), want %v", found.At, found.Whole, head.End)
+	}
+}

@@ -44,18 +44,26 @@ func (l *Layers) CheckNoSalvage() error {
 	return fmt.Errorf("%w: a salvage of repository %s is unfinished; wait for it, or run tidemark salvage again", ErrForeign, l.repository)
 }
 
-// Salvages returns the time of each salvage that was finished.
-func (l *Layers) Salvages(ctx context.Context) (times []time.Time, _ error) {
+// A Salvage is one that was finished.
+type Salvage struct {
+	Name string
+	At   time.Time
+}
+
+// Salvages returns them, oldest first.
+func (l *Layers) Salvages(ctx context.Context) (salvages []Salvage, _ error) {
+	var name string
 	for generation := 1; generation <= l.generation; generation++ {
 		r, err := l.readRestore(ctx, generation)
 		if err != nil {
 			return nil, err
 		}
 		if r.At != 0 {
-			times = append(times, time.UnixMilli(r.At))
+			salvages = append(salvages, Salvage{name, time.UnixMilli(r.At)})
 		}
+		name = r.Unfinished
 	}
-	return times, nil
+	return salvages, nil
 }
 
 // NoteFenced records that a salvage has replaced all ownership records. It returns how long ago, at least, that was first recorded.

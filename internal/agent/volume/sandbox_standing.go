@@ -12,7 +12,7 @@ import (
 // A Standing says how sure a volume is of its place as a sandbox's writer (S5).
 type Standing int
 
-// A place only ever moves down this list.
+// A place only moves down this list, unless a salvage is undone.
 const (
 	Provisional Standing = iota // the catalog may still lose the open, and let a rival in
 	Promised                    // only a takeover, a rollback, a deletion or a fence can end it
@@ -30,7 +30,7 @@ func (v *Volume) standing() Standing {
 	place := v.record.Sandbox
 	switch {
 	case place == nil:
-	case v.verdict.place.Is(*place):
+	case v.verdict.place.Is(*place) && v.verdict.place.Sequence == place.Sequence: // A checkpoint outdates it.
 		return v.verdict.standing
 	case place.Provisional:
 		return Provisional
@@ -43,7 +43,7 @@ func (v *Volume) noteStanding(place client.SandboxWriter, standing Standing) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.record.Sandbox.Is(place) {
-		v.verdict = verdict{place, max(standing, v.standing())}
+		v.verdict = verdict{*v.record.Sandbox, max(standing, v.standing())}
 	}
 }
 

@@ -19,7 +19,14 @@ func (m *mender) keepHolders() {
 		if newest == &tx.View {
 			return
 		}
+		var unseen []schema.Ticket
+		if m.newestMayLack(tx, newest) {
+			unseen = ticketsOfOthers(&tx.View, newest)
+		}
 		clearTable(tx, schema.TableRoll)
+		for _, t := range unseen {
+			tx.PutTicket(t)
+		}
 		for k := range keysUnder(newest, schema.Table(schema.TableRoll)) {
 			value, _ := newest.GetBytes(k)
 			m.Shards[0].Rows.Put(k, value)
@@ -35,6 +42,19 @@ func (m *mender) keepHolders() {
 	for k := range keysUnder(&tx.View, schema.Table(schema.TableWatched)) {
 		tx.Unwatch(k.HolderAt(1))
 	}
+}
+
+// ticketsOfOthers returns the tickets whose holders have none in the newest rows.
+func ticketsOfOthers(own, newest *schema.View) (tickets []schema.Ticket) {
+	holderAt := len(schema.TicketsKey())
+	for k := range keysUnder(own, schema.TicketsKey()) {
+		t := schema.Ticket{Holder: k.HolderAt(holderAt), Enrolment: k.TokenAt(holderAt + 4)}
+		own.Get(k, &t)
+		if newest.Count(schema.TicketsKey().Holder(t.Holder), 1) == 0 {
+			tickets = append(tickets, t)
+		}
+	}
+	return tickets
 }
 
 func keepHolder(tx *catalog.Tx, h schema.Holder) {

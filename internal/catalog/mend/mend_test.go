@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/salvage/scratch"
 )
@@ -175,5 +176,60 @@ func TestTheRollAndTheFencesAreTheLatest(t *testing.T) {
 	}
 	if last := views[0].State().LastHolder; last < silent+schema.HolderBlock-1 {
 		t.Errorf("the next holder's number follows %d", last)
+	}
+}
+
+// A first salvage has used only the log, which was rolled back. The second uses the disks.
+func TestTheDisksKeepTheTicketsAndWritersThatAnEarlierSalvageLost(t *testing.T) {
+	w := newWorld(t)
+	const silent, enrolledAgain, box = 1, 2, 1
+	enrolment := func(n uint64) ids.Token { return ids.TokenAt(now, 0, n) }
+	disk := w.rows(0, func(tx *catalog.Tx) {
+		for _, number := range []uint32{silent, enrolledAgain} {
+			tx.RecallHolder(holder(oldSecret, number))
+			tx.PutTicket(schema.Ticket{Holder: number, Enrolment: enrolment(1)})
+		}
+		putSandbox(tx, box, "box", 10, holder(oldSecret, silent).String())
+	})
+	salvaged := w.rows(0, func(tx *catalog.Tx) {
+		tx.State.Secret = "between"
+		tx.PutTicket(schema.Ticket{Holder: enrolledAgain, Enrolment: enrolment(2)})
+		putSandbox(tx, box, "box", 20, "")
+	})
+	views, _ := w.mend(mend.Shard{Rows: disk, Newest: salvaged})
+	if !doubt.IsUpToDate(views[0], silent, enrolment(1)) {
+		t.Error("deletion would not wait for the silent host")
+	}
+	if doubt.IsUpToDate(views[0], enrolledAgain, enrolment(1)) {
+		t.Error("deletion would wait for a ticket that its holder has replaced")
+	}
+	if box, _ := views[0].Sandbox(box); box.Generation != 10 || box.Writer != holder(newSecret, silent).String() {
+		t.Errorf("the sandbox is %+v", box)
+	}
+}
+
+// A salvage had lost checkpoint 1, and a new writer has saved another one. The first is now brought back.
+func TestAWriterFromAnUndoneHistoryCannotReplaceTheHead(t *testing.T) {
+	w := newWorld(t)
+	history := func(secret string, generation uint64, writer string) *scratch.Table {
+		return w.rows(0, func(tx *catalog.Tx) {
+			tx.State.Secret = secret
+			putSandbox(tx, 1, "box", generation, writer)
+			box, _ := tx.Sandbox(1)
+			box.Sequence = 1
+			box.Head.Serial = generation + 1
+			tx.PutRow(schema.SandboxKey(1), &box)
+		})
+	}
+	views, report := w.mend(mend.Shard{
+		Rows: history(oldSecret, 10, ""), Ends: []engine.Reader{history(oldSecret, 10, "")},
+		Newest: history("between", 20, holder("between", 2).String()),
+	})
+	box, _ := views[0].Sandbox(1)
+	if box.Generation < firstSerial || !strings.Contains(report, "acme/box") {
+		t.Errorf("its next checkpoint would be accepted at generation %d, and the report is %q", box.Generation, report)
+	}
+	if box.Writer != holder(newSecret, 2).String() {
+		t.Errorf("its VM still runs, and the writer is %q", box.Writer)
 	}
 }

@@ -17,34 +17,87 @@ func (m *mender) mendSandboxes() {
 		}
 	}
 	for _, tx := range m.shards {
-		m.withNewest(tx, func(newest *schema.View) {
-			oldSecret := []byte(newest.State().Secret) // The stored state still has it.
-			for k := range keysUnder(&tx.View, schema.Table(schema.TableSandbox)) {
-				box, _ := tx.Sandbox(k.LastSerial())
-				if box.Stage == schema.SandboxPurging {
-					continue
-				}
-				m.keepWriter(tx, &box, newest, oldSecret)
-				m.anchor(tx, &box)
-				tx.PutRow(k, &box)
-			}
-		})
+		m.withNewest(tx, func(newest *schema.View) { m.mendSandboxesOf(tx, newest) })
 	}
 }
 
-// keepWriter gives a sandbox the generation and the writer of its newest row. The VM that runs now keeps
-// its place, and none that was deposed gets it back.
-func (m *mender) keepWriter(tx *catalog.Tx, box *schema.Sandbox, newest *schema.View, oldSecret []byte) {
-	latest, _ := newest.Sandbox(box.ID.Serial)
-	writer, none := ids.ParseHolder(latest.Writer)
+func (m *mender) mendSandboxesOf(tx *catalog.Tx, newest *schema.View) {
+	later := sequel{secret: secretOf(&tx.View), mayLackOpens: m.newestMayLack(tx, newest)}
+	for _, rows := range m.Shards[tx.Shard].Ends {
+		later.add(schema.NewView(tx.Shard, rows))
+	}
+	later.add(newest)
+	for k := range keysUnder(&tx.View, schema.Table(schema.TableSandbox)) {
+		box, _ := tx.Sandbox(k.LastSerial())
+		if box.Stage == schema.SandboxPurging {
+			continue
+		}
+		m.keepWriter(tx, &box, later.lastTenure(box))
+		m.anchor(tx, &box)
+		tx.PutRow(k, &box)
+	}
+	for _, end := range later.ends {
+		tx.Fail(end.Err())
+	}
+}
+
+// A sequel is what has followed a shard's rows, in their own cluster and in those that salvages have begun since.
+type sequel struct {
+	secret       string // of the shard's rows
+	ends         []end
+	mayLackOpens bool
+}
+
+// An end has the last rows of one cluster.
+type end struct {
+	*schema.View
+	secret string
+}
+
+func (s *sequel) add(rows *schema.View) { s.ends = append(s.ends, end{rows, secretOf(rows)}) }
+
+// A tenure is the latest row that says who writes a sandbox.
+type tenure struct {
+	schema.Sandbox
+	secret       string // of the row's cluster
+	afterSalvage bool   // its generation is from a later cluster than the shard's rows
+}
+
+// lastTenure passes over a later cluster that lacks the sandbox, since that may have begun before it was created or undeleted.
+func (s *sequel) lastTenure(box schema.Sandbox) tenure {
+	last := tenure{Sandbox: box, secret: s.secret}
+	for _, end := range s.ends {
+		row, found := end.Sandbox(box.ID.Serial)
+		isNewer := row.Generation > last.Generation
+		switch {
+		case end.secret == s.secret:
+			last.Sandbox = row
+		case !found, row.Stage != schema.SandboxLive, row.Generation < last.Generation:
+		case s.mayLackOpens && isNewer && row.Writer == "":
+		default:
+			last = tenure{row, end.secret, last.afterSalvage || isNewer}
+		}
+	}
+	return last
+}
+
+// keepWriter gives a sandbox its latest generation and writer. The VM that runs now keeps
+// its place, and none that another has deposed gets it back.
+func (m *mender) keepWriter(tx *catalog.Tx, box *schema.Sandbox, last tenure) {
+	writer, none := ids.ParseHolder(last.Writer)
 	if none != nil || box.Stage != schema.SandboxLive {
 		box.Generation = tx.NewSerial()
 		box.Writer = ""
 		return
 	}
-	tag, _ := writer.Verify(oldSecret)
-	box.Generation = latest.Generation
+	tag, _ := writer.Verify([]byte(last.secret))
+	box.Generation = last.Generation
 	box.Writer = ids.SignTaggedHolder([]byte(m.Secret), writer.Home, writer.Number, tag).String()
+	// Two clusters can give one sequence to different checkpoints, so the sequence alone might not refuse this writer.
+	if last.afterSalvage && last.Head != box.Head {
+		box.Generation = tx.NewSerial()
+		m.report("sandbox %q has a head that its writer lacks; save that volume with --save-as, and take the sandbox over", box.Name)
+	}
 }
 
 // anchor makes a sandbox's name lead to its shard. If shards from different times each have a sandbox of that name, one is renamed.

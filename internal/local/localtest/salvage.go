@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +40,16 @@ func Salvage(t testing.TB, cluster *local.Cluster, flags ...string) string {
 	output := runLab(t, append([]string{"salvage", "--config", file, "--yes", "--even-if-running"}, flags...)...) // the check would only take time
 	StartSalvaged(t, cluster)
 	return output
+}
+
+// UndoSalvage runs the salvage that the output of an earlier one advises.
+func UndoSalvage(t testing.TB, cluster *local.Cluster, output string) {
+	t.Helper()
+	_, advice, found := strings.Cut(output, "salvage again with --to ")
+	if !found {
+		t.Fatalf("the salvage does not say how to undo it:\n%s", output)
+	}
+	Salvage(t, cluster, "--to", strings.Fields(advice)[0])
 }
 
 // StartSalvaged empties the disks of a cluster that is off, and recovers it from the bucket.
