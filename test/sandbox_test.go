@@ -339,15 +339,20 @@ func repeatSandboxCalls(w *world, template saved, box *api.Sandbox) {
 	open := &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Sandbox{Sandbox: box.Id}}
 	first, err := raw.Pin(w.ctx, open)
 	w.check(err)
+	retry := func(wantPromise bool) {
+		retried, err := raw.Pin(w.ctx, open)
+		w.check(err)
+		first.Opened.Provisional = !wantPromise
+		first.Opened.Receipt = nil
+		if retried.Opened.String() != first.Opened.String() || retried.Hold.Id != first.Hold.Id || retried.Hold.Layer != template.Head {
+			w.Errorf("an open gave %v, and its retry %v", first, retried)
+		}
+	}
+	w.check(w.host.ConfirmSandbox(w.ctx, client.SandboxWriter{ID: box.Id, Holder: w.host.ID(), Generation: first.Opened.Generation}))
+	retry(true)
 	writer := w.openSandbox(w.host, box.Name, first.Opened.Generation)
 	writer.save("")
-	retried, err := raw.Pin(w.ctx, open)
-	w.check(err)
-	first.Opened.Provisional = false // The checkpoint has shipped the open too.
-	first.Opened.Receipt = nil
-	if retried.Opened.String() != first.Opened.String() || retried.Hold.Id != first.Hold.Id || retried.Hold.Layer != template.Head {
-		w.Errorf("an open gave %v, and its retry %v", first, retried)
-	}
+	retry(false)
 	_, err = raw.Release(w.ctx, &api.ReleaseRequest{Hold: first.Hold.Id})
 	w.check(err)
 	writer.save("") // The retry has deposed nobody.

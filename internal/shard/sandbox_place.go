@@ -64,8 +64,9 @@ func (s *Shard) openedReply(req *api.PinRequest, opened sandbox.Opened) (*api.Op
 	if unshipped {
 		s.Owner.Ask() // P2
 	}
-	reply.Provisional = unshipped || opened.Generation < s.Owner.Group()
-	if !reply.Provisional || opened.Hold.Released {
+	mayBeLost := unshipped || opened.Generation < s.Owner.Group()
+	reply.Provisional = mayBeLost || opened.Ended
+	if !mayBeLost || opened.Hold.Released {
 		return reply, nil
 	}
 	signer, err := s.signer()

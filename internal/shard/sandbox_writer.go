@@ -63,7 +63,7 @@ func (s *Shard) openSandbox(ctx context.Context, req *api.PinRequest) (*api.PinR
 		turn.end() // the request takes a new turn on the other shard
 		second := &api.PinBaseRequest{Request: req, Layer: opened.Layer.String(), WrappedKey: []byte(opened.BaseKey), Terms: permit.Terms}
 		second.Refusal, second.RefusalMessage = describeDenial(denied)
-		reply, err = s.pinBaseOrClose(ctx, second, open, opened.Generation)
+		reply, err = s.pinBaseOrClose(ctx, second, open, opened.Opening)
 	} else {
 		reply, err = s.pinReply(req, opened.Hold)
 	}
@@ -88,7 +88,7 @@ func accessToOpen(caller *api.Caller, terms *api.Terms) sandbox.Access {
 
 // pinBaseOrClose takes the second step of an open. If that is refused, the caller never
 // learns its generation and so cannot close the sandbox. The place is freed for it first.
-func (s *Shard) pinBaseOrClose(ctx context.Context, req *api.PinBaseRequest, open sandbox.OpenRequest, generation uint64) (*api.PinResponse, error) {
+func (s *Shard) pinBaseOrClose(ctx context.Context, req *api.PinBaseRequest, open sandbox.OpenRequest, opening schema.Opening) (*api.PinResponse, error) {
 	reply, err := s.Peers.PinBase(ctx, req)
 	if err == nil || api.ReasonOf(err).Retryable() {
 		return reply, err
@@ -96,8 +96,8 @@ func (s *Shard) pinBaseOrClose(ctx context.Context, req *api.PinBaseRequest, ope
 	if api.ReasonOf(err) == api.TokenExpired { // This may be a late copy of an open whose writer has gone on with other holds.
 		return nil, err
 	}
-	place := sandbox.Place{Sandbox: open.Sandbox, Holder: open.Holder, Generation: generation}
-	closeErr := s.do(ctx, func(tx *catalog.Tx) { sandbox.Close(tx, place) })
+	place := sandbox.Place{Sandbox: open.Sandbox, Holder: open.Holder, Generation: opening.Generation}
+	closeErr := s.do(ctx, func(tx *catalog.Tx) { sandbox.CloseUnused(tx, place, opening.Sequence) })
 	return nil, cmp.Or(closeErr, err)
 }
 

@@ -37,7 +37,7 @@ func (w *world) lostOpens() {
 	w.removeSandboxes()
 	for _, t := range w.sandboxChecker.tenures {
 		if t.mayHaveStrayHold() {
-			w.retryUntilAnswered(w.fence(t.holder))
+			w.retryUntilAnswered(t.releaseStrayHold())
 		}
 	}
 	w.fenceUnknownHolds()

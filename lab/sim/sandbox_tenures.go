@@ -78,7 +78,7 @@ func (t *tenure) open() clientCall {
 }
 
 // mayHaveStrayHold reports whether a lost copy of the open may have pinned a base on another shard, of which its
-// holder has never heard. As after any lost forward, only a fence ends that hold.
+// holder has never heard. That is the open bug lost-open-holds-base.
 func (t *tenure) mayHaveStrayHold() bool {
 	own := shardOf(t.box.id)
 	baseIsElsewhere := t.box.base != nil && t.box.base.layer.id.Shard != own
@@ -87,6 +87,21 @@ func (t *tenure) mayHaveStrayHold() bool {
 		return false
 	}
 	return slices.ContainsFunc(t.deciders, func(c *shardHistory) bool { return c.deposed != 0 })
+}
+
+// releaseStrayHold ends only that hold, as an operator would. A fence would hide the holder's other leaks too.
+func (t *tenure) releaseStrayHold() clientCall {
+	base := t.box.base.layer.id.Shard
+	list := &api.ListShardHoldsRequest{Shard: uint32(base), Request: &api.ListHoldsRequest{Holder: t.holder.name}}
+	return clientCall{base, saying("the end of any stray hold of %s", t.token), func(n *node, _ moment) error {
+		listed, err := n.ListShardHolds(context.Background(), list)
+		for _, hold := range listed.GetHolds() {
+			if hold.Token == t.token {
+				_, err = n.Release(context.Background(), &api.ReleaseRequest{Hold: hold.Id, Durable: true})
+			}
+		}
+		return err
+	}}
 }
 
 func (t *tenure) begin(reply *api.PinResponse, asked moment) {

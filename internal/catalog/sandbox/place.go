@@ -37,6 +37,14 @@ func Close(tx *catalog.Tx, p Place) {
 	}
 }
 
+// CloseUnused is Close for an open whose caller may never have learnt its generation. A checkpoint since
+// the open's sequence shows that it has, and the place then stays.
+func CloseUnused(tx *catalog.Tx, p Place, sequence uint64) {
+	if box, _ := tx.Sandbox(p.Sandbox.Serial); box.Sequence == sequence {
+		Close(tx, p)
+	}
+}
+
 // RestOnClose makes the answer to a Close wait until the bucket has the close.
 func RestOnClose(tx *catalog.Tx, p Place) {
 	tx.RestsOn(tx.LastWrite())

@@ -16,6 +16,7 @@ type Opened struct {
 	Name  ids.SandboxName // zero if nothing is left of the sandbox
 	Hold  schema.Hold
 	Stamp uint64 // the place is shipped once this is
+	Ended bool   // this answers a repeat, and the open no longer has the place
 
 	// BaseIsElsewhere says that Hold has only what a receipt needs. The caller must get the hold with PinBase, on the shard of Layer.
 	BaseIsElsewhere bool
@@ -71,6 +72,7 @@ func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
 	}
 	tx.RestsOn(min(box.Stamp, rec.Opening.Generation)) // Either covers the sequence that the answer shows (S3).
 	opened := Opened{Opening: rec.Opening, Name: box.Name, Stamp: tx.RestOnPlace(rec.Opening.Generation, req.Caller)}
+	opened.Ended = !isWriter(box, req.Holder, rec.Opening.Generation)
 	if rec.Outcome == schema.OutcomeForwarded {
 		opened.Hold = schema.Hold{
 			ID: ids.Hold{Shard: tx.Shard, Holder: rec.Holder}, Token: req.Token, Fingerprint: rec.Fingerprint, Opening: rec.Opening,

@@ -1,0 +1,91 @@
+package shard_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/sandbox"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/keyring"
+	"github.com/tidemark/tidemark/internal/shard"
+	"github.com/tidemark/tidemark/lab/knownbug"
+)
+
+func (p *pair) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
+	return p.shards[0].LookUpSource(ctx, req)
+}
+
+func (p *pair) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinResponse, error) {
+	reply, err := p.shards[0].PinBase(ctx, req)
+	return reply, shard.Explain(err)
+}
+
+var ring = keyring.NewRing(keyring.Key{})
+
+// sandbox creates one on shard 1, with an encrypted base on shard 0.
+func (p *pair) sandbox() *api.Sandbox {
+	ctx := p.t.Context()
+	base, own := p.shards[0], p.shards[1]
+	base.Keys, own.Keys = ring, ring
+	add := p.request("")
+	add.EncryptionKey = make([]byte, ids.EncryptionKeySize)
+	add.Layers[0].Kind += string(ids.CheckOfKey(add.EncryptionKey))
+	head := must(base.AddForwarded(ctx, &api.AddForwardedRequest{Request: add})).Hold.Layer
+	template := must(base.Publish(ctx, &api.PublishRequest{Token: p.token(), Holder: p.holder, Head: head, EncryptionKey: add.EncryptionKey}))
+	name := ids.SandboxName{Namespace: "default", Own: "box"}
+	for sandbox.Anchor(name, 2) != own.ID {
+		name.Own += "x"
+	}
+	creation := &api.CreateSandboxRequest{Token: p.token(), Name: name.String(), Source: template.Snapshot.Id}
+	return must(own.PlaceSandbox(ctx, &api.PlaceSandboxRequest{Request: creation, Anchors: 2})).Sandbox
+}
+
+func (p *pair) opening(box *api.Sandbox, holder string) *api.PinRequest {
+	return &api.PinRequest{Token: p.token(), Holder: holder, Target: &api.PinRequest_Sandbox{Sandbox: box.Id}}
+}
+
+// The base's shard loses the open's hold, and the agent restarts. Its checkpoint has dropped the base's key by then.
+func TestARepeatedOpenThatIsRefusedItsBaseFreesNoPlaceInUse(t *testing.T) {
+	p, ctx := newPair(t), t.Context()
+	box, own := p.sandbox(), p.shards[1]
+	loseHold := p.remember(0)
+	open := p.opening(box, p.holder)
+	generation := must(own.Pin(ctx, open)).Opened.Generation
+	checkpoint := func(sequence uint64) error {
+		_, err := own.Publish(ctx, &api.PublishRequest{
+			Token: p.token(), Holder: p.holder, Head: must(p.child("")),
+			Checkpoint: &api.SandboxCheckpoint{Sandbox: box.Id, Generation: generation, ExpectedSequence: sequence},
+		})
+		return err
+	}
+	must(0, checkpoint(0))
+	loseHold()
+	p.shards[0].Keys = ring
+
+	if _, err := own.Pin(ctx, open); api.ReasonOf(err) != api.SandboxTaken {
+		t.Fatalf("the repeat should have been refused its base: %v", err)
+	}
+	if err := checkpoint(1); err != nil {
+		t.Errorf("the writer has lost its place: %v", err)
+	}
+}
+
+func TestALostOpenThatWasNeverAnsweredLeavesNoHold(t *testing.T) {
+	bug := knownbug.Open(t, "lost-open-holds-base")
+	p, ctx := newPair(t), t.Context()
+	box := p.sandbox()
+	loseOpen := p.remember(1)
+	open := p.opening(box, p.holder)
+	unheard := must(p.shards[1].Pin(ctx, open)).Hold
+	loseOpen()
+	must(p.shards[1].Pin(ctx, p.opening(box, p.register("rival"))))
+	if _, err := p.shards[1].Pin(ctx, open); api.ReasonOf(shard.Explain(err)) != api.SandboxTaken {
+		t.Fatalf("the retry should have been refused: %v", err)
+	}
+	p.resume()
+	p.collect()
+	if !must(p.shards[0].GetHold(ctx, &api.GetHoldRequest{Hold: unheard.Id})).Hold.Released {
+		bug.Errorf("an open that was refused has the hold %s", unheard.Id)
+	}
+}
