@@ -36,6 +36,8 @@ var (
 	errRefused = errors.New("the upgrade was refused")
 	errGarbled = errors.New("the reply is garbled")
 	errClosed  = errors.New("the client is closed")
+
+	errRepeatTurnedAway = api.Errorf(api.Overloaded, "the node is too short of CPU to send its reply; back off and retry with the same token")
 )
 
 // A Client makes calls to one node. It sends the frequent calls on a mux connection whenever it has
@@ -178,7 +180,11 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 	case f := <-answer:
 		defer f.done()
 		if f.kind == replyTooLarge { // such as the URLs of a chain of very large layers
-			return plain(ctx, req)
+			reply, err := plain(ctx, req)
+			if api.TurnedAway.In(err) { // That cause says that the call has had no effect, but it may have made a hold.
+				err = errRepeatTurnedAway
+			}
+			return reply, err
 		}
 		reply := new(Reply)
 		if err := decodeReply(ctx, f, any(reply).(proto.Message)); err != nil {

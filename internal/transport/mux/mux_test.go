@@ -32,6 +32,7 @@ type node struct {
 	stop context.CancelFunc
 
 	dials, onMux, stuck atomic.Int32
+	swollen             atomic.Bool
 }
 
 func (n *node) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
@@ -53,6 +54,11 @@ func (n *node) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, 
 		defer n.stuck.Add(-1)
 		<-ctx.Done()
 		return nil, ctx.Err()
+	case "swell once":
+		if n.swollen.Swap(true) {
+			return nil, api.TurnedAway.Errorf(api.Overloaded, "unread")
+		}
+		fallthrough
 	case "swell":
 		req.Token = strings.Repeat("x", maxPayload-100+len(req.Token))
 	}
@@ -242,6 +248,14 @@ func TestAReplyThatIsTooLargeComesOverHTTP(t *testing.T) {
 	before := n.onMux.Load()
 	if err := ask(t.Context(), client, "", "next"); err != nil || n.onMux.Load() != before+1 || n.dials.Load() != 1 {
 		t.Errorf("the trunk did not last: %v", err)
+	}
+}
+
+func TestACallWhoseReplyWasTooLargeDoesNotCountAsTurnedAway(t *testing.T) {
+	client := newNode(t, nil).connected(t)
+	_, err := client.Pin(t.Context(), &api.PinRequest{Holder: "swell once", Token: strings.Repeat("x", 200)})
+	if api.ReasonOf(err) != api.Overloaded || api.TurnedAway.In(err) {
+		t.Errorf("a pin that was granted gives %v, with the cause %q", err, api.CauseOf(err))
 	}
 }
 
