@@ -1,0 +1,15 @@
+# A lost open that was never answered leaves a hold
+
+- **Bugs:** lost-open-holds-base
+- **Status:** open
+- **Tests:** `TestALostOpenThatWasNeverAnsweredLeavesNoHold` in `internal/shard`
+- **Cost:** Only room: the base stays until the hold is released or its holder is fenced.
+
+## How it showed
+
+An open pinned its base on another shard. Its reply was lost, and then its own shard lost it. The retry was refused, or got a later head, so the holder never heard of the first hold. The simulation found this, and now ends exactly that hold.
+
+## Why it is open
+
+The first open of each fork could wait for the bucket before it pins, but it would then fail in an outage. Or the base's shard could end the holds of lost opens once the doubt is over, as it does those of lost links.
+It would have to ask about each, since a receipt or a retry may have brought the open back, and a mistake there ends the hold of a running VM. That needs a model first.
