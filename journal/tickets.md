@@ -91,6 +91,29 @@ That was not measured. Without it, one pin makes every crash of the next week ne
 G19 needs the group in refusals too, so it is a header, and on a multiplexed connection it follows the leader's URL. Rejecting lower groups for ever would strand every running client
 after a rollback of both catalog and bucket. Forgetting them after a while would let stale answers back in. So a lower group is accepted once it has written its head.
 
+## Disasters under load
+
+`internal/agent/disasters_test.go` runs two agents that open, save and close volumes all the time, mostly on two shards. Before each fault they start VMs whose holds are unshipped, wherever that is possible.
+The times are seconds from the last start or command, until both agents had made two more checkpoints, and until an older layer was deleted. Each is from one run, with six tests sharing three cores.
+`record_every` was 1 s.
+
+| Fault | Serves | Deletes | Limit |
+|---|--:|--:|---|
+| All nodes are killed and started | 4.7 | 10.0 | Deletes within 60 |
+| A restart beside a dead node | 7.0 | 13.0 | Serves within 10 |
+| A power cut beside a dead node | 4.4 | 9.7 | The same |
+| An old disk beside an absent voter | 5.6 | 9.6 | |
+| All disks destroyed; two of three; all rolled back | 0.7; 0.8; 1.5 | 5.5; 6.7; 4.7 | |
+| The old cluster wakes during `recover`; afterwards | 1.9; 1.0 | 6.8; 5.4 | |
+| `recover` beside a running majority that is cut off from the bucket | 2.4 | 5.8 | |
+| PostgreSQL: a crash; a rollback; the database destroyed | 0.7; 6.3; 7.0 | 0.9; 6.8; 8.6 | |
+| The bucket is down for five minutes | 1.5 | 1.9 | |
+
+The restart beside a dead node is the slowest, since its surviving peer waits 3 s before it consents, and the question takes 3 s more.
+Under the race detector it took 7.3 s. Six of these tests at once on three cores then ran out of their 250 s, so they were run two at a time, as `make test-long` does.
+
+No test deposes a running majority by a copy while agents hold layers, because a copy needs a network of its own.
+
 ## What is left
 
 - An agent whose state directory is deleted leaves its ticket, until its holder is fenced.

@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -101,78 +100,6 @@ func (w *world) startAndRecover() {
 	w.eventually("recover succeeds", func() bool { // It refuses until the nodes have heard each other.
 		_, err := w.tidemark("recover", "--yes")
 		return err == nil
-	})
-}
-
-// churn has a host open, change, save and close volumes, until stop is called. That returns what each snapshot should have.
-func (h host) churn(template string, content []byte) (rounds *atomic.Int64, stop func() map[string]files) {
-	rounds = &atomic.Int64{}
-	saved := map[string]files{}
-	var stopped atomic.Bool
-	var running sync.WaitGroup
-	running.Go(func() {
-		for !stopped.Load() {
-			name := fmt.Sprint("churn-", rounds.Load())
-			want := append([]byte{}, content...)
-			h.open(name, template)
-			h.w.writeAt(h.Path(name, "disk"), want, noise(page), page)
-			saved[h.checkpoint(name)] = files{"disk": want}
-			h.w.wantFile(h.Path(name, "disk"), want)
-			h.close(name)
-			rounds.Add(1)
-		}
-	})
-	stop = func() map[string]files {
-		stopped.Store(true)
-		running.Wait()
-		return saved
-	}
-	h.w.Cleanup(func() { stop() })
-	return rounds, stop
-}
-
-// surviveUnderLoad checks that two busy agents outlast a fault with no command, and that all their garbage goes afterwards.
-func (w *world) surviveUnderLoad(fault func()) {
-	content := noise(16 * page)
-	template := w.push(files{"disk": content})
-	first, stopFirst := w.startEnrolledHost("web-1").churn(template, content)
-	second, stopSecond := w.startEnrolledHost("web-2").churn(template, content)
-	awaitRounds := func() {
-		fromFirst := first.Load()
-		fromSecond := second.Load()
-		w.eventually("both hosts save volumes", func() bool { return first.Load() > fromFirst+1 && second.Load() > fromSecond+1 })
-	}
-	awaitRounds()
-	fault()
-	began := time.Now()
-	awaitRounds()
-	w.Log("checkpoints went on after", time.Since(began))
-	for _, saved := range []map[string]files{stopFirst(), stopSecond()} {
-		for snapshot, want := range saved {
-			w.wantSnapshot(snapshot, want)
-			w.deleteNow(snapshot)
-		}
-	}
-	w.deleteNow(template)
-	w.awaitLayers(0)
-	w.Log("all was deleted after", time.Since(began))
-}
-
-func TestDeletionResumesByItselfAfterAPowerCut(t *testing.T) {
-	w := startDoubting(t)
-	w.surviveUnderLoad(func() {
-		w.killNodes()
-		w.startNodes()
-	})
-}
-
-func TestARestartBesideADeadNodeServesByItself(t *testing.T) {
-	w := startDoubting(t)
-	w.surviveUnderLoad(func() {
-		w.killNodes()
-		for _, node := range w.cluster.Nodes()[1:] {
-			w.check(node.Start())
-		}
 	})
 }
 

@@ -69,7 +69,15 @@ const (
 )
 
 func startWorld(t *testing.T, nodes int, wants security, settings ...func(*config.Node)) *world {
-	secure := wants != open
+	return startWorldWith(t, wants, local.Options{Nodes: nodes, Shards: 1, Configure: func(_ int, c *config.Node) {
+		for _, set := range settings {
+			set(c)
+		}
+	}})
+}
+
+// startWorldWith gives o.Front only the nodes.
+func startWorldWith(t *testing.T, wants security, o local.Options) *world {
 	agenttest.NeedFUSE(t)
 	t.Parallel()
 	localtest.AwaitRoom(t)
@@ -97,20 +105,29 @@ func startWorld(t *testing.T, nodes int, wants security, settings ...func(*confi
 		store.ServeHTTP(out, r)
 	}
 	t.Cleanup(tap.Close)
-	front := tap.Front
-	if secure { // the tap does not speak TLS
-		front = nil
+	given := o
+	o.Secure = wants != open
+	o.Front = func(name, listen string) (string, error) {
+		switch {
+		case strings.HasPrefix(name, "store"):
+		case given.Front != nil:
+			return given.Front(name, listen)
+		case o.Secure:
+			return "https://" + listen, nil
+		}
+		return tap.Front(name, listen)
 	}
-	w.cluster = localtest.Start(t, local.Options{Nodes: nodes, Shards: 1, Secure: secure, Front: front, Configure: func(_ int, c *config.Node) {
+	o.Configure = func(i int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Access.Grants = wants == withGrants
 		c.Collector.MarkRest = 200 * time.Millisecond
 		c.Hosts.SuspectAfter = 2 * time.Second
 		c.Testing.RecordEvery = time.Second // a restored catalog waits for three of these
-		for _, set := range settings {
-			set(c)
+		if given.Configure != nil {
+			given.Configure(i, c)
 		}
-	}})
+	}
+	w.cluster = localtest.Start(t, o)
 	var err error
 	w.sdk, err = client.New(client.Config{Nodes: w.cluster.File().URLs(), Credential: w.cluster.Admin()})
 	w.check(err)
