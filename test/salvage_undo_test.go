@@ -6,9 +6,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
@@ -47,6 +50,36 @@ func TestASalvageThatTookTwoRunsCanBeUndone(t *testing.T) {
 	victim.Store(nil)
 
 	localtest.UndoSalvage(w, w.cluster, localtest.Salvage(w, w.cluster, "--to", early))
+	w.host = w.register(t.Name(), "first")
+	w.restore(kept)
+}
+
+// The head has gone back, and a recovery has loaded it while the only good disk was off.
+func TestASalvageGoesOnFromAReplicaThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 3, 1, time.Hour))
+	w.waitForStatus(0, "All is well")
+	rollBackHead := localtest.KeepHead(w, w.cluster, 0)
+	kept := w.publish("", 1)
+	nodes := slices.Clone(w.cluster.Nodes())
+	leader := w.leaderOf(0)
+	i := slices.IndexFunc(nodes, func(node *local.Process) bool { return node.URL == leader })
+	good := nodes[i]
+	w.killAll()
+	rollBackHead()
+	for _, node := range slices.Delete(nodes, i, i+1) {
+		w.check(os.RemoveAll(node.Dir))
+		w.start(node)
+	}
+	w.recover()
+	w.start(good)
+	var givenUp []string
+	eventually(w, "the good replica is given up", func() bool {
+		givenUp, _ = filepath.Glob(filepath.Join(good.Dir, "catalog/shard-0/given-up-*"))
+		return len(givenUp) > 0
+	})
+
+	localtest.Salvage(w, w.cluster, "--disk", givenUp[0], "--disk", good.Dir)
 	w.host = w.register(t.Name(), "first")
 	w.restore(kept)
 }

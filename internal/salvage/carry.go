@@ -230,6 +230,7 @@ func (r *run) catalog(at time.Time) mend.Catalog {
 		found := mend.Shard{Rows: s.chosen.Rows, Ends: s.ends, FirstSerial: s.firstSerial, Absent: s.absent}
 		if s.newest != nil {
 			found.Newest = s.newest.Rows
+			found.FromDisk = r.To.IsZero()
 		}
 		c.Shards = append(c.Shards, found)
 	}

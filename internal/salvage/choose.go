@@ -121,12 +121,15 @@ func (p *Plan) chooseLatest(ctx context.Context, s *shard) error {
 	switch {
 	case !onDisk:
 		s.takeLog(logged)
+	case disk.origin.givenUp:
+		s.chosen, s.newest = disk.Version, logged
+		s.say(" goes on from %s, as of %s, and LOSES all that was done since that was given up", disk.origin.where, lastWrite(s.chosen))
 	case logged == nil, supersedesLog(disk.Version, logged):
 		s.chosen = disk.Version
-		s.say(" goes on from %s, as of %s, and LOSES whatever that lacks", disk.where, lastWrite(s.chosen))
+		s.say(" goes on from %s, as of %s, and LOSES whatever that lacks", disk.origin.where, lastWrite(s.chosen))
 	case !ofOneCluster(disk.Version, logged):
 		s.chosen, s.newest = disk.Version, logged
-		s.say(" goes BACK to %s, because %s is from before the last salvage", lastWrite(s.chosen), disk.where)
+		s.say(" goes BACK to %s, because %s is from before the last salvage", lastWrite(s.chosen), disk.origin.where)
 	default:
 		s.takeLog(logged)
 	}

@@ -21,7 +21,20 @@ import (
 // A replica is the latest version of a shard on the old cluster's disks.
 type replica struct {
 	*Version
+	origin replicaOrigin
+}
+
+type replicaOrigin struct {
 	where string
+	// givenUp says that a recovery has displaced the replica. It is of another history, which the operator has chosen by naming it.
+	givenUp bool
+}
+
+func (r replica) outranks(other replica) bool {
+	if r.origin.givenUp != other.origin.givenUp {
+		return r.origin.givenUp
+	}
+	return isLater(r.Version, other.Version)
 }
 
 // readDisks reads the old nodes' directories, or their database. It changes neither.
@@ -39,7 +52,7 @@ func (p *Plan) readDisks(ctx context.Context) error {
 		if err := p.checkCluster(s.Cluster); err != nil {
 			return err
 		}
-		return p.offer(ctx, s.ID, s.At, "the database", s.Each)
+		return p.offer(ctx, s.ID, s.At, replicaOrigin{where: "the database"}, s.Each)
 	})
 	if err != nil {
 		return fmt.Errorf("reading the old database: %w", err)
@@ -54,7 +67,16 @@ func (p *Plan) checkCluster(cluster ids.Repository) error {
 	return nil
 }
 
-func (p *Plan) readDisk(ctx context.Context, dir string) error {
+func (p *Plan) readDisk(ctx context.Context, path string) error {
+	absolute, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	dir, files := path, filepath.Join(path, "catalog")
+	engineDir, placeOfCopy, givenUp := raft.LocateGivenUp(absolute)
+	if givenUp {
+		dir, files = filepath.Dir(engineDir), path
+	}
 	text, err := os.ReadFile(filepath.Join(dir, "repository"))
 	if err != nil {
 		return fmt.Errorf("%w: name the dir of an old node: %w", ErrOptions, err)
@@ -70,11 +92,11 @@ func (p *Plan) readDisk(ctx context.Context, dir string) error {
 	defer lock.Close()
 	copied := filepath.Join(p.dir, "disk")
 	defer os.RemoveAll(copied)
-	if err := os.CopyFS(copied, os.DirFS(filepath.Join(dir, "catalog"))); err != nil {
+	if err := os.CopyFS(filepath.Join(copied, placeOfCopy), os.DirFS(files)); err != nil {
 		return err
 	}
 	failures, err := raft.ReadReplicas(copied, func(shard ids.Shard, at engine.Position, rows engine.Reader) error {
-		return p.offer(ctx, shard, at, dir, func(visit func(key, value []byte) error) (failure error) {
+		return p.offer(ctx, shard, at, replicaOrigin{path, givenUp}, func(visit func(key, value []byte) error) (failure error) {
 			err := rows.Scan([]byte(" "), []byte("\x7f"), func(key, value []byte) bool {
 				failure = visit(key, value)
 				return failure == nil
@@ -83,13 +105,16 @@ func (p *Plan) readDisk(ctx context.Context, dir string) error {
 		})
 	})
 	for shard, failure := range failures {
+		if givenUp {
+			return failure
+		}
 		p.diskDamage[shard] = append(p.diskDamage[shard], fmt.Errorf("its replica in %s cannot be read: %w", dir, failure))
 	}
 	return errors.Join(err, ctx.Err())
 }
 
 // offer copies the rows of a replica, unless a later one has been found.
-func (p *Plan) offer(ctx context.Context, shard ids.Shard, at engine.Position, where string, each func(func(key, value []byte) error) error) error {
+func (p *Plan) offer(ctx context.Context, shard ids.Shard, at engine.Position, origin replicaOrigin, each func(func(key, value []byte) error) error) error {
 	best, found := p.replicas[shard]
 	v := &Version{Rows: p.space.NewTable(), At: at}
 	err := each(func(key, value []byte) error {
@@ -99,7 +124,7 @@ func (p *Plan) offer(ctx context.Context, shard ids.Shard, at engine.Position, w
 	if err == nil {
 		_, err = schema.Load(v.Rows)
 	}
-	superseded := found && !isLater(v, best.Version)
+	superseded := found && !replica{v, origin}.outranks(best)
 	if err != nil || superseded || !v.state().Ready {
 		v.Rows.Clear()
 		return err
@@ -107,7 +132,7 @@ func (p *Plan) offer(ctx context.Context, shard ids.Shard, at engine.Position, w
 	if found {
 		best.Rows.Clear()
 	}
-	p.replicas[shard] = replica{v, where}
+	p.replicas[shard] = replica{v, origin}
 	return nil
 }
 

@@ -20,7 +20,7 @@ func (m *mender) keepHolders() {
 			return
 		}
 		var unseen []schema.Ticket
-		if m.newestMayLack(tx, newest) {
+		if m.Shards[0].FromDisk {
 			unseen = ticketsOfOthers(&tx.View, newest)
 		}
 		clearTable(tx, schema.TableRoll)

@@ -30,8 +30,9 @@ type Shard struct {
 	// Newest is nil, or has the rows that Outlasts chooses, from a later time.
 	Newest engine.Reader
 	// Ends has such rows from just before each salvage that lies between Rows and Newest, oldest first.
-	// It is empty if Rows are from a disk.
 	Ends []engine.Reader
+	// FromDisk says that Rows are not from the log, so they may have tickets and opens that Newest never had.
+	FromDisk bool
 	// FirstSerial is in a block that no history of the shard has used, and that is above all of theirs (I14).
 	FirstSerial uint64
 	// Absent is nil, or has a schema.Finding at the schema.LayerKey of each sealed layer that the bucket lacks.
@@ -137,11 +138,6 @@ func (m *mender) withNewest(tx *catalog.Tx, use func(newest *schema.View)) {
 	}
 	use(newest)
 	tx.Fail(newest.Err())
-}
-
-// newestMayLack reports whether a shard's newest rows come from a salvage that may never have seen its own, which are from a disk.
-func (m *mender) newestMayLack(tx *catalog.Tx, newest *schema.View) bool {
-	return len(m.Shards[tx.Shard].Ends) == 0 && secretOf(newest) != secretOf(&tx.View)
 }
 
 // secretOf tells the rows of different clusters apart. A shard's own state is stored last, so until then it has the old secret.

@@ -196,7 +196,7 @@ func TestTheDisksKeepTheTicketsAndWritersThatAnEarlierSalvageLost(t *testing.T) 
 		tx.PutTicket(schema.Ticket{Holder: enrolledAgain, Enrolment: enrolment(2)})
 		putSandbox(tx, box, "box", 20, "")
 	})
-	views, _ := w.mend(mend.Shard{Rows: disk, Newest: salvaged})
+	views, _ := w.mend(mend.Shard{Rows: disk, FromDisk: true, Newest: salvaged})
 	if !doubt.IsUpToDate(views[0], silent, enrolment(1)) {
 		t.Error("deletion would not wait for the silent host")
 	}

@@ -22,7 +22,7 @@ func (m *mender) mendSandboxes() {
 }
 
 func (m *mender) mendSandboxesOf(tx *catalog.Tx, newest *schema.View) {
-	later := sequel{secret: secretOf(&tx.View), mayLackOpens: m.newestMayLack(tx, newest)}
+	later := sequel{secret: secretOf(&tx.View), mayLackOpens: m.Shards[tx.Shard].FromDisk}
 	for _, rows := range m.Shards[tx.Shard].Ends {
 		later.add(schema.NewView(tx.Shard, rows))
 	}
@@ -70,7 +70,7 @@ func (s *sequel) lastTenure(box schema.Sandbox) tenure {
 		row, found := end.Sandbox(box.ID.Serial)
 		isNewer := row.Generation > last.Generation
 		switch {
-		case end.secret == s.secret:
+		case end.secret == s.secret && !s.mayLackOpens:
 			last.Sandbox = row
 		case !found, row.Stage != schema.SandboxLive, row.Generation < last.Generation:
 		case s.mayLackOpens && isNewer && row.Writer == "":

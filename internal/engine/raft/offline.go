@@ -66,6 +66,19 @@ func ReadReplicas(dir string, visit VisitReplica) (failures map[ids.Shard]error,
 	return failures, nil
 }
 
+// LocateGivenUp reports whether an absolute path is that of a replica which a recovery has displaced. It returns
+// the engine's directory, and the relative path at which ReadReplicas would find a copy of that replica.
+func LocateGivenUp(path string) (dir, placeOfCopy string, isGivenUp bool) {
+	var shard uint64
+	parent := filepath.Dir(path)
+	_, notGivenUp := fmt.Sscanf(filepath.Base(path), givenUpDir, new(uint64))
+	_, notInShard := fmt.Sscanf(filepath.Base(parent), shardDir, &shard)
+	if notGivenUp != nil || notInShard != nil {
+		return "", "", false
+	}
+	return filepath.Dir(parent), filepath.Join(fmt.Sprintf(shardDir, shard), fmt.Sprintf(replicaDir, 1)), true
+}
+
 type storedReplica struct {
 	id  uint64
 	dir string
