@@ -366,8 +366,10 @@ type ResumeCollectorRequest struct {
 	UncleanStop bool `protobuf:"varint,51,opt,name=unclean_stop,json=uncleanStop,proto3" json:"unclean_stop,omitempty"`
 	// Resumes after a salvage or an accepted loss, although agents report volumes at risk. Those may lose all their data.
 	AbandonVolumes bool `protobuf:"varint,52,opt,name=abandon_volumes,json=abandonVolumes,proto3" json:"abandon_volumes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The `pause_version` from GetCollector. The call is refused if deletion has been stopped anew since then.
+	PauseVersion  uint64 `protobuf:"varint,181,opt,name=pause_version,json=pauseVersion,proto3" json:"pause_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResumeCollectorRequest) Reset() {
@@ -433,6 +435,13 @@ func (x *ResumeCollectorRequest) GetAbandonVolumes() bool {
 		return x.AbandonVolumes
 	}
 	return false
+}
+
+func (x *ResumeCollectorRequest) GetPauseVersion() uint64 {
+	if x != nil {
+		return x.PauseVersion
+	}
+	return 0
 }
 
 type ResumeCollectorResponse struct {
@@ -542,6 +551,7 @@ type GetCollectorResponse struct {
 	UncleanStop      bool          `protobuf:"varint,41,opt,name=unclean_stop,json=uncleanStop,proto3" json:"unclean_stop,omitempty"`                // deletion waits for ResumeCollector with `unclean_stop`
 	Mode             ShardMode     `protobuf:"varint,120,opt,name=mode,proto3,enum=tidemark.v1.ShardMode" json:"mode,omitempty"`
 	PauseReasons     []PauseReason `protobuf:"varint,121,rep,packed,name=pause_reasons,json=pauseReasons,proto3,enum=tidemark.v1.PauseReason" json:"pause_reasons,omitempty"` // what `paused` says in words
+	PauseVersion     uint64        `protobuf:"varint,181,opt,name=pause_version,json=pauseVersion,proto3" json:"pause_version,omitempty"`                                     // changes with each pause, alarm and unclean stop
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -735,6 +745,13 @@ func (x *GetCollectorResponse) GetPauseReasons() []PauseReason {
 		return x.PauseReasons
 	}
 	return nil
+}
+
+func (x *GetCollectorResponse) GetPauseVersion() uint64 {
+	if x != nil {
+		return x.PauseVersion
+	}
+	return 0
 }
 
 // Whether this history of a shard owns the bucket.
@@ -2198,16 +2215,17 @@ const file_admin_proto_rawDesc = "" +
 	"\x15PauseCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x18\n" +
-	"\x16PauseCollectorResponse\"\xac\x01\n" +
+	"\x16PauseCollectorResponse\"\xd2\x01\n" +
 	"\x16ResumeCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12\x14\n" +
 	"\x05alarm\x182 \x01(\bR\x05alarm\x12!\n" +
 	"\funclean_stop\x183 \x01(\bR\vuncleanStop\x12'\n" +
-	"\x0fabandon_volumes\x184 \x01(\bR\x0eabandonVolumes\"\x19\n" +
+	"\x0fabandon_volumes\x184 \x01(\bR\x0eabandonVolumes\x12$\n" +
+	"\rpause_version\x18\xb5\x01 \x01(\x04R\fpauseVersion\"\x19\n" +
 	"\x17ResumeCollectorResponse\"+\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xf2\x06\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x98\a\n" +
 	"\x14GetCollectorResponse\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\tR\x06paused\x12\x1a\n" +
 	"\bproposed\x18\x02 \x01(\x03R\bproposed\x12\x1c\n" +
@@ -2234,7 +2252,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x11expired_snapshots\x18( \x01(\x03R\x10expiredSnapshots\x12!\n" +
 	"\funclean_stop\x18) \x01(\bR\vuncleanStop\x12*\n" +
 	"\x04mode\x18x \x01(\x0e2\x16.tidemark.v1.ShardModeR\x04mode\x12=\n" +
-	"\rpause_reasons\x18y \x03(\x0e2\x18.tidemark.v1.PauseReasonR\fpauseReasonsJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"\xd0\x01\n" +
+	"\rpause_reasons\x18y \x03(\x0e2\x18.tidemark.v1.PauseReasonR\fpauseReasons\x12$\n" +
+	"\rpause_version\x18\xb5\x01 \x01(\x04R\fpauseVersionJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"\xd0\x01\n" +
 	"\tOwnership\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.tidemark.v1.OwnershipStateR\x05state\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\tR\arecords\x12\x16\n" +

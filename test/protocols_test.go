@@ -167,7 +167,7 @@ func adminCalls(w *world, l line, shard uint32) {
 	ask(w, l.PauseCollector, &api.PauseCollectorRequest{Shard: shard, Reason: "a test"})
 	status := ask(w, l.GetCollector, &api.GetCollectorRequest{Shard: shard})
 	w.expect(status.Paused == "a test" && status.Layers > 0, status)
-	ask(w, l.ResumeCollector, &api.ResumeCollectorRequest{Shard: shard})
+	ask(w, l.ResumeCollector, &api.ResumeCollectorRequest{Shard: shard, PauseVersion: status.PauseVersion})
 	mark := ask(w, l.DryRunMark, &api.DryRunMarkRequest{Shard: shard})
 	w.expect(mark.Scanned > 0, mark)
 	checked := ask(w, l.Check, &api.CheckRequest{Shard: shard})

@@ -174,7 +174,16 @@ func (r *Router) PauseCollector(ctx context.Context, req *api.PauseCollectorRequ
 	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.PauseCollector), req)
 }
 
+// ResumeCollector looks up the pause_version unless it is given, so that no retry ends a later pause.
 func (r *Router) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
+	if req.GetPauseVersion() == 0 {
+		collector, err := r.GetCollector(ctx, &api.GetCollectorRequest{Shard: req.GetShard()})
+		if err != nil {
+			return nil, err
+		}
+		req = proto.CloneOf(req)
+		req.PauseVersion = collector.PauseVersion
+	}
 	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.ResumeCollector), req)
 }
 

@@ -191,7 +191,7 @@ func (c *Collector) StatusAndState(ctx context.Context) (*api.GetCollectorRespon
 		s := tx.State
 		n := tx.State.Counts
 		status := &api.GetCollectorResponse{
-			Paused: s.WhyPaused(), PauseReasons: pauseReasons(s), Mode: modes[s.Mode], HorizonUnixMs: s.Horizon,
+			Paused: s.WhyPaused(), PauseReasons: pauseReasons(s), PauseVersion: s.Pauses.Version, Mode: modes[s.Mode], HorizonUnixMs: s.Horizon,
 			UncleanStop: s.Doubt.NeedsOperator || s.Pauses.Has(schema.PausedByEarlierVersion),
 			Proposed:    int64(backlog.Proposed), Condemned: int64(backlog.Condemned),
 			DeletedLayers: n.DeletedLayers, DeletedBytes: n.DeletedBytes, ExpiredSnapshots: n.Expired,

@@ -45,7 +45,7 @@ func (p *pair) pin(snapshot string) error {
 }
 
 func (p *pair) tryResume(id int) error {
-	_, err := p.shards[id].ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{})
+	_, err := p.shards[id].ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{PauseVersion: p.state(id).Pauses.Version})
 	return shard.Explain(err)
 }
 
@@ -193,7 +193,7 @@ func TestALinkIsGivenUpOnlyIfItsParentIsGone(t *testing.T) {
 			want = schema.SnapshotDeleted
 		}
 		p.do(0, recovery.MarkSalvaged)
-		if _, err := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{Restored: true}); err == nil {
+		if _, err := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{Restored: true, PauseVersion: p.state(0).Pauses.Version}); err == nil {
 			t.Error("deletion was resumed while another shard misses a parent")
 		}
 		p.acceptLoss(1)

@@ -14,7 +14,7 @@ import (
 )
 
 func (p *pair) resumeAfterUncleanStop() (*api.ResumeCollectorResponse, error) {
-	return p.shards[0].ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{UncleanStop: true})
+	return p.shards[0].ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{UncleanStop: true, PauseVersion: p.state(0).Pauses.Version})
 }
 
 func TestAnUncleanStopThatLostNothingDropsNothingAndStopsNoGrant(t *testing.T) {
@@ -89,7 +89,7 @@ func TestAScriptThatEndsItsOwnPauseLeavesThatOfAnUncleanStop(t *testing.T) {
 	p.parent() // a grant to a caller with no ticket
 	must(p.shards[0].PauseCollector(t.Context(), &api.PauseCollectorRequest{}))
 	p.oldDisks(0)()
-	_, err := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{})
+	_, err := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{PauseVersion: p.state(0).Pauses.Version})
 	if err == nil || !p.state(0).Doubt.NeedsOperator {
 		t.Errorf("resuming gave %v", err)
 	}

@@ -251,7 +251,7 @@ func (p *pair) run(tasks []task.Task, name string) {
 
 func (p *pair) resume() {
 	for _, s := range p.shards {
-		must(s.ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{}))
+		must(s.ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{PauseVersion: s.Arbiter.Committed().State().Pauses.Version}))
 	}
 }
 

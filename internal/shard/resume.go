@@ -23,7 +23,7 @@ func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 		return nil, err
 	}
 	if req.GetUncleanStop() {
-		err = s.vouchForStop(ctx, before)
+		err = s.vouchForStop(ctx, req, before)
 	} else {
 		err = s.resume(ctx, req, before)
 	}
@@ -33,14 +33,25 @@ func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 	return &api.ResumeCollectorResponse{}, nil
 }
 
-func (s *Shard) vouchForStop(ctx context.Context, before schema.State) error {
+func (s *Shard) vouchForStop(ctx context.Context, req *api.ResumeCollectorRequest, before schema.State) error {
 	if before.Pauses.Has(schema.PausedByEarlierVersion) {
 		if err := s.allWhole(ctx); err != nil {
 			return err
 		}
 	}
-	return s.do(ctx, recovery.VouchForStop)
+	_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) {
+		needed := tx.State.Doubt.NeedsOperator || tx.State.Pauses.Has(schema.PausedByEarlierVersion)
+		if needed && req.GetPauseVersion() != tx.State.Pauses.Version {
+			return struct{}{}, errStoppedAnew
+		}
+		recovery.VouchForStop(tx)
+		return struct{}{}, nil
+	})
+	return err
 }
+
+var errStoppedAnew = api.Errorf(api.InvalidArgument, "pause_version: deletion has been stopped since that version was read; "+
+	"see tidemark gc status, and resume again with the pause_version from GetCollector")
 
 func (s *Shard) resume(ctx context.Context, req *api.ResumeCollectorRequest, before schema.State) error {
 	if before.MayLackHolds() {
@@ -75,6 +86,10 @@ func (s *Shard) mayResume(state *schema.State, req *api.ResumeCollectorRequest) 
 	}
 	if err := recovery.MayResume(state, req.GetAlarm(), req.GetRestored()); err != nil {
 		return api.Errorf(api.InvalidArgument, "%v", err)
+	}
+	stopped := state.Pauses.Reasons != 0 || state.Losses.Alarms > 0 || state.Doubt.NeedsOperator
+	if stopped && req.GetPauseVersion() != state.Pauses.Version {
+		return errStoppedAnew
 	}
 	return nil
 }

@@ -139,7 +139,7 @@ func (s *Shard) SetTrash(ctx context.Context, req *api.SetTrashRequest) (*api.Se
 				return api.Errorf(api.PermissionDenied, "the namespace keeps its trash for %v, and only an admin may shorten that", time.Duration(present)*time.Millisecond)
 			}
 			tx.Tenants().SetLeastTrash(namespace, least)
-			tx.State.Shipping.Policy = tx.Stamp()
+			tx.NotePolicyChanged()
 			return nil
 		})
 	})

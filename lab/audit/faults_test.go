@@ -153,7 +153,9 @@ func (a *audit) vouchForOthers() {
 		var topology struct{ Leaders []string }
 		a.try(a.https, time.Second, pick(a.nodes), "GetTopology", fields{}, &topology)
 		for shard := range topology.Leaders {
-			a.try(a.https, 2*time.Second, pick(a.nodes), "AdminService/ResumeCollector", fields{"shard": shard, "uncleanStop": true}, nil)
+			var seen fields
+			a.try(a.https, 2*time.Second, pick(a.nodes), "AdminService/GetCollector", fields{"shard": shard}, &seen)
+			a.try(a.https, 2*time.Second, pick(a.nodes), "AdminService/ResumeCollector", fields{"shard": shard, "uncleanStop": true, "pauseVersion": seen["pauseVersion"]}, nil)
 		}
 	}
 }

@@ -338,7 +338,9 @@ func (f *disaster) resume() {
 	f.lookInBucket()
 	f.note(event{Op: "resume"})
 	for shard := range f.status().Shards {
-		f.operateOn("ResumeCollector", fields{"shard": shard, "uncleanStop": true}, nil)
+		var seen fields
+		f.operateOn("GetCollector", fields{"shard": shard}, &seen)
+		f.operateOn("ResumeCollector", fields{"shard": shard, "uncleanStop": true, "pauseVersion": seen["pauseVersion"]}, nil)
 	}
 
 	time.Sleep(6 * time.Second)

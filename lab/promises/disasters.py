@@ -25,7 +25,8 @@ class Disasters(Faults):
         since = now()
         for shard in range(self.run.shards):
             self.w.admin.call("PauseCollector", {"shard": shard, "reason": "promise-check"})
-            self.w.admin.call("ResumeCollector", {"shard": shard})
+            seen = self.w.admin.call("GetCollector", {"shard": shard})
+            self.w.admin.call("ResumeCollector", {"shard": shard, **{name: seen[name] for name in seen.keys() & {"pauseVersion"}}})
         return since
 
     def signal_nodes(self, number):

@@ -172,12 +172,14 @@ func (w *world) pauseCollector(shard ids.Shard) clientCall {
 	}}
 }
 
+func (n *node) pauseVersion() uint64 { return n.Arbiter.Committed().State().Pauses.Version }
+
 func (w *world) resumeCollector(shard ids.Shard) clientCall {
 	return clientCall{shard, saying("ResumeCollector"), func(n *node, _ moment) error {
 		b := &w.oracle.pauses[shard]
 		b.resuming++
 		b.since = 0
-		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{Alarm: true})
+		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{Alarm: true, PauseVersion: n.pauseVersion()})
 		if err == nil {
 			b.resuming--
 			b.resumed = moment(w.step)

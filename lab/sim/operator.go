@@ -58,7 +58,7 @@ func (w *world) vouch(c *shardHistory) {
 		end := w.end(r)
 		w.client(0, func() { w.try(end) })
 	}
-	_, _ = n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{UncleanStop: true})
+	_, _ = n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{UncleanStop: true, PauseVersion: n.pauseVersion()})
 }
 
 // vouchSoon vouches as soon as that is needed, so that deletion still meets faults. It gives up after a while.

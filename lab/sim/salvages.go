@@ -265,7 +265,7 @@ func (w *world) acceptLoss(shard ids.Shard) clientCall {
 // resumeSalvaged waits for no roll call, since the old holders do not answer here.
 func (w *world) resumeSalvaged(shard ids.Shard) clientCall {
 	return clientCall{shard, saying("ResumeCollector after a salvage"), func(n *node, _ moment) error {
-		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{Restored: true, AbandonVolumes: true})
+		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{Restored: true, AbandonVolumes: true, PauseVersion: n.pauseVersion()})
 		return err
 	}}
 }

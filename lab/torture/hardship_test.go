@@ -178,7 +178,8 @@ func TestPauseOutlastsFailover(t *testing.T) {
 		}
 		return errors.Join(
 			await(ctx, "the collector is resumed", func() bool {
-				_, err := r.users.Admin().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: uint32(shard)})
+				seen, _ := r.users.Admin().GetCollector(ctx, &api.GetCollectorRequest{Shard: uint32(shard)})
+				_, err := r.users.Admin().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: uint32(shard), PauseVersion: seen.GetPauseVersion()})
 				return err == nil
 			}),
 			await(ctx, "the chain is reclaimed", func() bool { return isDeleted(s, snapshot.Head.Chain()[0].ID) }))

@@ -21,6 +21,9 @@ func Begin(tx *catalog.Tx) {
 	d.From = cmp.Or(d.From, max(s.Shipping.Below, d.Group, 1))
 	d.Unvoided = cmp.Or(d.Unvoided, d.From)
 	d.NeedsOperator = d.NeedsOperator || s.OthersMayHoldEarly()
+	if d.NeedsOperator {
+		tx.NoteStop(0)
+	}
 }
 
 // Vouch takes an operator's word that no caller without a ticket still needs a hold that was lost (B12).

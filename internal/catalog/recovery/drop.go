@@ -18,7 +18,7 @@ import (
 
 // giveUp begins the drop of a layer or link.
 func giveUp(tx *catalog.Tx, l schema.Layer) {
-	tx.State.Pauses.Reasons |= schema.PausedByAcceptedLoss
+	tx.NoteStop(schema.PausedByAcceptedLoss)
 	tx.State.Drop.UnderWay = true
 	tx.State.Drop.Version = tx.NewSerial()
 	drop(tx, l)

@@ -73,6 +73,7 @@ func report(tx *catalog.Tx, id ids.Layer, f schema.Finding) bool {
 	f.FoundAt = tx.NewSerial()
 	tx.PutRow(schema.MissingKey(id), &f)
 	tx.State.Losses.Alarms++
+	tx.NoteStop(0)
 	tx.State.Losses.LastAlarm = id
 	return true
 }

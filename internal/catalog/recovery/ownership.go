@@ -88,7 +88,7 @@ func noteUncleanStop(tx *catalog.Tx) {
 	doubt.Begin(tx)
 	grantedOnlyBeforeUpgrade := tx.State.Doubt.Group == 0 && tx.State.Serials.Block() != 0
 	if grantedOnlyBeforeUpgrade {
-		tx.State.Pauses.Reasons |= schema.PausedByEarlierVersion
+		tx.NoteStop(schema.PausedByEarlierVersion)
 	}
 }
 

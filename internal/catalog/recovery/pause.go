@@ -12,7 +12,7 @@ import (
 // Pause stops condemning and deleting, for an alarm. The first alarm's reason stands.
 func Pause(tx *catalog.Tx, reason string) {
 	if p := &tx.State.Pauses; !p.Has(schema.PausedByAlarm) {
-		p.Reasons |= schema.PausedByAlarm
+		tx.NoteStop(schema.PausedByAlarm)
 		p.Alarm = reason
 	}
 }
@@ -20,9 +20,9 @@ func Pause(tx *catalog.Tx, reason string) {
 // PauseForOperator stops condemning and deleting, for an operator. The first reason stands.
 func PauseForOperator(tx *catalog.Tx, reason string) {
 	if p := &tx.State.Pauses; !p.Has(schema.PausedByOperator) {
-		p.Reasons |= schema.PausedByOperator
 		p.Operator = reason
 	}
+	tx.NoteStop(schema.PausedByOperator)
 }
 
 // InheritPauses gives a shard that joins those pauses of shard 0 that are meant for the whole
@@ -32,7 +32,7 @@ func InheritPauses(tx *catalog.Tx, operatorsPause string, salvaged bool) {
 		PauseForOperator(tx, operatorsPause)
 	}
 	if salvaged {
-		tx.State.Pauses.Reasons |= schema.PausedBySalvage
+		tx.NoteStop(schema.PausedBySalvage)
 	}
 }
 

@@ -56,7 +56,7 @@ func ChangePolicy(tx *catalog.Tx, req catalog.Request, setting catalog.Setting, 
 			return err
 		}
 		change(tx.Tenants())
-		tx.State.Shipping.Policy = tx.Stamp()
+		tx.NotePolicyChanged()
 		return nil
 	})
 }

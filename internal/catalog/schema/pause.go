@@ -19,12 +19,22 @@ type Pauses struct {
 	Reasons PauseReason
 	// These are the operator's words and the first alarm's. Only people read them.
 	Operator, Alarm string
+	// Version is the serial of the last pause, alarm or unclean stop. A resume names the one that its sender saw.
+	Version uint64
 }
 
 func (p *Pauses) fields(c *codec) {
 	number(c, &p.Reasons)
 	c.text(&p.Operator)
 	c.text(&p.Alarm)
+	number(c, &p.Version)
+}
+
+// NoteStop records that deletion is stopped anew, with any reasons that the rest of the state does not show.
+// No resume that was sent before can end that.
+func (tx *Tx) NoteStop(reasons PauseReason) {
+	tx.State.Pauses.Reasons |= reasons
+	tx.State.Pauses.Version = tx.NewSerial()
 }
 
 // Has reports whether any of some reasons applies.

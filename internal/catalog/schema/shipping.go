@@ -142,3 +142,6 @@ type stamped interface {
 
 func (s *Snapshot) setStamp(stamp uint64) { s.Stamp = stamp }
 func (h *Holder) setStamp(stamp uint64)   { h.Stamp = stamp }
+
+// NotePolicyChanged makes the answers that show a quota, a rule or a time of the trash wait for this decision (W2).
+func (tx *Tx) NotePolicyChanged() { tx.State.Shipping.Policy = tx.Stamp() }

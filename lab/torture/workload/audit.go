@@ -257,7 +257,8 @@ func (w *Workload) Vouch(ctx context.Context) {
 		limited, cancel := context.WithTimeout(ctx, attemptTimeout)
 		status, _ := w.Admin().GetCollector(limited, &api.GetCollectorRequest{Shard: shard})
 		if status.GetUncleanStop() {
-			_, _ = w.Admin().ResumeCollector(limited, &api.ResumeCollectorRequest{Shard: shard, UncleanStop: true})
+			seen, _ := w.Admin().GetCollector(limited, &api.GetCollectorRequest{Shard: shard})
+			_, _ = w.Admin().ResumeCollector(limited, &api.ResumeCollectorRequest{Shard: shard, UncleanStop: true, PauseVersion: seen.GetPauseVersion()})
 		}
 		cancel()
 	}
