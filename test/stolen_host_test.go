@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/security/proof"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -136,7 +137,11 @@ func TestTheFirstProofOfANewHolderNamesItsHost(t *testing.T) {
 	snapshot := w.publishAs(victim)
 	honest := w.newMachine()
 	hold, _ := w.schedule(victim, honest, snapshot)
-	usual := len(ask(w, honest.sdk.Raw().GetHold, &api.GetHoldRequest{Hold: hold.ID()}).Renewal.Proof)
+	size := func(renewal *api.Renewal) int {
+		_, withoutReceipt := proof.Split(renewal.Proof)
+		return len(withoutReceipt)
+	}
+	usual := size(ask(w, honest.sdk.Raw().GetHold, &api.GetHoldRequest{Hold: hold.ID()}).Renewal)
 	for i := range 12 {
 		life, err := honest.sdk.Register(w.ctx, honest.Name, token())
 		w.check(err)
@@ -146,8 +151,8 @@ func TestTheFirstProofOfANewHolderNamesItsHost(t *testing.T) {
 			Token: token(), Holder: life.ID(), Target: &api.PinRequest_Layer{Layer: snapshot.Head}, CitedHolds: []string{hold.ID()}, Presign: true,
 		})
 		renewed := ask(w, rpc.GetHold, &api.GetHoldRequest{Hold: pinned.Hold.Id, Proof: pinned.Renewal.Proof})
-		if len(pinned.Renewal.Proof) != usual || len(renewed.Renewal.Proof) != usual {
-			t.Fatalf("the proofs have %d and %d bytes, and one that names the host has %d", len(pinned.Renewal.Proof), len(renewed.Renewal.Proof), usual)
+		if size(pinned.Renewal) != usual || size(renewed.Renewal) != usual {
+			t.Fatalf("the proofs have %d and %d bytes, and one that names the host has %d", size(pinned.Renewal), size(renewed.Renewal), usual)
 		}
 	}
 }

@@ -82,7 +82,7 @@ func (s *Signer) mac(hold ids.Hold, body []byte) []byte {
 
 // open returns the numbers of a proof that is genuine and has not expired.
 func (s *Signer) open(hold ids.Hold, proof []byte) ([]int64, error) {
-	_, proof = split(proof)
+	_, proof = Split(proof)
 	size := len(proof) - sha256.Size
 	if size < 1 || !hmac.Equal(proof[size:], s.mac(hold, proof[:size])) {
 		return nil, ErrInvalid

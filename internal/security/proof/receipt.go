@@ -20,11 +20,12 @@ func WithReceipt(proof, receipt []byte) []byte {
 
 // ReceiptIn returns the receipt that a proof carries, or nil. It checks neither of them.
 func ReceiptIn(proof []byte) []byte {
-	receipt, _ := split(proof)
+	receipt, _ := Split(proof)
 	return receipt
 }
 
-func split(both []byte) (receipt, proof []byte) {
+// Split undoes WithReceipt.
+func Split(both []byte) (receipt, proof []byte) {
 	if len(both) == 0 || both[0] != hasReceipt {
 		return nil, both
 	}
