@@ -55,3 +55,20 @@ The second and third were faults in the rules. The first came from letting a ref
 | Every reply had a flag that said whether its hold was early. A retry then differed from the first answer. | `TestThreeNodes/EveryCallOnEveryNode` | Only callers with a ticket are told. |
 | W3's commit came after every write of the head, also where all answers wait. Each call there took two commits and a PUT, in turn. | Tests on one node timed out, on a disk that was very busy | There the next answer's decision notes it. |
 | A listing asked one shard after another, and each busy shard made it wait for a write of its head. | Listings took seconds in the promise check; this cause was not confirmed there | Up to 32 shards are asked side by side, each for its share of the page. |
+
+## With the store 20 ms away
+
+1eaaa134 and bf87a74e ran in turn on 32 cores: `tidemark-lab bench --layers 200000 --working-set 20000 --rate 8000 --duration 15s --store-delay 20ms`.
+A proxy in the benchmark's own process made the delay. No run had a miss or a violation. Times are in ms.
+
+| Run | The cores waited for their host | Pin p99 | Add p99 | Publish p50 | The nodes' CPU for a reference |
+|---|--:|--:|--:|--:|--:|
+| Old 1 | 22 s | 36.9 | 44.5 | 116 | 1.23 |
+| New 1, with tickets; without | 3 s | 45.3; 24.8 | 52.0; 32.3 | 237; 189 | 1.18; 1.18 |
+| Old 2 | 20 s | 35.1 | 41.5 | 160 | 1.15 |
+| New 2 | 28 s | 52.0; 23.4 | 59.1; 30.3 | 328; 184 | 1.20; 1.24 |
+| Old 3 | 7 s | 26.1 | 33.3 | 127 | 1.13 |
+| New 3 | 23 s | 50.2; 58.4 | 56.8; 69.1 | 260; 483 | 1.19; 1.21 |
+
+The aim is a p99 within 10%, and a median at most 60 ms longer. **With tickets this misses both,** by the medians: a pin's p99 is 43% higher, and a publish takes 134 ms longer.
+Without tickets it meets the first, and misses the second by 3 ms. But the store and its proxy took about 11 cores, and the runs of one version differ by a factor of two.

@@ -33,6 +33,9 @@ At four times the capacity, one refusal for each surplus call takes over a third
 With one core for each node, limits of 48 and 96 and a delay of 2 ms failed 148 pins at two thirds of the capacity. An ordinary load already filled the retries' room, so they starved.
 Limits of 128 and 256 let the retries crowd out new calls after the overload. Those runs were too noisy to say more.
 
+At first all calls shared one count. `TestPublishesThatWaitForTheStoreLeaveRoomForPins` then failed, because publishes that waited for a frozen store had a pin turned away.
+Calls that need the store are now counted apart. The runs below had none.
+
 ## The result
 
 1eaaa134 and this ran in turn on a quiet 32-core machine, whose cores waited at most 0.4 s for their host. The command was

@@ -74,3 +74,8 @@ One survivor of three is no majority, so `recover` loads the shard, and the earl
 - The catalog still has `EnterEra`, which only the simulation and some tests call, and reserves still use `AwaitReplicas`.
 - The `moved` and `kept` shapes of the model `gate` describe the stored lists and the vouching that the head has replaced.
 - The simulation has no Raft, so it runs neither claims nor loads. The engine's tests run both, in one process, and `test/recover_load_test.go` on real processes.
+
+## A recovery of 20 million layers
+
+The benchmark loaded 20 million layers into four shards, and fenced its 20,000 holders. The three nodes' directories were then deleted.
+`tidemark up --recover` served again after 53 s, in one run on eight cores of a busy machine with a local store. Each node used 107 s of CPU and 1.7 GB. The aim is two minutes.

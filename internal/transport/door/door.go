@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/delay"
+	"github.com/tidemark/tidemark/internal/transport/limit"
 )
 
 // A rank says how many calls a congested node may be working on, for each of its cores, and still admit this one.
@@ -57,15 +58,19 @@ const (
 	calmAfter  = time.Second
 )
 
+// A crowd counts the calls in progress that began in this period, and in the last.
+type crowd [2]int
+
 // A Door is safe for concurrent use. A nil Door admits every call.
 type Door struct {
 	cores  int
 	opened time.Time
 	probe  func(due time.Time) time.Duration // tests replace it
 
-	mu                        sync.Mutex
-	period                    int64
-	working                   [2]int    // the calls in progress that began in this period, and in the last
+	mu     sync.Mutex
+	period int64
+	// Calls that need the store pile up when it is slow, so they are counted apart, and leave room for pins.
+	needingStore, others      crowd
 	probeDue                  time.Time // zero unless a probe is under way
 	congestedUntil            time.Time
 	crowdedSince, lastCrowded time.Time
@@ -80,6 +85,7 @@ func New() *Door {
 // A Pass belongs to a call in progress. Its zero value needs no Leave, but allows one.
 type Pass struct {
 	door   *Door
+	crowd  *crowd
 	period int64
 }
 
@@ -93,12 +99,16 @@ func (d *Door) Enter(c Call) (Pass, error) {
 	defer d.mu.Unlock()
 	now := time.Now()
 	d.age(now)
-	if d.exceeds(rank) && d.congested(now) && !d.absorbsBurst(now) {
+	crowd := &d.others
+	if limit.NeedsStore(c.Procedure) {
+		crowd = &d.needingStore
+	}
+	if d.exceeds(crowd, rank) && d.congested(now) && !d.absorbsBurst(crowd, now) {
 		d.turnedAway++
 		return Pass{}, c.refusal()
 	}
-	d.working[0]++
-	return Pass{d, d.period}, nil
+	crowd[0]++
+	return Pass{d, crowd, d.period}, nil
 }
 
 // Leave ends the call.
@@ -108,8 +118,8 @@ func (p Pass) Leave() {
 	}
 	p.door.mu.Lock()
 	defer p.door.mu.Unlock()
-	if age := p.door.period - p.period; age < int64(len(p.door.working)) {
-		p.door.working[age]--
+	if age := p.door.period - p.period; age < int64(len(p.crowd)) {
+		p.crowd[age]--
 	}
 }
 
@@ -122,21 +132,22 @@ func (d *Door) TurnedAway() int64 {
 
 func (d *Door) age(now time.Time) {
 	present := int64(now.Sub(d.opened) / period)
-	for range min(present-d.period, int64(len(d.working))) {
-		d.working = [2]int{0, d.working[0]}
+	for range min(present-d.period, int64(len(d.others))) {
+		d.needingStore = crowd{0, d.needingStore[0]}
+		d.others = crowd{0, d.others[0]}
 	}
 	d.period = present
 }
 
-func (d *Door) exceeds(r rank) bool { return d.working[0]+d.working[1] >= int(r)*d.cores }
+func (d *Door) exceeds(c *crowd, r rank) bool { return c[0]+c[1] >= int(r)*d.cores }
 
 // absorbsBurst notes that the node is crowded, and reports whether it admits a call all the same.
-func (d *Door) absorbsBurst(now time.Time) bool {
+func (d *Door) absorbsBurst(c *crowd, now time.Time) bool {
 	if now.Sub(d.lastCrowded) > calmAfter {
 		d.crowdedSince = now
 	}
 	d.lastCrowded = now
-	return now.Sub(d.crowdedSince) < burstLasts && !d.exceeds(finishing)
+	return now.Sub(d.crowdedSince) < burstLasts && !d.exceeds(c, finishing)
 }
 
 // congested also starts a probe, so that only a crowded node pays for those.

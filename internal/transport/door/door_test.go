@@ -76,7 +76,7 @@ func TestWhomACongestedNodeTurnsAway(t *testing.T) {
 		if _, err := d.Enter(relayed); api.ReasonOf(err) != api.Overloaded || api.TurnedAway.In(err) {
 			t.Errorf("a relayed pin got %v, with the cause %q", err, api.CauseOf(err))
 		}
-		Pass{d, d.period}.Leave()
+		Pass{d, &d.others, d.period}.Leave()
 		if _, err := d.Enter(retry); err == nil {
 			t.Error("a retry took the last place of new pins")
 		}
@@ -93,6 +93,20 @@ func TestWhomACongestedNodeTurnsAway(t *testing.T) {
 		}
 		if _, err := d.Enter(heartbeat); err != nil {
 			t.Errorf("a heartbeat got %v", err)
+		}
+	})
+}
+
+func TestPublishesTakeNoRoomFromPins(t *testing.T) {
+	withDoor(t, time.Hour, func(t *testing.T, d *Door) {
+		for range 100 {
+			time.Sleep(10 * time.Millisecond)
+			for range finishing {
+				_, _ = d.Enter(Call{Procedure: api.RepositoryServicePublishProcedure})
+			}
+		}
+		if _, err := d.Enter(pin); err != nil || d.TurnedAway() == 0 {
+			t.Fatalf("a pin got %v, after %d publishes were turned away", err, d.TurnedAway())
 		}
 	})
 }
