@@ -79,6 +79,35 @@ func TestARunOnItsOwnClusterDoesEveryPartOfTheWorkload(t *testing.T) {
 	}
 }
 
+func TestKeepLastReclaimsTheFormerChainOfASandbox(t *testing.T) {
+	t.Parallel()
+	o := small(t)
+	o.Local.Nodes = 1
+	o.Local.Shards = 1
+	o.Layers = 1000
+	o.LargeBucket = true
+	o.Workers = 1
+	o.Warmup = 0
+	o.Duration = time.Second
+	o.Workload.Heartbeats = true
+	o.Workload.Sandboxes = 1
+	o.Scenario = func(_ context.Context, t *target) (event, error) {
+		return func(ctx context.Context) (any, error) {
+			const afterMerge = 45 // By this sequence, the rule keeps no checkpoint of the first chain.
+			for ; ; time.Sleep(pollEvery) {
+				for sandbox, err := range t.client.Sandboxes(ctx, worker.SandboxNamespace) {
+					if err != nil || sandbox.Sequence >= afterMerge {
+						return nil, err
+					}
+				}
+			}
+		}, nil
+	}
+	if r := mustRun(t, o).Result; r.Violations > 0 || r.Checkpoints == 0 || r.ReclaimSamples == 0 || r.NeverReclaimed > 0 {
+		t.Errorf("got %+v", r)
+	}
+}
+
 func TestACrashIsAViolationAndARunWithoutGarbageIsNotHeld(t *testing.T) {
 	t.Parallel()
 	o := small(t)

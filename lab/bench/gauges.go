@@ -91,7 +91,7 @@ func (g gauges) catalogUntil(end gauges) Catalog {
 	}
 }
 
-func (r *run) cost(s step) Cost {
+func (r *run) cost(s step, referencesPerSecond float64) Cost {
 	a := s.before
 	b := s.after
 	tenths := func(x float64) float64 { return math.Round(x*10) / 10 }
@@ -100,6 +100,11 @@ func (r *run) cost(s step) Cost {
 		NodesCPU: tenths(b.nodes - a.nodes), StoresCPU: tenths(b.stores - a.stores),
 		WorkersCPU: tenths(b.workers - a.workers), MachineCPU: tenths(b.machine - a.machine),
 		NodePeakMiB: b.peakMemory >> 20,
+	}
+	if references := referencesPerSecond * b.at.Sub(a.at).Seconds(); references > 0 {
+		c.NodesMicros = math.Round((b.nodes - a.nodes) / references * 1e6)
+		c.StoresMicros = math.Round((b.stores - a.stores) / references * 1e6)
+		c.WorkersMicros = math.Round((b.workers - a.workers) / references * 1e6)
 	}
 	if b.rows > 0 {
 		c.DiskPerLayer = b.disk / b.rows / int64(min(len(r.nodes), config.Default().Replicas))

@@ -26,7 +26,7 @@ const (
 	manifestNamespace = "bench-manifest"
 
 	callsAtOnce     = 128
-	treesAtOnce     = 128
+	treesAtOnce     = 512
 	batchesPerShard = 3
 )
 

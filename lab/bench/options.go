@@ -27,6 +27,17 @@ type Options struct {
 	ClusterFile string
 	Local       local.Options
 	CacheMiB    int
+	// NodeBinary is the tidemark-lab that runs the nodes, if that is another than runs the rest.
+	NodeBinary string
+	// DiskStore starts the stores that `tidemark up` has, in place of memory stores.
+	//
+	// They survive a crash. They are off because they take about half as much CPU as the nodes. Use
+	// them to measure the local store itself. See journal/cheap-benchmark.md.
+	DiskStore bool
+	// StoreDelay is how long a memory store delays each request.
+	StoreDelay time.Duration
+	// LargeBucket gives each synthetic row an object, and has one bucket scan follow another.
+	LargeBucket bool
 	// Authority is the directory of a given cluster's authority, which Workload.Grants needs.
 	Authority string
 
@@ -49,6 +60,8 @@ type Options struct {
 	Part, Parts int
 	StartAt     time.Time
 
+	// Profiles is a directory for CPU profiles of the nodes and the workers, or empty.
+	Profiles string
 	// Progress receives messages for people to read.
 	Progress io.Writer
 }
@@ -77,6 +90,17 @@ func (o Options) validate() error {
 		return errors.New("grants: with --cluster, name the directory of its authority with --authority-dir")
 	case o.FindCapacity && o.Scenario != nil:
 		return errors.New("find-capacity: a scenario runs at one rate")
+	case o.FindCapacity && o.Profiles != "":
+		return errors.New("profiles: they are taken at one rate")
+	case o.Workload.Sandboxes < 0 || o.StoreDelay < 0:
+		return errors.New("sandboxes and store-delay: use 0 or more")
+	case o.Workload.Sandboxes > 0 && o.Workload.Grants:
+		return errors.New("sandboxes: the benchmark signs no grants for them")
+	case o.NodeBinary != "" && o.ClusterFile != "":
+		return errors.New("node-binary: a given cluster's nodes are running already")
+	case o.hasMemoryStores():
+	case o.LargeBucket || o.StoreDelay > 0:
+		return errors.New("large-bucket and store-delay: they need memory stores, so leave out --cluster and --disk-store")
 	}
 	return nil
 }

@@ -67,6 +67,10 @@ type Cost struct {
 	MachineCPU   float64 `json:"machine_cpu_s,omitempty"`
 	NodePeakMiB  int64   `json:"node_peak_mib,omitempty"`
 	DiskPerLayer int64   `json:"disk_bytes_per_layer_per_replica,omitempty"`
+	// These are the CPU for each reference that was served.
+	NodesMicros   float64 `json:"nodes_us_per_reference,omitempty"`
+	StoresMicros  float64 `json:"stores_us_per_reference,omitempty"`
+	WorkersMicros float64 `json:"workers_us_per_reference,omitempty"`
 }
 
 // Setting says what was run.
@@ -81,6 +85,12 @@ type Setting struct {
 	HotShare    float64 `json:"hot_share,omitempty"`
 	HotByName   bool    `json:"hot_by_name,omitempty"`
 	Grants      bool    `json:"grants,omitempty"`
+	Heartbeats  bool    `json:"heartbeats,omitempty"`
+	Sandboxes   int     `json:"sandboxes,omitempty"`
+	LargeBucket bool    `json:"large_bucket,omitempty"`
+	MemoryStore bool    `json:"memory_store,omitempty"`
+	StoreDelay  int64   `json:"store_delay_ms,omitempty"`
+	NodeBinary  string  `json:"node_binary,omitempty"`
 	Holds       int     `json:"lasting_holds"`
 	Collector   bool    `json:"collector"`
 	TokenWindow string  `json:"token_window"`
@@ -99,6 +109,8 @@ func (t *target) setting(f *forest.Forest, setup time.Duration) Setting {
 		PinShare: w.PinShare, Holders: w.Holders, Holds: w.Holds, Collector: w.Collector, TokenWindow: w.TokenWindow.String(),
 		Clients: max(w.Clients, t.Workers*t.Parts), ReadsAsked: w.ReadShare, HotShare: w.HotShare, HotByName: w.HotByName, Grants: w.Grants,
 		Nodes: len(t.nodes), Shards: t.shards, Stores: len(t.stores), Workers: t.Workers, Cores: runtime.NumCPU(),
+		Heartbeats: w.Heartbeats, Sandboxes: w.Sandboxes, LargeBucket: t.LargeBucket,
+		MemoryStore: t.hasMemoryStores(), StoreDelay: t.StoreDelay.Milliseconds(), NodeBinary: t.NodeBinary,
 		Setup: int(setup.Seconds()),
 	}
 }
@@ -120,6 +132,7 @@ func (r Result) Print(w io.Writer) {
 	if r.NodesCPU > 0 && r.Over > 0 {
 		fmt.Fprintf(w, "  cores busy  nodes %.1f, stores %.1f, workers %.1f; %.1f of %d in all\n",
 			r.NodesCPU/r.Over, r.StoresCPU/r.Over, r.WorkersCPU/r.Over, r.MachineCPU/r.Over, r.Cores)
+		fmt.Fprintf(w, "  a reference nodes %.0f µs, stores %.0f µs, workers %.0f µs of CPU\n", r.NodesMicros, r.StoresMicros, r.WorkersMicros)
 		fmt.Fprintf(w, "  a node      %d MiB at most, %d B of disk a layer\n", r.NodePeakMiB, r.DiskPerLayer)
 	}
 	if r.Scenario != nil {

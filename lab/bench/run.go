@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -30,6 +31,11 @@ func Run(ctx context.Context, o Options) (_ *Record, err error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
+	if o.Profiles != "" {
+		if err := os.MkdirAll(o.Profiles, 0o755); err != nil {
+			return nil, err
+		}
+	}
 	began := time.Now()
 	t, err := openTarget(ctx, o)
 	if err != nil {
@@ -39,6 +45,11 @@ func Run(ctx context.Context, o Options) (_ *Record, err error) {
 	f, frontier, err := t.catalog(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if o.LargeBucket {
+		if err := t.enlargeBucket(ctx, f); err != nil {
+			return nil, err
+		}
 	}
 	if o.Workload.HotByName {
 		if err := t.nameHottest(ctx, f); err != nil {
@@ -64,7 +75,7 @@ func Run(ctx context.Context, o Options) (_ *Record, err error) {
 	r.fleet, err = startFleet(ctx, o, worker.Setup{
 		Nodes: t.nodes, Stores: t.stores, Forest: f, Workload: o.Workload, Frontier: frontier,
 		Tidy: t.scratch == "", KeepHolders: o.KeepHolders,
-		Credential: t.credential, Authority: t.Authority,
+		Credential: t.credential, Authority: t.Authority, MemoryStores: o.hasMemoryStores(),
 	})
 	if err != nil {
 		return nil, err
@@ -112,8 +123,10 @@ func (r *run) steady(event event) (s step, outcome any, err error) {
 	r.say("warming up for %d s at %.0f/s", from, r.Rate)
 	r.fleet.order(worker.Pace{Rate: r.Rate})
 	r.fleet.await(from-1, nil)
-	r.fleet.order(worker.Pace{Rate: r.Rate, KeepPace: true})
+	r.fleet.order(worker.Pace{Rate: r.Rate, KeepPace: true, Profiles: r.Profiles})
 	r.fleet.await(from, nil)
+	profiled := make(chan error, 1)
+	go func() { profiled <- r.profileNodes(r.fleet.ctx, int(r.Duration.Seconds())) }()
 	s.before = r.gauges()
 	if event != nil {
 		outcome, err = event(r.fleet.ctx)
@@ -130,7 +143,7 @@ func (r *run) steady(event event) (s step, outcome any, err error) {
 	r.fleet.await(s.span.To, nil)
 	s.after = r.gauges()
 	r.fleet.awaitReports(s.span.To)
-	return s, outcome, nil
+	return s, outcome, <-profiled
 }
 
 // conclude judges the steps again, now that the fate of their garbage is known.
@@ -159,7 +172,7 @@ func (r *run) conclude(record *Record, steps []step) {
 	record.Span = headline.span
 	result.Verdict = r.verdict(headline)
 	result.Catalog = headline.before.catalogUntil(headline.after)
-	result.Cost = r.cost(headline)
+	result.Cost = r.cost(headline, result.References)
 }
 
 // verdict returns the final verdict on a step. A short step need not show any reclamation, because

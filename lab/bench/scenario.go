@@ -7,7 +7,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store/s3"
@@ -135,13 +134,9 @@ type chainSet struct {
 	snapshots  []ids.Snapshot
 }
 
-func (t *target) publishChains(ctx context.Context, chains, depth int) (*chainSet, error) {
-	topology, err := t.client.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
-	if err != nil {
-		return nil, err
-	}
+func (t *target) publishChains(ctx context.Context, chains, depth int) (_ *chainSet, err error) {
 	g := &chainSet{
-		client: t.client, repository: ids.Repository(topology.Repository),
+		client: t.client, repository: t.repository,
 		chains: make([][]forest.Layer, chains), snapshots: make([]ids.Snapshot, chains),
 	}
 	g.buckets, err = s3.OpenAll(t.stores)

@@ -20,9 +20,10 @@ import (
 // A target is the cluster under test.
 type target struct {
 	Options
-	nodes  []string
-	stores []config.Store
-	shards int
+	nodes      []string
+	stores     []config.Store
+	shards     int
+	repository ids.Repository
 	// credential is an admin's, or empty if the cluster needs none.
 	credential string
 	client     *client.Client
@@ -70,12 +71,18 @@ func (t *target) connect(ctx context.Context) (err error) {
 		return fmt.Errorf("reaching the cluster: %w", err)
 	}
 	t.shards = len(topology.Leaders)
+	t.repository = ids.Repository(topology.Repository)
 	if err := disposable.Claim(ctx, t.client, "bench"); err != nil {
 		return err
 	}
 	if t.Workload.Grants {
 		if err := t.setQuotas(ctx); err != nil {
 			return err
+		}
+	}
+	if t.Workload.Sandboxes > 0 {
+		if err := t.client.SetRetentionNow(ctx, worker.SandboxNamespace, &api.RetentionRule{KeepLast: worker.KeepLast}); err != nil {
+			return fmt.Errorf("setting the retention rule: %w", err)
 		}
 	}
 	t.host, err = t.client.Register(ctx, "bench", ids.NewToken().String())
@@ -90,10 +97,22 @@ func (t *target) start(ctx context.Context) (file clusterfile.File, err error) {
 		}
 		t.Local.Dir = t.scratch
 	}
+	if err := t.chooseStores(); err != nil {
+		return file, err
+	}
+	if t.NodeBinary != "" {
+		t.Local.NodeBinary = func(config.Node) string { return t.NodeBinary }
+	}
 	t.Local.Configure = func(_ int, c *config.Node) {
 		c.Testing.Filler = true
 		c.Collector.TokenWindow = t.Workload.TokenWindow
 		c.Collector.MarkRest = 0
+		if t.LargeBucket {
+			c.Collector.ReconcileRest = 0
+		}
+		if t.Workload.Sandboxes > 0 {
+			c.Collector.RetentionRest = time.Second
+		}
 		if !t.Workload.Collector {
 			const never = 1000 * time.Hour
 			c.Collector.MarkRest = never
@@ -135,6 +154,11 @@ func (t *target) close() error {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
 		_ = t.client.Close(ctx) // only a run that failed has unfinished requests
+	}
+	if t.own != nil && t.scratch != "" {
+		for _, p := range append(t.own.Nodes(), t.own.Stores()...) {
+			p.Kill() // nobody needs what a clean stop would save
+		}
 	}
 	if t.own != nil {
 		errs = append(errs, t.own.Close())

@@ -19,7 +19,7 @@ import (
 type benchFlags struct {
 	bench.Options
 	part, startAt string
-	json          bool
+	json, fleet   bool
 	out, series   string
 	tap           storetap.Tap
 }
@@ -86,6 +86,10 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.Float64Var(&w.PinShare, "pin-share", w.PinShare, "the share of references that are pins")
 	flags.IntVar(&w.Holders, "holders", w.Holders, "how many holders")
 	flags.IntVar(&w.Clients, "clients", 0, "how many clients, each with its own connections, the holders share (default one for each worker, or 200 with --grants)")
+	flags.BoolVar(&f.fleet, "fleet", false, "send what a real fleet does: a client for each holder, --heartbeats, --large-bucket, and a --token-window as short as the warm-up")
+	flags.BoolVar(&w.Heartbeats, "heartbeats", false, "have each holder send heartbeats")
+	flags.BoolVar(&f.LargeBucket, "large-bucket", false, "give every row an object, and scan the bucket without a rest")
+	flags.IntVar(&w.Sandboxes, "sandboxes", 0, "make the publishes checkpoints of this many sandboxes, under a rule that keeps the last 3")
 	flags.BoolVar(&w.Tickets, "tickets", w.Tickets, "with --tickets=false the holders take none, like callers of the bare API")
 	flags.BoolVar(&w.Grants, "grants", false, "run with TLS and quotas, and with each client as a host that needs grants")
 	flags.StringVar(&f.Authority, "authority-dir", "", "with --grants and --cluster, the `directory` from which to issue the hosts' certificates")
@@ -104,7 +108,9 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.IntVar(&f.Local.Shards, "shards", 0, "how many shards (default 4)")
 	flags.IntVar(&f.Local.Stores, "stores", 0, "how many object stores (default 1)")
 	flags.Float64Var(&f.tap.LostDeletes, "lost-deletes", 0, "the share of DELETE replies that a proxy before our own stores loses in silence")
-	flags.DurationVar(&f.tap.Delay, "store-delay", 0, "how long a proxy before our own stores delays each request")
+	flags.DurationVar(&f.StoreDelay, "store-delay", 0, "how long our own stores delay each request")
+	flags.BoolVar(&f.DiskStore, "disk-store", false, "start the stores of tidemark up, which sync, in place of cheap ones in memory")
+	flags.StringVar(&f.NodeBinary, "node-binary", "", "the `path` of the tidemark-lab that runs the nodes, such as an earlier version's (default this one)")
 	flags.StringVar(&f.Local.Engine, "engine", "", cli.EngineUsage)
 	flags.IntVar(&f.CacheMiB, "cache-mib", 0, "each node's cache_mib (default that of a node)")
 
@@ -113,6 +119,7 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.StringVar(&f.startAt, "start-at", "", "when all parts begin, as in 2027-01-04T12:00:00Z")
 	flags.BoolVar(&f.json, "json", false, "end with one line of JSON")
 	flags.StringVar(&f.out, "out", "", "save the result with its histograms to this file, for merge")
+	flags.StringVar(&f.Profiles, "profiles", "", "save CPU profiles of the nodes and the workers to this `directory`")
 	flags.StringVar(&f.series, "series", "", "save a line of JSON for each second to this file, for plots")
 }
 
@@ -142,6 +149,10 @@ func (f *benchFlags) complete(cmd *cobra.Command, duration time.Duration) (err e
 	if !cmd.Flags().Changed("warmup") {
 		f.Warmup = min(max(f.Duration/2, f.Workload.HoldFor.Max), f.Workload.LiveFor.Max)
 	}
+	if f.fleet {
+		f.actAsFleet(cmd)
+	}
+	f.Workload.ReplayAfter = min(f.Workload.ReplayAfter, f.Workload.TokenWindow/2)
 	if f.Workload.Grants && f.Workload.Clients == 0 { // with fewer, each would want more than one host's share of a node
 		f.Workload.Clients = min(200, f.Workload.Holders)
 	}
@@ -157,11 +168,31 @@ func (f *benchFlags) complete(cmd *cobra.Command, duration time.Duration) (err e
 	return nil
 }
 
+// actAsFleet sets the flags for which --fleet stands, apart from those that were given.
+func (f *benchFlags) actAsFleet(cmd *cobra.Command) {
+	given := cmd.Flags().Changed
+	if !given("clients") {
+		f.Workload.Clients = f.Workload.Holders
+	}
+	if !given("heartbeats") {
+		f.Workload.Heartbeats = true
+	}
+	if f.ClusterFile != "" {
+		return // the rest are settings of the cluster
+	}
+	if !given("large-bucket") {
+		f.LargeBucket = !f.DiskStore
+	}
+	if !given("token-window") {
+		f.Workload.TokenWindow = max(f.Warmup, 2*worker.Timeout)
+	}
+}
+
 func (f *benchFlags) run(cmd *cobra.Command, duration time.Duration) error {
 	if err := f.complete(cmd, duration); err != nil {
 		return err
 	}
-	if f.tap.LostDeletes > 0 || f.tap.Delay > 0 {
+	if f.tap.LostDeletes > 0 {
 		f.Local.Front = f.tap.Front
 		defer f.tap.Close()
 	}

@@ -4,11 +4,14 @@
 package main
 
 import (
+	"context"
 	"log"
 	"os"
+	"path/filepath"
 
 	"github.com/tidemark/tidemark/internal/cli"
 	"github.com/tidemark/tidemark/internal/store/localstore"
+	"github.com/tidemark/tidemark/lab/bench/memstore"
 	"github.com/tidemark/tidemark/lab/torture/failingsync"
 )
 
@@ -18,5 +21,13 @@ func main() {
 			log.Fatal(err)
 		}
 	}
-	cli.LabMain(localstore.Main, benchCommand(), tortureCommand())
+	cli.LabMain(serveStore, benchCommand(), tortureCommand())
+}
+
+// serveStore runs the sort of store that the cluster's directory asks for.
+func serveStore(ctx context.Context, configPath string) error {
+	if memstore.IsChosen(filepath.Dir(configPath)) {
+		return memstore.Main(ctx, configPath)
+	}
+	return localstore.Main(ctx, configPath)
 }

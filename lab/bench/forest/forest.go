@@ -14,7 +14,7 @@ const (
 	// are interleaved, as if they had grown at the same time, so that a chain's
 	// rows do not have neighbouring serials.
 	BatchTrees  = 100
-	batchLayers = BatchTrees * TreeLayers
+	BatchLayers = BatchTrees * TreeLayers
 
 	// FillerKind is the kind of a layer that has no object.
 	FillerKind = "filler"
@@ -53,7 +53,7 @@ type Forest struct {
 // workingSet are real. The loader fills in its IDs.
 func Plan(seed uint64, layers, workingSet int) *Forest {
 	trees := max(1, (workingSet+TreeLayers-1)/TreeLayers)
-	batches := max(0, (layers-trees*TreeLayers+batchLayers-1)/batchLayers)
+	batches := max(0, (layers-trees*TreeLayers+BatchLayers-1)/BatchLayers)
 	return &Forest{Seed: seed, Real: make([]Tree, trees), Batches: make([]ids.Layer, batches)}
 }
 
@@ -61,7 +61,7 @@ func Plan(seed uint64, layers, workingSet int) *Forest {
 func (f *Forest) RealLayers() int { return 1 + len(f.Real)*TreeLayers }
 
 // FillerLayers counts those that have none.
-func (f *Forest) FillerLayers() int { return len(f.Batches) * batchLayers }
+func (f *Forest) FillerLayers() int { return len(f.Batches) * BatchLayers }
 
 // Snapshots counts the snapshots, templates included.
 func (f *Forest) Snapshots() int { return (len(f.Real) + len(f.Batches)*BatchTrees) * TreeSnapshots }
@@ -81,7 +81,7 @@ func (f *Forest) UnderRoot(tree int) bool {
 func (f *Forest) Batch(batch, shards int) *api.LoadFillerRequest {
 	first := len(f.Real) + batch*BatchTrees
 	// Batches go in pairs, so that every shard has chains of both sorts.
-	request := &api.LoadFillerRequest{Shard: uint32(batch / 2 % shards), Layers: make([]*api.Filler, batchLayers)}
+	request := &api.LoadFillerRequest{Shard: uint32(batch / 2 % shards), Layers: make([]*api.Filler, BatchLayers)}
 	if f.UnderRoot(first) {
 		request.Parent = f.Root.ID.String()
 	}

@@ -37,6 +37,7 @@ const (
 	Gone    // checkpoints whose objects left the store, in the second that was seen
 	// NeverGone counts watched objects that were still there when the run ended.
 	NeverGone
+	Checkpoints // publishes that moved the head of a sandbox, in the second of the answer
 
 	counters
 )

@@ -54,6 +54,7 @@ type Verdict struct {
 	Violations int64 `json:"violations"`
 
 	Deletes          float64 `json:"deletes_per_s"`
+	Checkpoints      float64 `json:"sandbox_checkpoints_per_s,omitempty"`
 	MeanLife         float64 `json:"deleted_new_mean_age_s"`
 	DeletedWhileHeld int64   `json:"deleted_while_held"`
 	Replays          int64   `json:"replays"`
@@ -119,6 +120,7 @@ func (l Timeline) measure(rate float64, s Span) Verdict {
 
 		Deletes: round(float64(n[Deletes]) / s.Seconds()), MeanLife: round(ratio(n[DoomedLifeMillis], n[Doomed]) / 1e3),
 		DeletedWhileHeld: n[DeletedWhileHeld], Replays: n[Replays], ReadShare: ratio(n[ChainsRead], n[Holds]),
+		Checkpoints: round(float64(n[Checkpoints]) / s.Seconds()),
 	}
 	for from := s.From; from < s.To; from += window {
 		// The last window reaches back, so that it is as long as the others.

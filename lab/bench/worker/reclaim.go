@@ -28,10 +28,10 @@ type object struct {
 	weight int64 // how many it stands for
 }
 
-// sample returns an object to watch, or nil for most of them.
-func (w *worker) sample(key string, layer forest.Layer) *object {
+// sample returns an object to watch, or nil for most of them. The share says how many publishes become such garbage.
+func (w *worker) sample(key string, layer forest.Layer, share float64) *object {
 	publishes := w.pace.Load().Rate * (1 - w.Workload.PinShare)
-	weight := max(1, math.Round(publishes*doomedShare/watchedPerSecond))
+	weight := max(1, math.Round(publishes*share/watchedPerSecond))
 	if !w.Workload.Collector || !chance(1/weight) {
 		return nil
 	}

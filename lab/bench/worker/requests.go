@@ -34,6 +34,9 @@ type pin struct {
 
 // restore is an arrival that pins a snapshot.
 func (w *worker) restore(ctx context.Context, intended time.Time) {
+	if used := w.useSandbox(w.sandboxes.closed, func(s *sandbox) bool { return w.openSandbox(ctx, intended, s) }); used {
+		return
+	}
 	if chance(w.Workload.HotShare) {
 		w.pin(ctx, intended, w.snapshots.templates[0], hot)
 		return
@@ -153,6 +156,9 @@ func (w *worker) release(host *client.Host, id string, release func(context.Cont
 
 // checkpoint is an arrival that publishes new layers on top of a running VM.
 func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
+	if used := w.useSandbox(w.sandboxes.open, func(s *sandbox) bool { return w.saveSandbox(ctx, intended, s) }); used {
+		return
+	}
 	sources := FreshLayers(1 + rand.IntN(2))
 	s := &snapshot{old: -1}
 	host := w.hosts[rand.IntN(len(w.hosts))]
@@ -167,21 +173,11 @@ func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 	}
 	w.log.count(intended, score.Requests)
 	draft, err := w.scheduler.addLayers(ctx, host, on, sources)
-	w.answered(intended, score.Add, "add on "+parent, err)
-	if err != nil {
-		w.log.time(intended, score.Publish, Timeout)
+	s.layers = w.added(intended, parent, draft, err)
+	if s.layers == nil {
 		return
 	}
-	w.log.count(intended, score.Holds, score.Requests)
-	w.mu.Lock()
-	w.readsOwed += w.Workload.ReadShare
-	w.mu.Unlock()
 	var release sharedProgress
-	s.layers, err = CheckDraft(draft)
-	if err != nil {
-		w.violation("add on "+parent, err)
-		return
-	}
 	w.sometimes("an add", w.replayAdd(host, draft, s.layers, &release))
 
 	published, err := draft.Publish(ctx, Namespace, nil)
@@ -195,7 +191,26 @@ func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 	if err == nil {
 		w.adopt(host, s, draft, published)
 	}
-	go w.release(host, draft.ID(), draft.Release, &release)
+	w.crew.do(func() { w.release(host, draft.ID(), draft.Release, &release) })
+}
+
+// added records and checks the outcome of an AddLayers. It returns nil if there is nothing to publish.
+func (w *worker) added(intended time.Time, parent string, draft *client.Draft, err error) []forest.Layer {
+	w.answered(intended, score.Add, "add on "+parent, err)
+	if err != nil {
+		w.log.time(intended, score.Publish, Timeout)
+		return nil
+	}
+	w.log.count(intended, score.Holds, score.Requests)
+	w.mu.Lock()
+	w.readsOwed += w.Workload.ReadShare
+	w.mu.Unlock()
+	layers, err := CheckDraft(draft)
+	if err != nil {
+		w.violation("add on "+parent, err)
+		return nil
+	}
+	return layers
 }
 
 // buildOn returns a running VM, which stays until the caller is done. It
@@ -223,10 +238,10 @@ func (w *worker) adopt(host *client.Host, s *snapshot, draft *client.Draft, publ
 	s.id = published.Id
 	s.born = time.Now()
 	// The first layer is the last to go.
-	s.watched = w.sample(draft.Layers()[0].Key, s.layers[0])
+	s.watched = w.sample(draft.Layers()[0].Key, s.layers[0], doomedShare)
 	w.sometimes("a publish", w.replayPublish(host, draft.PublishRequest(), s))
 	if old := w.snapshots.add(s, chance(doomedShare)); old != nil {
-		go w.sendDelete(old.id)
+		w.crew.do(func() { w.sendDelete(old.id) })
 		return
 	}
 	w.after(w.Workload.LiveFor.draw(), func() {
@@ -242,7 +257,7 @@ func (w *worker) adopt(host *client.Host, s *snapshot, draft *client.Draft, publ
 		}
 		claimed := w.snapshots.claim(early)
 		if claimed {
-			go w.delete(early)
+			w.crew.do(func() { w.delete(early) })
 		}
 	}
 }
@@ -301,7 +316,7 @@ func (w *worker) answered(intended time.Time, timer score.Timer, what string, er
 func (w *worker) failed(at time.Time, what string, err error) {
 	w.miss(at, what, err)
 	for _, loss := range []error{
-		api.NotFound, api.SnapshotDeleted, api.LayerCondemned,
+		api.NotFound, api.SnapshotDeleted, api.LayerCondemned, api.SandboxTaken, api.SandboxMoved,
 		client.ErrMissing, client.ErrCorrupt, client.ErrReleased, client.ErrDeleted,
 	} {
 		if errors.Is(err, loss) {

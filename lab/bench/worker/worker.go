@@ -11,7 +11,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"runtime"
+	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +43,8 @@ type Setup struct {
 	// Tidy has it leave the cluster fit for another run. With KeepHolders it
 	// fences no holder, and their holds stay.
 	Tidy, KeepHolders bool
+	// MemoryStores says that the stores are those of package memstore.
+	MemoryStores bool
 }
 
 // A Pace is an order to change the rate, or to end. It takes effect at once, or at Epoch if that is
@@ -51,6 +56,8 @@ type Pace struct {
 	// whenever deletions lag behind publishes.
 	KeepPace bool
 	End      bool
+	// Profiles, if set, is the directory for a profile of the worker's CPU from now until the load ends.
+	Profiles string
 }
 
 // A Report is what happened since the last one.
@@ -79,9 +86,13 @@ type worker struct {
 	buckets   []s3.Bucket
 	hosts     []*client.Host
 	snapshots *population
-	log       log
-	pace      atomic.Pointer[Pace]
-	watching  sync.WaitGroup
+	sandboxes sandboxes
+	crew      crew
+	// resting is how many goroutines there are without any load.
+	resting  int
+	log      log
+	pace     atomic.Pointer[Pace]
+	watching sync.WaitGroup
 
 	mu        sync.Mutex
 	running   []*pin
@@ -118,10 +129,12 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 		return err
 	}
 
+	w.resting = runtime.NumGoroutine()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		w.generate(paces)
+		pprof.StopCPUProfile()
 		w.drain()
 	}()
 	for running := true; running; {
@@ -152,6 +165,9 @@ func (w *worker) connect() (err error) {
 	storeHTTP := &http.Client{Transport: &http.Transport{
 		DisableCompression: true, MaxConnsPerHost: 128, MaxIdleConnsPerHost: 128, IdleConnTimeout: 30 * time.Second,
 	}}
+	if w.MemoryStores {
+		storeHTTP.Transport = newLeanTransport()
+	}
 	w.clients = make([]*client.Client, max(1, w.share(w.Workload.Clients)))
 	if w.Workload.Grants {
 		w.scheduler, err = newScheduler(w.ctx, w.Setup)
@@ -188,13 +204,22 @@ func (w *worker) setUp() error {
 	err := Each(w.ctx, len(w.hosts), setupCalls, func(ctx context.Context, i int) (err error) {
 		c := w.clients[i%len(w.clients)]
 		w.hosts[i], err = c.Register(ctx, w.scheduler.hostName(c, fmt.Sprintf("bench-%d", w.Index+i*w.Count)), boot)
-		if err != nil || !w.Workload.Tickets {
+		if err != nil {
 			return err
+		}
+		if w.Workload.Heartbeats {
+			go w.keepAlive(w.hosts[i])
+		}
+		if !w.Workload.Tickets {
+			return nil
 		}
 		return w.hosts[i].TakeTicket(ctx)
 	})
 	if err != nil {
 		return fmt.Errorf("registering holders: %w", err)
+	}
+	if err := w.createSandboxes(); err != nil {
+		return err
 	}
 	return Each(w.ctx, w.share(w.Workload.Holds), setupCalls, func(ctx context.Context, i int) error {
 		s, _ := w.snapshots.pick()
@@ -214,6 +239,22 @@ func (w *worker) setUp() error {
 		}
 		return nil
 	})
+}
+
+// keepAlive sends a holder's heartbeats until the run ends. Nothing gives a node cause to refuse one.
+func (w *worker) keepAlive(host *client.Host) {
+	w.violation("heartbeat of "+host.ID(), host.KeepAlive(w.ctx))
+}
+
+// startProfile leaves the file open until the process ends.
+func (w *worker) startProfile(dir string) {
+	file, err := os.Create(filepath.Join(dir, fmt.Sprintf("worker%d.pprof", w.Index+1)))
+	if err == nil {
+		err = pprof.StartCPUProfile(file)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "a worker takes no profile:", err)
+	}
 }
 
 // generate makes Poisson arrivals in an open loop: their times never depend on any answer. If the
@@ -239,6 +280,9 @@ func (w *worker) generate(paces <-chan Pace) {
 		if change != nil {
 			if change.End {
 				return
+			}
+			if change.Profiles != "" {
+				w.startProfile(change.Profiles)
 			}
 			next = w.changePace(change, now)
 			rate = change.Rate / float64(w.Count)
@@ -275,25 +319,25 @@ func (w *worker) arrive(intended time.Time) {
 		do = w.restore
 		timer = score.Pin
 	}
-	if runtime.NumGoroutine() >= maxGoroutines {
+	if runtime.NumGoroutine() >= w.resting+maxGoroutines {
 		w.answered(intended, timer, "an arrival", errShed)
 		w.log.count(intended, score.Requests, score.Settled)
 		return
 	}
-	go func() {
+	w.crew.do(func() {
 		w.log.time(intended, score.Lateness, time.Since(intended))
 		ctx, cancel := context.WithDeadline(w.ctx, intended.Add(Timeout))
 		defer cancel()
 		do(ctx, intended)
 		w.log.count(intended, score.Settled)
-	}()
+	})
 }
 
 // after runs something later, unless the run is over by then.
 func (w *worker) after(d time.Duration, do func()) {
 	time.AfterFunc(d, func() {
 		if w.ctx.Err() == nil {
-			do()
+			w.crew.do(do)
 		}
 	})
 }
@@ -313,7 +357,7 @@ func (w *worker) drain() {
 
 // returnTickets leaves no holder for which a later roll call would wait.
 func (w *worker) returnTickets(ctx context.Context) {
-	if !w.clients[0].Raw().IssuesTickets() {
+	if !w.Tidy || !w.clients[0].Raw().IssuesTickets() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
@@ -332,10 +376,14 @@ func (w *worker) tidy(ctx context.Context) error {
 		hosts = nil
 	}
 	return errors.Join(
+		w.deleteSandboxes(ctx),
 		Each(ctx, len(doomed), setupCalls, func(ctx context.Context, i int) error {
 			return w.deleter().DeleteSnapshot(ctx, doomed[i])
 		}),
 		Each(ctx, len(hosts), setupCalls, func(ctx context.Context, i int) error {
+			if w.Workload.Heartbeats && w.scheduler == nil { // a plain fence would wait to see that they have stopped
+				return w.anyClient().FenceEvenIfAlive(ctx, hosts[i].ID(), "the benchmark has ended")
+			}
 			return w.actingFor(hosts[i]).Fence(ctx, hosts[i].ID(), "the benchmark has ended")
 		}))
 }

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
 	"time"
 
@@ -17,6 +16,8 @@ const (
 	lastPinShare  = 0.02 // of doomed snapshots: pinned as they are deleted
 	racingShare   = 0.25 // of those: the delete does not wait for the grant
 	replayShare   = 0.01 // of requests
+
+	smallestLayer, largestLayer = 1 << 10, 16 << 10
 
 	// Namespace has the snapshots that the benchmark publishes.
 	Namespace = "bench"
@@ -50,6 +51,10 @@ type Workload struct {
 	Grants bool
 	// Tickets makes each holder take a ticket, as an agent does.
 	Tickets bool
+	// Heartbeats makes each holder send them, as an agent does.
+	Heartbeats bool
+	// Sandboxes is how many sandboxes take the publishes.
+	Sandboxes int
 
 	HoldFor     Range
 	LiveFor     Range // of a doomed snapshot
@@ -71,16 +76,12 @@ func Standard() Workload {
 	}
 }
 
-// FreshLayers returns n layers of 1 to 16 KiB of random bytes.
+// FreshLayers returns n layers of 1 to 16 KiB of bytes that follow from a random seed.
 func FreshLayers(n int) []client.Source {
 	sources := make([]client.Source, n)
 	for i := range sources {
-		data := make([]byte, 1<<10+rand.IntN(15<<10+1))
-		for at := 0; at < len(data); at += 8 {
-			var word [8]byte
-			binary.LittleEndian.PutUint64(word[:], rand.Uint64())
-			copy(data[at:], word[:])
-		}
+		data := make([]byte, smallestLayer+rand.IntN(largestLayer-smallestLayer+1))
+		forest.Fill(data, rand.Uint64())
 		sources[i] = client.Bytes(forest.RealKind, data)
 	}
 	return sources
