@@ -153,6 +153,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [Earlier runs of the audit](earlier-audits.md)
 - [The grid of faults on one machine](grid-of-faults.md)
 - [How the benchmark measures](benchmark-method.md)
+- [A benchmark that can show ten times the capacity](cheap-benchmark.md)
 - [Documents that a newcomer can use](documents.md)
 
 ## Older names

@@ -16,7 +16,6 @@ import (
 	"net/url"
 	"strings"
 	"sync"
-	"time"
 )
 
 // A Hook serves a request in the store's place. It may pass the request on to the store.
@@ -25,8 +24,6 @@ type Hook func(w http.ResponseWriter, r *http.Request, store http.Handler)
 // A Tap runs one proxy for each store. The zero value passes everything on unchanged.
 // Set its fields before the first proxy starts.
 type Tap struct {
-	// Delay is how long each request waits before anything else is done with it.
-	Delay time.Duration
 	// Download, if it is set, serves each GET of a presigned URL.
 	Download Hook
 	// LostDeletes is the share of batch deletions that the store carries out and never answers.
@@ -84,7 +81,6 @@ func (t *Tap) Start(storeURL string) (string, error) {
 }
 
 func (t *Tap) serve(w http.ResponseWriter, r *http.Request, store http.Handler) {
-	time.Sleep(t.Delay)
 	isDownload := r.Method == http.MethodGet && Presigned(r)
 	isBatchDelete := r.Method == http.MethodPost && r.URL.Query().Has("delete")
 	switch {
