@@ -101,8 +101,8 @@ func TestACallerWithNoTicketGetsItsLostHoldBackWithItsProof(t *testing.T) {
 		return ask(w, w.sdk.Raw().Pin, &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: target, Presign: true})
 	}
 	ask(w, w.sdk.Raw().Release, &api.ReleaseRequest{Hold: pin().Hold.Id, Durable: true}) // The first pin sets the flag.
-	var pinned *api.PinResponse
-	lose(func() { pinned = pin() })
+	var pinned, second *api.PinResponse
+	lose(func() { pinned, second = pin(), pin() })
 
 	w.delete(base, garbage)
 	w.waitForStatus(1, endsThePause)
@@ -111,6 +111,8 @@ func TestACallerWithNoTicketGetsItsLostHoldBackWithItsProof(t *testing.T) {
 		w.expect(!renewed.Hold.Released, renewed)
 		return !renewed.Unconfirmed
 	})
+	durable := ask(w, w.sdk.Raw().GetHold, &api.GetHoldRequest{Hold: second.Hold.Id, Proof: second.Renewal.Proof, Durable: true})
+	w.expect(!durable.Hold.Released && !durable.Unconfirmed, durable)
 	w.wantStored(garbage)
 	w.cli(0, "gc", "resume", "--unclean-stop")
 	w.waitUntilGone(garbage.layers...)

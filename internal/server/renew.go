@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/security/proof"
 	"github.com/tidemark/tidemark/internal/shard"
@@ -16,19 +18,14 @@ const shardWait = 1500 * time.Millisecond
 // GetHold always asks the hold's shard first, so a proof is of no use to a former holder while that
 // shard is healthy.
 func (c calls) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
-	getHold := via((*Local).GetHold, (*peer).GetHold)
 	if len(req.Proof) == 0 || req.Durable {
-		return getHold.byID(ctx, c, "hold", req.Hold, req)
+		return c.askHoldsShard(ctx, req)
 	}
 	// Ignore the caller's deadline. Otherwise it could cut the wait short, and make a healthy shard
 	// seem to be down.
 	limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), shardWait)
 	defer cancel()
-	reply, unanswered := getHold.byID(limited, c, "hold", req.Hold, withoutProof(req))
-	if api.InvalidTicket.In(unanswered) && len(req.Ticket)+len(req.Receipt) == 0 {
-		// The proof's receipt is from before a restore, which is no reason to refuse.
-		reply, unanswered = getHold.byID(limited, c, "hold", req.Hold, &api.GetHoldRequest{Hold: req.Hold, CountShared: req.CountShared, Caller: req.Caller})
-	}
+	reply, unanswered := c.askHoldsShard(limited, req)
 	// Only a hold on a sealed layer gets a proof, so this shard has gone back to before the seal.
 	lostSeal := api.ReasonOf(unanswered) == api.LayerNotSealed
 	// Overload counts as no answer too, because the calls that wait for a dead shard soon reach
@@ -48,12 +45,20 @@ func (c calls) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHo
 	return reply, nil
 }
 
-// withoutProof returns the request for the hold's shard. It keeps only the proof's receipt, so that
-// no node to which it is relayed answers on the proof.
-func withoutProof(req *api.GetHoldRequest) *api.GetHoldRequest {
-	asked := &api.GetHoldRequest{Hold: req.Hold, CountShared: req.CountShared, Caller: req.Caller, Ticket: req.Ticket, Receipt: req.Receipt}
-	if len(asked.Receipt) == 0 {
-		asked.Receipt = proof.ReceiptIn(req.Proof)
+// askHoldsShard sends only the proof's receipt, so that no node to which the call is relayed answers on the proof.
+func (c calls) askHoldsShard(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
+	ask := func(receipt []byte) (*api.GetHoldResponse, error) {
+		asked := proto.CloneOf(req)
+		asked.Proof = nil
+		asked.Receipt = receipt
+		return via((*Local).GetHold, (*peer).GetHold).byID(ctx, c, "hold", req.Hold, asked)
 	}
-	return asked
+	if len(req.Receipt) > 0 {
+		return ask(req.Receipt)
+	}
+	reply, err := ask(proof.ReceiptIn(req.Proof))
+	if api.InvalidTicket.In(err) && len(req.Ticket) == 0 {
+		return ask(nil) // The proof's receipt is from before a salvage, which is no reason to refuse.
+	}
+	return reply, err
 }
