@@ -1044,7 +1044,7 @@ type JoinShardResponse struct {
 	Fenced         []uint32               `protobuf:"varint,4,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`                                  // empty on the last page
 	HorizonTrailMs int64                  `protobuf:"varint,7,opt,name=horizon_trail_ms,json=horizonTrailMs,proto3" json:"horizon_trail_ms,omitempty"` // how far the horizon is behind the time that shard 0 has reached, or 0 if that is not known
 	OperatorsPause string                 `protobuf:"bytes,8,opt,name=operators_pause,json=operatorsPause,proto3" json:"operators_pause,omitempty"`    // the reason for which an operator has paused shard 0, if one has
-	Restored       bool                   `protobuf:"varint,9,opt,name=restored,proto3" json:"restored,omitempty"`                                     // the catalog was restored, and no operator has resumed shard 0 since
+	Restored       bool                   `protobuf:"varint,9,opt,name=restored,proto3" json:"restored,omitempty"`                                     // the catalog was salvaged, and no operator has resumed shard 0 since
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }

@@ -1656,7 +1656,7 @@ func (*FenceHostResponse) Descriptor() ([]byte, []int) {
 	return file_repository_proto_rawDescGZIP(), []int{17}
 }
 
-// Pin is a low-level call. Its caller must release the hold, and replace it if a recovery loses it, as "After a
+// Pin is a low-level call. Its caller must release the hold, and replace it if a salvage loses it, as "After a
 // recovery" in docs/how-to/api.md says. To read a snapshot, open a volume or use the Go SDK's Hold, which do both.
 type PinRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`

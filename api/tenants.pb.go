@@ -1313,7 +1313,7 @@ func (x *PlanRetentionResponse) GetAbandonedSnapshots() []*Snapshot {
 
 // Runs a rule once, and deletes up to 10,000 of the snapshots that it makes due, oldest first. It may be repeated.
 // Unlike a namespace's rule, it also selects snapshots that have an expiry, but never in favour of one that expires sooner.
-// With `keep_last` it waits for a recovery to settle, and is refused while layers are missing or damaged.
+// With `keep_last` it is refused while layers are missing or damaged.
 type PruneRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`

@@ -165,7 +165,7 @@ type Kept struct {
 	// Lost means that somebody else ended the hold, as a fence does. The owner
 	// must not go on using its layers.
 	Lost bool
-	// Doubtful means that the catalog no longer knows the request, as after a restore. The Hold can be
+	// Doubtful means that the catalog no longer knows the request, as after a salvage. The Hold can be
 	// read from until deletion resumes, but may protect nothing. See Journal.KeepDoubtful.
 	Doubtful bool
 	// Foreign means that the journal is a copy, or was written before the last boot, which cannot
@@ -433,7 +433,7 @@ func (n *note) awaitsOutcome(k *Kept) bool {
 }
 
 // recoverForgotten deals with the recorded hold of a request that the catalog no longer knows. That
-// hold may be lost, or a restore may have kept it under the holder's new ID. The repeated argument is
+// hold may be lost, or a salvage may have kept it under the holder's new ID. The repeated argument is
 // what repeating the request has made.
 func (n *note) recoverForgotten(ctx context.Context, keep bool, repeated *held) (*Kept, error) {
 	if n.entry.Hold == "" || n.foreign() {

@@ -253,7 +253,7 @@ func (l *ledger) releaseOf(hold string) *answer {
 
 func (l *ledger) sendRelease(ctx context.Context, a *answer, ticket []byte, durable bool) (*api.ReleaseResponse, error) {
 	reply, err := l.c.rpc.Release(ctx, &api.ReleaseRequest{Hold: a.Hold, Receipt: a.Receipt, Ticket: ticket, Durable: durable})
-	if api.InvalidTicket.In(err) { // The receipt is from before a restore, which may have kept the hold.
+	if api.InvalidTicket.In(err) { // The receipt is from before a salvage, which may have kept the hold.
 		return l.c.rpc.Release(ctx, &api.ReleaseRequest{Hold: a.Hold, Durable: true})
 	}
 	return reply, err

@@ -94,7 +94,7 @@ groups:
         annotations:
           summary: "A host's agent has the problem {{ $labels.kind }}; tidemark status names the hosts."
 
-  - name: tidemark-backups
+  - name: tidemark-log
     rules:
       - alert: TidemarkLogLags
         expr: max by (job, shard) (tidemark_log_lag_seconds) > 30

@@ -39,7 +39,7 @@
 //     is refused. A condemned layer never becomes usable again.
 //  4. The store deletes only what comes with a [Doomed]. That value is made only from a
 //     committed, condemned row whose children are already deleted (proofs.go).
-//  5. A copy of the catalog, such as a restored backup, lacks the original's newer references.
+//  5. A copy of the catalog, such as an old disk, lacks the original's newer references.
 //     So a Doomed also needs a [Covered], which shows that this catalog still owned the
 //     bucket after it had condemned the layer (proofs.go). A catalog that takes the bucket
 //     over, or finds that it has lost commits, is paused: it condemns and deletes nothing

@@ -92,7 +92,7 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 		return rec, schema.ErrFutureToken
 	}
 	// A holder that is unknown stays so, and its refusal needs no record. One would use up a grant,
-	// which a host sends again once it has registered after a restore.
+	// which a host sends again once it has registered after a salvage.
 	if req.Holder.Number != schema.LinkHolder && errors.Is(tx.AdmitHolder(req.Holder), schema.UnknownHolder) {
 		return rec, schema.UnknownHolder
 	}

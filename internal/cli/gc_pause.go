@@ -18,7 +18,7 @@ deletions that was already under way may still land. All other work goes on.
 
 If a shard gives no answers because it cannot write its ownership record, it pauses
 all the same, but the command fails. Old disks could forget that pause, so repeat it.`,
-		Example: `  tidemark gc pause --reason "restoring the bucket from its backup"`,
+		Example: `  tidemark gc pause --reason "looking for the cause of a wrong deletion"`,
 		Args:    cobra.NoArgs,
 	}
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {

@@ -39,7 +39,7 @@ Keep a copy somewhere safe: if the key is lost, so is every snapshot.`,
 		Use:   "rotate --config FILE",
 		Short: "Wrap the root keys under the newest master key",
 		Long: `Rotate makes the last key in the master key's file the only one that opens the keyring
-in the bucket. It rewrites no layer, row or backup, and can be repeated. Give every
+in the bucket. It rewrites no layer, row or log, and can be repeated. Give every
 node that file first; docs/how-to/encryption.md has the steps.`,
 		Example: `  tidemark keys rotate --config /etc/tidemark/node.toml`,
 	}

@@ -47,9 +47,9 @@ those with a name. It moves the rest to the trash for 30 minutes, once you agree
 
 No snapshot goes in favour of one that expires before it. With --keep-last, prune
 first checks that those it keeps can be restored, and spares a snapshot if one that it
-was to keep in its place has gone. It waits for a recovery to settle, and refuses to
-run while layers are missing or damaged, or a snapshot's root key is lost. If the
-store keeps failing to send a layer, it gives up after 20 s.`,
+was to keep in its place has gone. It refuses to run while layers are missing or
+damaged, or a snapshot's root key is lost. If the store keeps failing to send a layer,
+it gives up after 20 s.`,
 		Example: `  tidemark prune --namespace ci --older-than 7d --dry-run
   tidemark prune --label image=python --keep-last 5 --yes`,
 		Args: cobra.NoArgs,

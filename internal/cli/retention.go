@@ -90,7 +90,7 @@ func init() {
 	plan := &cobra.Command{
 		Use:   "plan NAMESPACE",
 		Short: "List what the namespace's rule and its snapshots' expiries would delete now",
-		Long: `Plan changes nothing. It also works while retention waits, as it does after a restore,
+		Long: `Plan changes nothing. It also works while retention waits, as it does after a salvage,
 and then shows what "gc resume" would let it delete.`,
 		Example: `  tidemark retention plan ci`,
 		Args:    cobra.ExactArgs(1),

@@ -58,7 +58,7 @@ type Shard interface {
 	// Call it after that Begin; it is then never 0.
 	//
 	// A cold start is a start while no majority of the replicas is running. A second history can
-	// only begin with one, whether it comes from a copy of the disks, old disks, a restore, a new
+	// only begin with one, whether it comes from a copy of the disks, old disks, a salvage, a new
 	// cluster or a recovery. Each cold start gets a random value, so it differs from any value
 	// that the rows can have recorded. A failover, a handover or a rolling restart that keeps a
 	// majority running leaves the value as it is.

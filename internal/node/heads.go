@@ -21,7 +21,7 @@ type heads struct {
 	*node // its router is made after the engine
 }
 
-// ReadHead takes a head that is damaged, or is of a cluster from before or after a restore, for none.
+// ReadHead takes a head that is damaged, or is of a cluster from before or after a salvage, for none.
 // The shard then starts from all its disks, and its ownership record decides whether it may serve.
 func (h heads) ReadHead(ctx context.Context, shard ids.Shard) (raft.StoredHead, error) {
 	archive := h.archive(shard)

@@ -42,7 +42,7 @@ func (s *Shard) sameMachineAs(holder ids.Holder, grant string) func(uint32) (boo
 		if _, known := s.KnownHosts.Known(max(holder.Number, other)); !known {
 			return false, errors.New("another holder has sent the grant's token, and this node has yet to hear of both")
 		}
-		// A holder that a restore has forgotten may be anybody's.
+		// A holder that a salvage has forgotten may be anybody's.
 		machine := s.machineOf(other)
 		return machine == "" || machine == s.machineOf(holder.Number), nil
 	}

@@ -130,8 +130,7 @@ func (l *Layers) CheckGeneration(ctx context.Context) error {
 }
 
 // ownKey returns the key of one of the repository's own objects. Those are in the first bucket,
-// under a prefix that the collector never lists. Tidemark overwrites only ownership records, member lists, the
-// keyring, the roll call and the lists of deletions, and deletes only old backups and old segments of those lists.
+// under a prefix that the collector never lists.
 func (l *Layers) ownKey(name string) string { return fmt.Sprintf("tidemark/%s/%s", l.repository, name) }
 
 // CreateOwn stores one of the repository's own objects, unless it exists (ErrExists).

@@ -114,7 +114,7 @@ func (l *Layers) createServedMark(ctx context.Context, origin origin, shard ids.
 	return err
 }
 
-// WroteRecord reports whether this cluster wrote an ownership record, and not one from before or after a restore.
+// WroteRecord reports whether this cluster wrote an ownership record, and not one from before or after a salvage.
 func (l *Layers) WroteRecord(ctx context.Context, shard ids.Shard, value string) (bool, error) {
 	origin, err := l.origin(ctx)
 	if err != nil {

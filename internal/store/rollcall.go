@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
-// A restore must not end a cluster that is running, and that cluster may be writing nothing at the
+// A salvage must not end a cluster that is running, and that cluster may be writing nothing at the
 // moment. So the restore first calls the roll through the bucket: it writes a question into one
 // small object, which every node polls, and the first node that sees it overwrites it with its URL.
 const (

@@ -19,7 +19,7 @@ import (
 
 // A node's address for a bucket can come to lead to a copy at any moment, as through DNS, and perhaps
 // on only some of its connections. The last comparison says nothing about that. So a layer is sealed,
-// and a backup, an object of a log or an ownership record counts as written, only once other nodes, its witnesses, have
+// and an object of a log or an ownership record counts as written, only once other nodes, its witnesses, have
 // found it in their own buckets. With the node itself they are a majority, because any smaller group
 // could have the copy. As in a comparison, a peer that cannot look has no vote. But each
 // peer gets the full time to look, however it has fared before, because it may just have come back.

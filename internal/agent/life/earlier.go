@@ -91,12 +91,12 @@ func looksToProveSilent(holder *api.Holder) int {
 		// The catalog may have been unable to hear anybody until just now.
 		return silentIntervals
 	default:
-		// A restore or a forced start forgets who sends heartbeats.
+		// A salvage forgets who sends heartbeats.
 		return looksToProveAlive
 	}
 }
 
-// find returns the holder of an earlier life, or nil if the catalog does not know it. A restore gives
+// find returns the holder of an earlier life, or nil if the catalog does not know it. A salvage gives
 // every holder a new ID, but keeps the boot ID under which it registered.
 func (l *Life) find(ctx context.Context, old identity) (*api.Holder, error) {
 	for holder, err := range l.o.Client.Holders(ctx, old.Host) {

@@ -165,9 +165,8 @@ func (l *Life) register(ctx context.Context, boot string) (identity, error) {
 	}
 }
 
-// renew registers the same life again after the catalog was restored from a backup, which
-// invalidates every holder's ID. The new ID has the holds that were in the backup, and is fenced if
-// the old one was fenced there.
+// renew registers the same life again after a salvage, which invalidates every holder's ID.
+// The new ID has the holds that were salvaged, and is fenced if the old one was.
 func (l *Life) renew(ctx context.Context, old identity) error {
 	topology, err := l.o.Client.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
 	if err != nil {

@@ -198,7 +198,7 @@ func grantedHoldOf(k client.Kept) string {
 
 // releaseUseless releases a recovered hold that no chain can use. There are three cases. Its chain
 // may already have another hold, as when it was being pinned again. It may be on a different layer,
-// because a restored catalog that has forgotten an AddLayers makes a new layer when the request is
+// because a salvaged catalog that has forgotten an AddLayers makes a new layer when the request is
 // repeated. Or it may come from a copied directory, whose original may release it at any time. The
 // SDK refuses to release that last kind, so we only stop using it.
 func (h *holds) releaseUseless(k client.Kept) {

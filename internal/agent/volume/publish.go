@@ -23,7 +23,7 @@ import (
 //  4. Name its snapshot in a link. Ask the catalog for its hold's proof, and then for the snapshot.
 //  5. Record it as the volume's base, and drop the generations that it includes.
 //
-// A restore or a forced start can undo step 3, so the later steps go only by what the catalog says in
+// A salvage can undo step 3, so the later steps go only by what the catalog says in
 // step 4. The caller hears of no snapshot that the catalog has not shown then, and the volume drops no
 // writes for a chain on which the catalog has not confirmed a hold. Silence counts for neither.
 //

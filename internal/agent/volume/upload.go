@@ -66,8 +66,8 @@ func (v *Volume) uploadOnHeldChain(ctx context.Context, c content, last bool) (*
 	}
 }
 
-// uploadOnSurvivors is for a base whose last layers the catalog has lost, in a restore or
-// a forced start. The new layer lies on those that are left, and includes what the others
+// uploadOnSurvivors is for a base whose last layers the catalog has lost in a salvage.
+// The new layer lies on those that are left, and includes what the others
 // had. That comes from the cache, or from the store until the operator resumes deletion.
 func (v *Volume) uploadOnSurvivors(ctx context.Context, c content) (*chain, error) {
 	next, err := v.uploadOnPrefix(ctx, c, c.usable, 0)

@@ -37,7 +37,7 @@ const (
 )
 
 // denials is a node's record of the calls that it has denied. It is not in the catalog,
-// where a denied caller could make the cluster commit, and a restore would lose it.
+// where a denied caller could make the cluster commit, and a salvage would lose it.
 type denials struct {
 	newer, older string // paths
 	log          *slog.Logger

@@ -117,7 +117,7 @@ func denyUnowned(who *certs.Identity, err error) error {
 }
 
 // citesOwnHolds returns an error if a request cites another's hold. It removes from the request the
-// holds whose holder the catalog has lost. A volume goes on citing those after a restore, so they
+// holds whose holder the catalog has lost. A volume goes on citing those after a salvage, so they
 // must not fail its calls. But nothing says whose they are, so they must not allow anything either.
 func (g *Guard) citesOwnHolds(ctx context.Context, who *certs.Identity, request any) error {
 	req, cites := request.(citing)

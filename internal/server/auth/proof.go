@@ -10,7 +10,7 @@ import (
 )
 
 // getsOwnHold lets a host renew the URLs of its own holds. A node that has started while shard 0 is
-// down may not know which host a hold belongs to, and after a restore no node may. It then accepts
+// down may not know which host a hold belongs to, and after a salvage no node may. It then accepts
 // the hold's proof as evidence of ownership, since that names the holder's machine.
 func (g *Guard) getsOwnHold(ctx context.Context, who *certs.Identity, req *api.GetHoldRequest) error {
 	hold, err := ids.ParseHold(req.Hold)

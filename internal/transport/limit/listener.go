@@ -1,6 +1,6 @@
 // Package limit bounds what callers can take from a node: its connections, and the memory of their
 // calls in progress. When there is too little of either, the caller that uses the most is refused
-// or disconnected. docs/how-to/security.md lists the limits.
+// or disconnected. docs/internals/admission.md lists the limits.
 package limit
 
 import (

@@ -20,23 +20,23 @@ import (
 // A Rule is one thing that the checker requires. Its text begins with the number of its promise.
 type Rule string
 
-// These are the rules. docs/reference/guarantees.md explains each of them.
+// These are the rules. docs/evidence/torture.md explains the last four.
 const (
-	Saved        Rule = "P1 saved"
-	WholeChain   Rule = "P1 whole chain"
-	RightBytes   Rule = "P1 right bytes"
-	Held         Rule = "P2 held"
-	Protected    Rule = "P3 protected or refused"
-	SameAnswer   Rule = "P3 same answer"
-	TokenWindow  Rule = "P3 token window"
-	Reclaimed    Rule = "P4 reclaimed"
-	LeavesFirst  Rule = "P4 leaves first"
-	OwnKeysOnly  Rule = "P4 own keys only"
-	Linearizable Rule = "P6 linearizable"
-	RightAnswer  Rule = "P6 right answer"
-	UniqueIDs    Rule = "P6 unique IDs"
-	Recovers     Rule = "P6 recovers"
-	Consistent   Rule = "P6 consistent"
+	Saved        Rule = "P1 saved"                // no layer of an acknowledged snapshot goes before its deletion is sent
+	WholeChain   Rule = "P1 whole chain"          // a reply has the whole chain, root first and sealed
+	RightBytes   Rule = "P1 right bytes"          // a layer has the bytes that were declared
+	Held         Rule = "P2 held"                 // no layer of a hold's chain goes before a release or a fence
+	Protected    Rule = "P3 protected or refused" // a request that races with deletion protects its chain, or fails
+	SameAnswer   Rule = "P3 same answer"          // a retry gets the first outcome
+	TokenWindow  Rule = "P3 token window"         // a token is answered for its window, and never executed later
+	Reclaimed    Rule = "P4 reclaimed"            // after the faults, the bucket comes to have only the reachable layers
+	LeavesFirst  Rule = "P4 leaves first"         // a parent's DELETE is sent once each child's is confirmed
+	OwnKeysOnly  Rule = "P4 own keys only"        // no other object in the bucket is deleted
+	Linearizable Rule = "P6 linearizable"         // every answer is current
+	RightAnswer  Rule = "P6 right answer"         // a refusal is true
+	UniqueIDs    Rule = "P6 unique IDs"           // no ID or key is used twice
+	Recovers     Rule = "P6 recovers"             // the cluster serves again, and gets its replicas back
+	Consistent   Rule = "P6 consistent"           // the catalog agrees with itself and with the bucket
 	NoOperator   Rule = "P6 needs no operator"
 	CopyDeletes  Rule = "P1 a copy deletes nothing"
 	SurvivesLoss Rule = "P1 survives a recovery"

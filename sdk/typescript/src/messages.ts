@@ -962,7 +962,7 @@ export interface PackedURLs {
   signatures: Uint8Array;
 }
 
-/** Pin is a low-level call. Its caller must release the hold, and replace it if a recovery loses it, as "After a
+/** Pin is a low-level call. Its caller must release the hold, and replace it if a salvage loses it, as "After a
  * recovery" in docs/how-to/api.md says. To read a snapshot, open a volume or use the Go SDK's Hold, which do both. */
 export interface PinRequest {
   token: string;
@@ -1091,7 +1091,7 @@ export interface Progress {
 
 /** Runs a rule once, and deletes up to 10,000 of the snapshots that it makes due, oldest first. It may be repeated.
  * Unlike a namespace's rule, it also selects snapshots that have an expiry, but never in favour of one that expires sooner.
- * With `keep_last` it waits for a recovery to settle, and is refused while layers are missing or damaged. */
+ * With `keep_last` it is refused while layers are missing or damaged. */
 export interface PruneRequest {
   namespace: string;
   rule?: RetentionRule;

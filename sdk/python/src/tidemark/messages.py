@@ -1031,7 +1031,7 @@ class PackedURLs:
 
 @dataclass(frozen=True, kw_only=True)
 class PinRequest:
-    """Pin is a low-level call. Its caller must release the hold, and replace it if a recovery loses it, as "After a
+    """Pin is a low-level call. Its caller must release the hold, and replace it if a salvage loses it, as "After a
     recovery" in docs/how-to/api.md says. To read a snapshot, open a volume or use the Go SDK's Hold, which do both."""
     token: str = ""
     holder: str = ""
@@ -1168,7 +1168,7 @@ class Progress:
 class PruneRequest:
     """Runs a rule once, and deletes up to 10,000 of the snapshots that it makes due, oldest first. It may be repeated.
     Unlike a namespace's rule, it also selects snapshots that have an expiry, but never in favour of one that expires sooner.
-    With `keep_last` it waits for a recovery to settle, and is refused while layers are missing or damaged."""
+    With `keep_last` it is refused while layers are missing or damaged."""
     namespace: str = ""
     rule: RetentionRule | None = None
     keep_none: bool = False
