@@ -41,7 +41,7 @@ The same machines and rows, each time just after a restart of all nodes, on the 
 | After | 117 ms | 0 | 1.0 s |
 
 That is one run after the change. It shows that the waits are gone, and not that the rate is held.
-[The benchmarks](../docs/evidence/benchmarks.md) have the later runs.
+[The benchmarks](runs/catalog.md) have the later runs.
 
 ## Also found
 

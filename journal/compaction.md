@@ -65,4 +65,4 @@ stopped. `/proc/PID/smaps` had what I should have looked at the first time: 2.2 
 512 MB. A thread that waits for the disk makes Go start another, each thread gets an arena, and an arena keeps the most that it
 ever held. Nodes whose rows fitted in memory had 22 threads and 1 GB there, which is why smaller runs never showed it. The binary now asks
 glibc for two arenas (ba31c75). The same run, with some thirty rebuilds in it, then stayed under 2.2 GB for half an hour. Whether
-the shared arenas cost latency is open: they were slower in three of five [noisy pairs](../docs/evidence/results/one-machine.md).
+the shared arenas cost latency is open: they were slower in three of five [noisy pairs](runs/one-machine.md).

@@ -50,4 +50,4 @@ With 20,000 clients and ten preferred nodes each, the load machines collapsed wh
 - **A host's first call went by plain HTTP while its multiplexed connection was being made,** so every pair had two handshakes or more. The first calls now wait for that connection, for up to 250 ms. I first let them wait without a limit, which would have cost 3 s behind a proxy that swallows the upgrade.
 - **A probe fetched the whole topology.** It now asks only about the shards that calls are waiting for.
 
-[The benchmarks](../docs/evidence/benchmarks.md#sixty-machines) have the result.
+[The benchmarks](runs/catalog.md#sixty-machines) have the result.

@@ -25,3 +25,14 @@ then both succeeded, on a dead VM. So the test does not trust exit codes alone: 
 
 Three words still have two meanings, because the API and the settings use them: *grant* (a signed permission, and the making of a reference), *agent* (the host's daemon,
 and the fence agent) and *restore* (of a snapshot, and of the catalog). The glossary says so. The program's messages still use some older words, and the glossary translates them.
+
+## The second pass: a short manual
+
+The manual had grown to 49,000 words, because each fix added its special case, and the guarantees listed every test. The aim was 17,000.
+
+- **What went:** names of tests, facts that stood on several pages, what `--help` or an error already says, and how a mechanism works where the reader can do nothing about it.
+- **What stayed:** each runbook, format and limit. That is why the aim was missed. Meeting it would have meant dropping those, or going back to compressed sentences.
+- **The changelog follows the order of an upgrade,** and not the parts of the product, because some steps must come before others.
+- **Earlier runs moved to [runs/](runs/) unchanged.** The evidence keeps the latest figure of each kind.
+
+Checking the pages against the program found one example that could not work: it signed a grant with a sandbox's name in place of its ID. No test runs that page's commands.

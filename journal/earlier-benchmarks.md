@@ -68,7 +68,7 @@ The rate was held, with no miss in 12 million requests, and the slowest pin took
 and the generator 4.3. The worst windows grew from 10 to 16 ms over the run. At 3d01c91 the same run had a p99 of 44 to 70 ms from
 its start, on a busy machine, and was not finished. Most of that was the [local store](local-store.md).
 
-[results/one-machine.md](../docs/evidence/results/one-machine.md) has the alternating runs against the baseline, with their costs, and the collector on and off.
+[results/one-machine.md](runs/one-machine.md) has the alternating runs against the baseline, with their costs, and the collector on and off.
 Two earlier comparisons had ranges that overlapped: 5,157, 7,619 and 6,269 a second for the baseline against 5,442, 8,485 and 12,674 for
 4f3ef63, and the one in [journal/trunk.md](trunk.md).
 

@@ -55,7 +55,7 @@ places on a shard before it joins its namespace's queue. With `-own-host`, the p
 
 ## 4. What comes before a call
 
-A second reviewer wrote a flood for every call, and for what needs no credential. [The results](../docs/evidence/tenants.md) have the figures.
+A second reviewer wrote a flood for every call, and for what needs no credential. [The results](runs/tenants.md) have the figures.
 `lab/flood` now also times a sleep and a sync of its own, so that a stall of the machine can be told from one of the nodes.
 
 **Pings stopped the cluster.** Sixty connections that sent HTTP/2 pings took all six cores, and the quiet tenant's calls timed out. No handler ever sees such

@@ -76,7 +76,7 @@ on 32 cores, so these say little about capacity.
 
 In a profile, checking grants took 2.3% of a node's CPU, and admission about 2.5%. With the encoding of terms that is
 roughly 60 µs for each reference, which is well above the 23 that were hoped for. A run in which a node was killed had no miss and no wrong answer.
-[A later search for the capacity](../docs/evidence/tenants.md#capacity) could not tell the two apart.
+[A later search for the capacity](runs/tenants.md#capacity) could not tell the two apart.
 
 ## What is left
 

@@ -65,7 +65,7 @@ memory, at a load average of 28, alternately:
 | One for each worker (as in `44a3da4`) | 0.45–0.56 | 0.06–0.09 | 0.83–0.93 | 0.03–0.04 | 1.59, 1.48, 1.61 |
 
 At a load of over 40, three earlier pairs took 6.8, 1.7 and 2.4 s against 2.1, 1.5 and 4.0. On a quiet machine the push has
-[112% of a plain copy](../docs/evidence/results/files.md). It needs 14 CPU-seconds, half of them in zstd and a fifth in SHA-256, so it
+[112% of a plain copy](runs/files.md). It needs 14 CPU-seconds, half of them in zstd and a fifth in SHA-256, so it
 will miss on a few cores. A faster compressor would change the format and store more, and was not tried. Noise hardly uses
 scratch files and gains nothing: it is packed and hashed, and then uploaded whole
 ([later work on that](push-speed.md)).

@@ -5,7 +5,7 @@
 ## The problem
 
 One PUT carries at most 5 GiB, is sent again whole if it fails, and is slow: 380 MiB/s into the local store, against 950
-in 16 parts ([the figures](../docs/evidence/results/files.md)). But a multipart upload has state in the store, hosts have no
+in 16 parts ([the figures](runs/files.md)). But a multipart upload has state in the store, hosts have no
 credentials, any request may be repeated, and rows must stay small. The options below were weighed, not built.
 
 ## The catalog keeps one number

@@ -1,6 +1,6 @@
 # PostgreSQL as the second engine
 
-**Recommendation: use the built-in engine.** In [the comparison](../docs/evidence/results/peers.md) it held
+**Recommendation: use the built-in engine.** In [the comparison](runs/peers.md) it held
 14,427 to 16,604 references a second (`16b66de`), and it fails over by itself. The PostgreSQL engine held 11,304
 to 13,444, taking turns with it. Choose PostgreSQL if you already run one with a failover that you trust, and want
 nodes with no state. We keep both.

@@ -56,6 +56,6 @@ replaced the code that lent out scratch files. The SDK's read buffers come from 
 
 ## What is left
 
-[Noise has about 82%](../docs/evidence/results/files.md), and single rounds still fall under 80, since the store's join varies by more
+[Noise has about 82%](runs/files.md), and single rounds still fall under 80, since the store's join varies by more
 than the margin. The share depends on the store: a push costs about 0.12 s a GiB more than a copy, on 32 idle cores, so it has
 80% only while the copy makes less than about 2 GiB/s. A store that joined parts for free would make it miss over loopback.

@@ -174,8 +174,8 @@ The simulation of slow machines gives the same figures as before.
 
 ## After the new Raft library
 
-[The benchmarks](../docs/evidence/benchmarks.md) have three more runs of the faults on six machines, and a second try on sixty. A slow node now hands over within 2 to 3 s, and sixty machines no longer collapse at 40,000 references a second.
+[The benchmarks](runs/catalog.md) have three more runs of the faults on six machines, and a second try on sixty. A slow node now hands over within 2 to 3 s, and sixty machines no longer collapse at 40,000 references a second.
 Most targets are still missed, because of what happens on the node that takes over: see [cache-without-cgo.md](cache-without-cgo.md).
 
 One change was never measured alone. A quiet shard's wait between commits was lengthened, to 2.5 ms for each further decision and 6 ms in all (`gap` in `internal/arbiter/loop.go`), so that nodes with many shards would commit less often.
-It is the first thing to undo when looking for the capacity that was [lost on one machine](../docs/evidence/results/against-earlier.md).
+It is the first thing to undo when looking for the capacity that was [lost on one machine](runs/against-earlier.md).

@@ -3,7 +3,7 @@
 Measured on 2027-01-04, on otherwise idle virtual machines with 32 AMD EPYC cores and one disk, on shared
 hosts. One machine ran everything: three nodes with four shards and real syncs, one store and the load. The catalog had
 20 million layers, all but 100,033 of them filler. No run that ended had a violation.
-[runs.jsonl](runs.jsonl) has the lines, cut down to the fields that were kept.
+[runs.jsonl](../../docs/evidence/results/runs.jsonl) has the lines, cut down to the fields that were kept.
 
 ## Capacity against the baseline
 
@@ -33,7 +33,7 @@ said below of 12 s steps holds here too. The same comparison, earlier:
 | `294d02c` | 4,961/s | 5,469/s | 22 ms | 28 ms | 10.6, 2.7, 5.0 | 2.13 ms | 1,524 MiB | 147 B |
 | `93f037f` | 16,163/s | 16,971/s | 38 ms | 41 ms | 11.6, 8.3, 5.7 | 0.71 ms | 1,857 MiB | 228 B |
 
-**`93f037f` held 2.4, 2.4 and 3.3 times the rate of the baseline (`294d02c`) run before it. The aim of 25,000/s is missed** ([the profile](../../../journal/forwarding.md#what-gave-nothing)).
+**`93f037f` held 2.4, 2.4 and 3.3 times the rate of the baseline (`294d02c`) run before it. The aim of 25,000/s is missed** ([the profile](../forwarding.md#what-gave-nothing)).
 It takes a fifth more memory and half as much again of disk, logs included, at those higher rates.
 
 A long step was only 12 s, so that a run would end within five minutes. These searches rank the two commits, and are no claim of a rate that lasts. The baseline did worse here than
