@@ -165,7 +165,7 @@ BASELINES := raft postgres plain
 CONTAINERD_LAYERS := 10000 100000 1000000
 
 STANDARD := bin/tidemark-lab bench --layers 20000000 --json
-bench: lab ## Repeat the one-machine rows of docs/evidence/benchmarks.md (about 40 minutes, on a quiet machine)
+bench: lab ## Run the standard workloads of docs/evidence/workload.md (about 40 minutes, on a quiet machine)
 	$(STANDARD) --rate 4000 --find-capacity
 	$(STANDARD) --rate 8000 --duration 10m
 	$(STANDARD) --rate 8000 --duration 1m --collector=false
