@@ -23,8 +23,8 @@ type disaster struct {
 	random *rand.Rand
 }
 
-// TestRecovery loses two nodes of three for good. After the resume it loses
-// the survivor, and recovers on a disk that never saw the first recovery.
+// TestRecovery loses two nodes of three for good. After the resume it replaces them, loses
+// all three, and recovers on a disk that never saw the first recovery.
 func TestRecovery(t *testing.T) {
 	underLoad(t, true, func(f *disaster) {
 		nodes := f.shuffled()
@@ -36,13 +36,20 @@ func TestRecovery(t *testing.T) {
 		f.crash(nodes[:1])
 		f.resume()
 
-		f.recoverOn(nodes[1], f.crashWithoutStore(), all)
-		living := nodes[1:2:2]
+		// A shard with fewer than three voters answers nothing early, and so would have nothing to doubt.
+		var added []*local.Process
 		for range 2 {
 			p, err := f.cluster.AddNode()
 			f.local(err)
-			living = append(living, p)
+			added = append(added, p)
 		}
+		f.awaitVoters(append(nodes[:1:1], added...))
+		time.Sleep(3 * time.Second)
+		f.recoverOn(nodes[1], f.crashWithoutStore(), all)
+		for _, p := range added {
+			f.local(p.Start())
+		}
+		living := append(nodes[1:2:2], added...)
 		f.crash(living)
 		f.storm(living, all)
 		f.resume()
