@@ -42,3 +42,17 @@ The first run of `tickets` needed an operator on two shards. That was the check'
 ## The runs
 
 These were trials of the changed check, with seed 63, on three cores, and far shorter than the usual 300 s.
+The first five ran before the rounds of recovery were deleted.
+
+| Configuration | Seconds | Faults | Calls | Result |
+|---|--:|--:|--:|---|
+| `powercuts` | 70 | 16 | 5,910 | Held. Deletion resumed within 12 s, and service beside a dead node within 7 s. |
+| `outage` | 20 | 2 | 41,288 | Held |
+| `wakes` | 100 | 23 | 21,344 | No violation, but it was stopped during its last audit. It drew no majority that runs without the bucket. |
+| `plain` | 60 | 15 | 13,111 | Held. `doctor.py` caught all its 121 lies on this record. |
+| `tickets`, twice | 100, 30 | 28 | 40,732 | Mistakes of the check: the renewal above, a key without the trash's namespaces, and a loss before any VM had started. |
+| `tickets` | 20 | 5 | 13,167 | Held, with 28 holds settled after the loss |
+| `disasters` | 20 | 4 | 39,978 | **Broke 34.** `GetHold` with `durable` ignored the receipt in its proof, so lost pins were never restored. That is since fixed. |
+
+The audit's new test first used TLS. Beside it on three cores, two torture tests starved, from its first second to its last. Without TLS it takes 1.6 cores, and torture passed by itself.
+`TestRecovery` expected a doubt after the loss of a lone voter, which answers nothing early. It now adds two nodes first.
