@@ -109,7 +109,7 @@ func (tx *Tx) AttachLink(request ids.Token, parent ids.Layer, answer LinkAnswer)
 	switch {
 	case !found:
 	case link.State == schema.Sealed:
-		err := tx.confirmLink(&link, answer)
+		err := tx.confirmLink(&link, request, answer)
 		return link, err
 	case link.Token != answer.Token: // There is no answer yet, or it is for an earlier link.
 		return schema.Layer{}, NeedLink{LinkPin: LinkPin{parent, link.Token}}
@@ -134,8 +134,7 @@ func (tx *Tx) AttachLink(request ids.Token, parent ids.Layer, answer LinkAnswer)
 // newLink writes a pending link. It is committed before its pin is sent, so the shard can never
 // forget a hold that it must release.
 func (tx *Tx) newLink(request ids.Token, parent ids.Layer) LinkPin {
-	// The token's time stays close to the request's, in case this node's clock is wrong.
-	now := min(max(tx.Env.Now, request.UnixMilli()), request.UnixMilli()+tx.Env.Window)
+	now := tx.dateNear(request)
 	serial := tx.NewID()
 	link := schema.Layer{
 		ID: tx.LayerID(serial), Parent: parent, State: schema.Open,
@@ -145,6 +144,11 @@ func (tx *Tx) newLink(request ids.Token, parent ids.Layer) LinkPin {
 	tx.PutRow(schema.LinkToKey(parent), &schema.Pointer{To: serial})
 	tx.State.Counts.Links++
 	return LinkPin{parent, link.Token}
+}
+
+// dateNear returns a date for a link's token. It stays close to the request's, in case this node's clock is wrong.
+func (tx *Tx) dateNear(request ids.Token) int64 {
+	return min(max(tx.Env.Now, request.UnixMilli()), request.UnixMilli()+tx.Env.Window)
 }
 
 // A LinkRequest is a LinkPin as its parent's shard gets it.

@@ -13,7 +13,8 @@ import (
 
 // confirmLink returns nil if a live link is firm, or if this answer says that its hold is in force.
 // Otherwise the request is refused, or is undecided until the link's pin has been repeated.
-func (tx *Tx) confirmLink(link *schema.Layer, answer LinkAnswer) error {
+// Only a new AddLayers gives its token, and other requests give zero.
+func (tx *Tx) confirmLink(link *schema.Layer, request ids.Token, answer LinkAnswer) error {
 	if hasNewToken := link.Token.Serial() > link.ID.Serial; hasNewToken {
 		tx.RestsOn(link.Token.Serial()) // If that token were lost, its hold would be voided under an older child (L4).
 	}
@@ -24,7 +25,11 @@ func (tx *Tx) confirmLink(link *schema.Layer, answer LinkAnswer) error {
 	case answer.ParentGone:
 		return schema.LayerCondemned
 	case len(answer.Chain) == 0: // The hold was lost, and its token has expired before anybody repeated the pin.
-		link.Token = ids.LinkTokenAt(tx.LatestTime(), tx.Shard, tx.NewSerial())
+		date := tx.dateNear(request)
+		if date <= link.Token.UnixMilli() { // That would be refused too.
+			date = tx.LatestTime()
+		}
+		link.Token = ids.LinkTokenAt(date, tx.Shard, tx.NewSerial())
 		tx.PutLayer(*link)
 		return repeatPin(*link)
 	case answer.EarlyHold != link.EarlyHold:
@@ -41,7 +46,7 @@ func (tx *Tx) onConfirmedLink(added Added, parent ids.Layer, answer LinkAnswer) 
 		return added, nil
 	}
 	link, _ := tx.LinkTo(parent)
-	err := tx.confirmLink(&link, answer)
+	err := tx.confirmLink(&link, ids.Token{}, answer)
 	if link.Tentative() {
 		added.EarlyLink = new(answer)
 	}
@@ -68,7 +73,7 @@ func (tx *Tx) requireFirmLink(open []schema.Layer) error {
 		return nil
 	}
 	link := tx.linkUnder(open[0])
-	err := tx.confirmLink(&link, tx.LinkAnswer)
+	err := tx.confirmLink(&link, ids.Token{}, tx.LinkAnswer)
 	if err == nil && link.Tentative() {
 		return repeatPin(link)
 	}

@@ -10,6 +10,20 @@ import (
 	"github.com/tidemark/tidemark/internal/shard"
 )
 
+// The parent's shard keeps the record of a link's token until its horizon has passed the token's date.
+// So a fast clock must not date the token that replaces one whose hold was lost.
+func TestAFastClockDoesNotDateALinksNewTokenFarAhead(t *testing.T) {
+	p := newPair(t)
+	parent := p.loseALinksHoldForGood()
+	p.slow[1] = -10 * 365 * 24 * time.Hour
+	p.start(1, p.copyRows(1)())
+	must(p.child(parent))
+	link, _ := p.shards[1].Arbiter.Committed().LinkTo(must(ids.ParseLayer(parent)))
+	if lead := time.UnixMilli(link.Token.UnixMilli()).Sub(p.Wall()); lead.Abs() > time.Hour {
+		t.Errorf("the token is dated %v ahead", lead)
+	}
+}
+
 // A shard whose horizon is behind still takes a forwarded request for which the parent's shard finds every
 // link too old. The caller must get a final answer, and the shard must not make one link after another.
 func TestAForwardedRequestThatIsTooOldForALinkExpires(t *testing.T) {

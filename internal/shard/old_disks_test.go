@@ -274,10 +274,10 @@ func TestALostLinkKeepsItsParentUntilTheDoubtEnds(t *testing.T) {
 	}
 }
 
-// Nobody repeats the link's pin during the doubt, because the caller of its only child never got an answer.
-func TestALinkWhoseHoldWasNeverRestoredGetsAnother(t *testing.T) {
-	p := newPair(t)
-	parent := p.sealedOn0("")
+// loseALinksHoldForGood leaves a link with an expired token and no hold. Nobody repeats its pin during
+// the doubt, because the caller of its only child never got an answer.
+func (p *pair) loseALinksHoldForGood() (parent string) {
+	parent = p.sealedOn0("")
 	must(p.child("")) // The first grant to a caller with no ticket is not early.
 	start := p.oldDisks(0)
 	must(p.child(parent))
@@ -286,6 +286,12 @@ func TestALinkWhoseHoldWasNeverRestoredGetsAnother(t *testing.T) {
 	p.collect()
 	p.elapsed += 5 * time.Hour
 	p.do(0, (*catalog.Tx).AdvanceHorizon)
+	return parent
+}
+
+func TestALinkWhoseHoldWasNeverRestoredGetsAnother(t *testing.T) {
+	p := newPair(t)
+	parent := p.loseALinksHoldForGood()
 	if holds := p.state(0).Counts.Holds; holds != 1 {
 		t.Fatalf("the parent's shard has %d holds, and should have only that of the upload", holds)
 	}

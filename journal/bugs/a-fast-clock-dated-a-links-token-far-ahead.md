@@ -17,3 +17,11 @@ A recovery dated the new tokens by the leader's clock. A new link's date is boun
 ## How it was fixed
 
 The first new token is at most a window ahead of the present that the shard's horizon shows. If the parent's shard refuses it, the next has [that shard's date](a-slow-clock-kept-the-shards-from-settling.md), whatever the leader's clock says.
+
+## It came back
+
+The test was deleted with the rounds of recovery, since no running shard gave a link a new token any more. The next commit did so again, for a tentative link whose hold was never restored,
+and dated the token by the leader's clock. The test is now in `internal/shard`, where it showed a date ten years ahead.
+
+A new `AddLayers` now dates that token as it dates a new link. A seal, a publish, a retry and a receipt still go by the clock, because they may have no recent token,
+and the horizon is far behind after downtime. Under a fast clock that keeps one token's record for too long. A full fix needs the parent's shard to give its date when it refuses a token.
