@@ -124,10 +124,10 @@ func TestAGrantStaysUsedWhenItsHoldComesBack(t *testing.T) {
 	w.startFrom(withTheHold)
 
 	_, err = s.host.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "twin", Grant: grant})
-	if !errors.Is(err, api.TokenMismatch) { // The catalog says that, once the holder has its new ID.
-		w.wantError("a second use of the grant", err, api.NotGranted)
-	}
+	w.wantError("a second use of the grant", err, api.NotGranted)
 	w.eventually("the agent has registered again", func() bool { return s.host.Status().Holder != holder })
+	_, err = s.host.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "twin", Grant: grant})
+	w.wantError("a use of the grant under the new holder", err, api.NotGranted)
 	w.eventually("the hold is released again", func() bool { return w.holds(s.host.Status().Holder) == 0 })
 }
 

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -60,6 +61,9 @@ func (h *holds) claimWith(ctx context.Context, grant string, ask func(context.Co
 	}
 	isFirst := h.take(owner, r)
 	if !isFirst {
+		return client.Kept{}, client.ErrGrantUsed
+	}
+	if errors.Is(r.err, api.TokenMismatch) { // It was used under the holder's ID from before a salvage, or for another call.
 		return client.Kept{}, client.ErrGrantUsed
 	}
 	if r.err != nil {

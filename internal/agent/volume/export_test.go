@@ -1,6 +1,9 @@
 package volume
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // WithFault has a function called before each change to the disk, which it can prevent.
 func WithFault(o Options, fault func(step string) error) Options {
@@ -45,3 +48,13 @@ func (m *Manager) NoteRelease(hold string) { m.holds.noteRelease(hold) }
 
 // OutliveClosedReceipts makes the sweep that would come once the receipts of closed volumes are old.
 func (m *Manager) OutliveClosedReceipts() { m.dropClosed(time.Now().Add(receiptLife + time.Second)) }
+
+// LoseReleaseOf leaves a grant's hold in the catalog, although the Manager knows it as released.
+func (m *Manager) LoseReleaseOf(ctx context.Context, grant string) error {
+	host := m.holds.host.Load()
+	kept, err := askForHold(ctx, host.Client().Host(host.ID()).WithGrant(grant))
+	if err == nil {
+		m.holds.noteRelease(grantedHoldOf(kept))
+	}
+	return err
+}

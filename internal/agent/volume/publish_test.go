@@ -48,10 +48,8 @@ func TestAChangedVolumeIsNotAsOpenedAtTheEndOfACheckpoint(t *testing.T) {
 	}
 }
 
-// Where hosts need grants, a fork needs no new one, even while the checkpoint that the volume names
-// has not yet become its base.
-func TestTheLatestCheckpointCanBeForkedAsSoonAsItIsNamed(t *testing.T) {
-	t.Parallel()
+// startGranting returns the client of the host "web" in a new repository, and a function that signs its grants for new chains.
+func startGranting(t *testing.T) (_ *client.Client, grant func() string) {
 	r := &repository{Cluster: localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true, Configure: func(_ int, n *config.Node) {
 		n.Access.Grants = true
 	}})}
@@ -62,11 +60,18 @@ func TestTheLatestCheckpointCanBeForkedAsSoonAsItIsNamed(t *testing.T) {
 	created := r.wordsOf(t, "api-key", "create", "scheduler", "--write", "ml", "--sign-grants")
 	signer, err := client.NewSigner(created[len(created)-1])
 	must(t, err)
-	grant := func() string {
+	return sdk, func() string {
 		signed, err := signer.Sign(client.Grant{Host: "web", Namespace: "ml", Deadline: time.Now().Add(time.Hour)})
 		must(t, err)
 		return signed
 	}
+}
+
+// Where hosts need grants, a fork needs no new one, even while the checkpoint that the volume names
+// has not yet become its base.
+func TestTheLatestCheckpointCanBeForkedAsSoonAsItIsNamed(t *testing.T) {
+	t.Parallel()
+	sdk, grant := startGranting(t)
 
 	// The checkpoint writes its receipt after it has named its snapshot, and before it moves the base.
 	reached := make(chan struct{})

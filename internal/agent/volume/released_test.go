@@ -1,9 +1,13 @@
 package volume_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
 func TestReleasedHoldsAreRememberedThroughARestartUntilAReboot(t *testing.T) {
@@ -42,5 +46,18 @@ func TestReleasedHoldsAreRememberedThroughARestartUntilAReboot(t *testing.T) {
 	must(t, err)
 	if len(lists) > 0 {
 		t.Errorf("the reboot has left %v", lists)
+	}
+}
+
+// A recovery has lost the release of a grant's hold, so the catalog would give that hold to another volume.
+func TestNoVolumeGetsAHoldThatWillBeReleasedAgain(t *testing.T) {
+	t.Parallel()
+	sdk, sign := startGranting(t)
+	m := startManager(t, sdk, "web", func(string) error { return nil })
+	grant := sign()
+	must(t, m.LoseReleaseOf(t.Context(), grant))
+	_, err := m.Create(t.Context(), "twin", map[string]int64{"disk": block}, volume.OpenOptions{Grant: grant})
+	if !errors.Is(err, client.ErrGrantUsed) {
+		t.Fatalf("a second use of the grant gave %v", err)
 	}
 }

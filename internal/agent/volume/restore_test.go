@@ -56,6 +56,7 @@ func TestARestoreJustAfterAPublishLosesNoWrite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			localtest.AwaitRoom(t)
 			ctx, cancel := context.WithTimeout(t.Context(), 2*timeout)
 			defer cancel()
 			r := &repository{Cluster: localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: c.secure, Configure: func(_ int, n *config.Node) {
