@@ -78,3 +78,56 @@ Another model, which wrote none of these, read their diffs. Its verdicts are **m
 
 These verdicts are model-labelled, and go by the authors' descriptions. `awaitBalance` (4338b490) only adds a condition, and the case that it avoids has a new test.
 `TestEachHistoryShipsALogOfItsOwn` (4497742a) hands one requirement of coverage to a new family, and runs the same schedules. Both are as strict as before.
+
+# The second review: since e46acc38
+
+Reserves, the lists of deletions, the restore of backups, takeovers and the rounds of recovery were deleted, and their tests with them.
+A model that wrote none of that read the diffs of the tests, the models, the planted bugs, the three harnesses and the simulation's checkers. All verdicts are **model-labelled**.
+Deleted files were mostly judged by their tests' names and comments. The simulation's faults, and the lies of the promise check, were not read. What was put back has had no second reader.
+
+## What was weaker, and is strict again
+
+| What was lost | Now | Result |
+|---|---|---|
+| `TestAFastClockDoesNotDateALinksNewTokenFarAhead` went as "mechanism gone", but tentative links get new tokens. | The same test on such a link, and the planted bug `newTokenByTheClock` | **It failed.** [The bug had come back](bugs/a-fast-clock-dated-a-links-token-far-ahead.md), and is fixed for new layers. |
+| `TestAGrantStaysUsedWhenItsHoldComesBack` came to accept `token_mismatch` after it failed. | It demands `not_granted`, also once the holder has its new ID. | **The agent is changed,** since its caller has sent no token, and needs to hear that the grant is used. |
+| With that answer the catalog refused, so nothing tested the agent's own refusal of a hold that has come back. | `TestNoVolumeGetsAHoldThatWillBeReleasedAgain`, and `returnedHoldIsUsed` | Passed |
+| A restore refused a frozen cluster. Its replacement never went back in time, and the test of undoing killed the nodes first. | `TestGoingBackUnderAFrozenClusterLosesNothingForGood` | Passed |
+| The agents' power cuts came to rest between rounds, and to refuse heads first. So no cut met a head on its way. | `TestAFleetOutlastsPowerCutsAtFullSpeed` | Passed |
+| `TestWitnesses` was left with an empty loop, where it had written a backup to a copy of the bucket. | It confirms a part of a base there. | Passed |
+| The torture no longer looked for unaccounted objects. | It demands none, during a doubt too. | `TestLossOfAMajority` passed. |
+| `TestAttachReplacesALostHoldBeforeDeletionResumes` looked for the lost hold under a holder that `attach` no longer used. | It looks for that hold under all holders. | Passed |
+| Half of `TestAnotherHistorysLogIsNotContinued` needed no takeover. | `TestDisksThatLackShippedEntriesDoNotContinueTheLog` | Passed |
+| The planted bugs `sizesTrusted` and `floorOutlastsTakeover` went, although a salvage has both rules. | `sizesTrusted` and `floorOutlastsSalvage` | Both are caught. |
+
+## What is as strict, or has lost its mechanism
+
+| Change | Verdict |
+|---|---|
+| `stopRecords` and `loseDisks` ask the question first. | As strict. They wait for the same failed write, which an idle shard no longer tries by itself. |
+| `TestProcessesVouchForTheLogsThatTheyHaveKept` repeats an event that needed two claims. | As strict. G11 forbids vouching then, which it now checks. A wrong value ends the test at once, and it passes only after one claim has vouched. |
+| `TestANodeTakesOnlySomeRebuildsAtATime` and `TestConformance` | As strict. Each only waits for the state that it had assumed. |
+| The two tests of an unshipped promotion | Stricter. They allow no operator and no lost commit. |
+| The model `regroup` excuses a leader of an earlier group that cannot commit. | Right. The later group's leader is still judged. |
+| The model `linked` sends a lost add again only with `durable`. | Right: `ledger.addAgain` does that. The model also lets holders answer sooner. |
+| The simulation's oracle is never switched off, and only the holders of forgotten tokens are fenced. | Stricter |
+| `TestLostOpensOfSandboxes` excused a stray hold after seed 70 failed. | Its first form fenced the holder, which hid other leaks. It now releases that one hold, and **the bug is listed as open,** with a test. |
+| The audit, the torture and the promise check accept no loss after a recovery. | Stricter. The early adds that they newly excuse are those of L1 and L3. |
+| `TestFailoverDuringMarkAndSweep` holds a fifth of the keys back. | As strict. The condition and the kill are the same. |
+| `TestOldDisksOfAReplicatedShardForgetNoHold` gives its holder a ticket. | The guarantees name the case with none, and `TestThreeSlightlyOldDisksDeleteNothing` has it. |
+| The planted bugs `serialsUnclaimed` and `holdersOfAFounder` | Rightly gone. `TakeSerials` refuses a block that is not reserved, and no copy can take a bucket over. |
+| Tests send `pause_version`, and one compares proofs without their receipts. | As strict |
+| `localtest.AwaitRoom` | It delays only a test's start. One test set its deadline before that wait, and now waits first. Tests do meet a starved machine less often. |
+| `make test` and `make test-long` | By `make -n`, they have every package, seed count and race check of before, but for the race detector on the models, which have one thread. The simulations have lost their time limit. |
+
+## What is weaker than at e46acc38
+
+- **A salvage ends a frozen cluster,** where a restore refused unless it was told to discard the logs. The manual says so, and it can be undone.
+- **The promise check runs no salvage,** and so no longer tries a hasty resume under faults. The audit and the agent's tests have both, with fewer faults.
+- **No simulated schedule sends a late resume across a loss.** `TestTrash` stopped pausing in such schedules after three seeds failed. A resume now names the pause that it ends,
+  but the simulation reads that version on delivery, so only `TestALateResumeVouchesForNoLaterStop` checks it. A plain `gc resume` still vouches for a doubt.
+- **`lab/sim` replaces no snapshot by its copy** since the family `Backups` has gone. Retention's own simulation does.
+- **The audit's `TestRecovery`** no longer loses a shard that has just been recovered on one voter.
+- **Disks of the last release with no member list** now wait after a crash, so their test puts the list back. That costs an operator, and loses nothing.
+- **The promise check allows any DELETE in a log's folder.** Only its later recoveries show that the log is whole.
+- **Most planted bugs that followed their code** apply, but have not been run again.

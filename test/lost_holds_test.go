@@ -2,6 +2,7 @@ package test
 
 import (
 	"net"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -63,9 +64,10 @@ func TestAttachReplacesALostHoldBeforeDeletionResumes(t *testing.T) {
 	w.copyRunningDirs(".old")
 	a.launcher = []string{"env", "-u", "TIDEMARK_HOLDER"} // A salvage ends a holder that attach was given.
 	a.start()
+	lost := w.holdsOfAll()[0]
 	w.goBackToOldDisks()
 	w.cli(0, "fsck")
-	w.wantHolds(w.host)
+	w.expect(!slices.Contains(w.holdsOfAll(), lost), "the old disks to have the hold")
 
 	urls.now() // this stands for the renewal that comes every four minutes
 	w.run(a.compare(), identical)

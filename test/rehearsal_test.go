@@ -91,6 +91,24 @@ func TestAClusterThatWakesDuringASalvageNeitherShipsNorDeletes(t *testing.T) {
 	w.restore(kept)
 }
 
+// A rehearsal names the real bucket by mistake, and goes back in time while the real cluster is frozen.
+func TestGoingBackUnderAFrozenClusterLosesNothingForGood(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	backup := w.cli(0, "backup", "take")
+	kept := w.publish("", 1)
+	node := w.cluster.Nodes()[0]
+	node.Freeze()
+	output, err := w.command(localtest.LabBinary(w), w.salvageArgs(w.rehearsalFile(node), "--to", backup, "--yes")...).CombinedOutput()
+	w.expect(err == nil, string(output))
+	w.wantText(string(output), "goes BACK")
+
+	localtest.UndoSalvage(w, w.cluster, string(output))
+	w.cli(0, "fsck")
+	w.host = w.register(t.Name(), "first")
+	w.restore(kept)
+}
+
 // A false 404 or a lost reply costs a restore only time, whichever of its requests it hits.
 func TestARestoreOutlastsFalse404sAndLostReplies(t *testing.T) {
 	t.Parallel()

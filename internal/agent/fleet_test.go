@@ -25,6 +25,7 @@ type fleet struct {
 	template string
 	content  []byte
 	stopped  atomic.Bool
+	hurried  atomic.Bool // the hosts do not rest between rounds
 	churning sync.WaitGroup
 }
 
@@ -53,7 +54,7 @@ func (f *fleet) stop() {
 
 func (f *fleet) churn(h *busyHost) {
 	const pace = 100 * time.Millisecond // Each snapshot is read back at the end.
-	for ; !f.stopped.Load(); time.Sleep(pace) {
+	for !f.stopped.Load() {
 		name := fmt.Sprint("churn-", h.rounds.Load())
 		want := slices.Clone(f.content)
 		h.open(name, f.template)
@@ -62,6 +63,9 @@ func (f *fleet) churn(h *busyHost) {
 		f.wantFile(h.Path(name, "disk"), want)
 		h.close(name)
 		h.rounds.Add(1)
+		if !f.hurried.Load() {
+			time.Sleep(pace)
+		}
 	}
 }
 

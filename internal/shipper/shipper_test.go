@@ -177,6 +177,16 @@ func TestAfterAHoleTheHeadStandsStillUntilABaseCoversIt(t *testing.T) {
 	}
 }
 
+func TestDisksThatLackShippedEntriesDoNotContinueTheLog(t *testing.T) {
+	w := newWorld(t)
+	l := w.elect()
+	l.run(1, 4)
+	disks := w.shard.Copy()
+	l.run(1, 2)
+	w.shard = disks
+	w.elect().run(1, 4)
+}
+
 func TestAnUpgradedShardShipsWhileItsFirstBaseIsWritten(t *testing.T) {
 	w := newWorld(t)
 	w.elect().commit(100)

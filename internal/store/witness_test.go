@@ -99,6 +99,8 @@ func TestWitnesses(t *testing.T) {
 				t.Error("the node confirms what is only in the copy")
 			}
 			for range 2 { // The second time, the object exists.
+				wantError(t, "write a part of a base", a.Log(0).Create(t.Context(), "part", []byte("rows"), true), nil)
+				wantError(t, "confirm that part", a.Log(0).Confirm(t.Context(), []string{"part"}), errUnwitnessed)
 			}
 			time.Sleep(2 * pollEvery)
 			c.wantWriting("bc")

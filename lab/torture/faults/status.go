@@ -127,7 +127,7 @@ func (in *Injector) describe() string {
 }
 
 // Unattended records whether the cluster becomes healthy within the timeout, with no operator.
-// Every shard must own the bucket, be collecting, and have no doubt and no missing layer.
+// Every shard must own the bucket, be collecting, and have no doubt and no loss that waits to be accepted.
 func (in *Injector) Unattended(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, in.Timeout)
 	defer cancel()
@@ -143,7 +143,8 @@ func (in *Injector) Unattended(ctx context.Context) bool {
 			return false
 		}
 		owns := c.Ownership.GetState() == api.OwnershipState_OWNERSHIP_STATE_OWNER
-		return owns && c.Paused == "" && c.Losses.GetMissingLayers() == 0
+		findings := c.Losses.GetMissingLayers() + c.Losses.GetUnaccountedObjects()
+		return owns && c.Paused == "" && findings == 0
 	}
 	defer in.logsLost.Store(false)
 	for !in.everyShard(ctx, in.users.Admin(), well) {
