@@ -125,6 +125,7 @@ type grantRequest interface {
 	proto.Message
 	GetToken() string
 	GetHolder() string
+	GetUnwanted() bool
 }
 
 // A sender sends a request with these values of its fields `ticket` and `durable`.
@@ -183,7 +184,7 @@ func requestGrant[Resp granted](ctx context.Context, l *ledger, req grantRequest
 func sendGrant[Resp granted](l *ledger, req grantRequest, send sender[Resp], first *answer) (Resp, error) {
 	ticket, done := l.use(holderNumber(req.GetHolder()), toGrant)
 	if ticket == nil {
-		return send(nil, l.waitsWithoutTicket())
+		return send(nil, l.waitsWithoutTicket() && !req.GetUnwanted())
 	}
 	defer done()
 	resp, err := send(ticket, false)

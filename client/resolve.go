@@ -76,7 +76,7 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 
 // abandon repeats a request whose caller has given up, and releases its hold.
 func abandon[Req any, Resp granted](ctx context.Context, c *Client, n *note, send func(context.Context, *Req) (Resp, error), req *Req) error {
-	resp, err := send(ctx, withoutUploadURLs(req))
+	resp, err := send(ctx, asUnwanted(withoutUploadURLs(req)))
 	if pinned, isPin := any(resp).(*api.PinResponse); isPin && err == nil {
 		if err := c.ledgerOf(n).closeUnwanted(ctx, writerIn(pinned.Opened, pinned.Hold.GetHolder())); err != nil {
 			return err
@@ -89,6 +89,18 @@ func abandon[Req any, Resp granted](ctx context.Context, c *Client, n *note, sen
 		n.end()
 	}
 	return err
+}
+
+// asUnwanted returns the request, marked so that its hold can be found and released while the bucket is down.
+func asUnwanted[Req any](req *Req) *Req {
+	marked := proto.Clone(any(req).(proto.Message))
+	switch m := marked.(type) {
+	case *api.PinRequest:
+		m.Unwanted = m.GetSandbox() == ""
+	case *api.AddLayersRequest:
+		m.Unwanted = true
+	}
+	return any(marked).(*Req)
 }
 
 // untilAccepted makes a request that ends a hold. If the credential is refused, it is repeated later.

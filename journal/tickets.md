@@ -118,3 +118,9 @@ No test deposes a running majority by a copy while agents hold layers, because a
 
 - An agent whose state directory is deleted leaves its ticket, until its holder is fenced.
 - A host that has never heard of a recovery goes on with deposed nodes until those reach the bucket. Deletion waits for it meanwhile.
+
+## Ctrl-C while the bucket is down
+
+Commands set `durable`. So one that was interrupted in an outage could not learn its hold's ID, and the hold stayed until a later run.
+The repeat of an abandoned request now sets `unwanted`, and is answered early without a ticket. A durable release also stands in an outage, although its answer waits.
+Two tests had frozen the whole store to keep several commands waiting with their holds. No command gets a hold once an outage is known, so those tests now stall only the transfers.

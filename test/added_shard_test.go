@@ -40,5 +40,5 @@ func TestAShardThatARestoreAddsIsPaused(t *testing.T) {
 	w.awaitShards(3)
 	w.cli(0, "fsck")
 	_ = w.command(localtest.Binary(w), "gc", "resume").Run() // every shard must refuse this, which lacks --restored
-	w.wantDeletionToWait("restored from a backup", "--restored", "--yes")
+	w.wantDeletionToWait("the catalog was salvaged", "--restored", "--yes")
 }

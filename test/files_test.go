@@ -32,7 +32,6 @@ func TestFiles(t *testing.T) {
 		{"NoRoom", noRoom},
 		{"AFileCannotBeReplaced", aFileCannotBeReplaced},
 		{"AnotherVMIsInTheDirectory", anotherVMIsInTheDirectory},
-		{"Interrupted", interrupted},
 		{"SharedLayers", sharedLayers},
 		{"OwnCheckpointsAreNotShared", ownCheckpointsAreNotShared},
 	})
@@ -321,7 +320,7 @@ func noRoom(w *world) {
 	w.wantNoTrace()
 }
 
-func interrupted(w *world) {
+func interrupted(w *world, stallTransfers stall) {
 	path := w.file(noise(6 << 20))
 	parent := w.cli(0, "push", "disk="+path)
 	for _, step := range []string{"pack", "upload"} {
@@ -351,9 +350,8 @@ func interrupted(w *world) {
 	w.wantError(err, client.ErrReleased)
 
 	// Ctrl-C, while the store keeps the commands waiting with their holds.
-	store := w.cluster.Stores()[0]
-	store.Freeze()
-	defer store.Thaw()
+	endStall := stallTransfers()
+	defer endStall()
 	for _, args := range [][]string{{"push", "--namespace", w.namespace(), "disk=" + path}, {"restore", parent, dir}, {"squash", parent}} {
 		cmd := w.command("bash", append([]string{"-c", `exec tidemark "$@"`, "bash"}, args...)...)
 		w.check(cmd.Start())
@@ -362,7 +360,7 @@ func interrupted(w *world) {
 		w.expect(cmd.Wait() != nil && len(w.holds(w.host)) == 0, "success, or a hold, after Ctrl-C")
 	}
 	w.wantDir(dir, nil)
-	store.Thaw() // A listing of snapshots may need the bucket.
+	endStall()
 	w.wantNoTrace()
 }
 

@@ -225,9 +225,8 @@ func requestsOnTheirWay(w *world) {
 }
 
 // interruptedCommands stops runs of the CLI while the store keeps them waiting.
-func interruptedCommands(w *world) {
+func interruptedCommands(w *world, stallTransfers stall) {
 	s := w.publish("", 1)
-	store := w.cluster.Stores()[0]
 	var own *client.Host
 	file := filepath.Join(w.TempDir(), "copy")
 	read := []string{"read", s.Head, file}
@@ -253,8 +252,8 @@ func interruptedCommands(w *world) {
 	own = w.sdk.Host(w.jq(`.[0].id`, "holders", machine+"/cli"))
 	given := w.jq(`.[0].hold.id`, "pin", s.Id, "--holder", own.ID()) // the user's now, so no run may touch it
 
-	store.Freeze()
-	defer store.Thaw()
+	endStall := stallTransfers()
+	defer endStall()
 	patient, patientHold := begin(read...)
 	for _, args := range [][]string{read, {"add", "disk=" + file, "--holder", own.ID()}} {
 		killed, killedHold := begin(args...)
@@ -266,7 +265,7 @@ func interruptedCommands(w *world) {
 	w.check(interrupted.Process.Signal(syscall.SIGINT))
 	w.expect(interrupted.Wait() != nil, "success")
 	w.wantHolds(own, given, patientHold)
-	store.Thaw()
+	endStall()
 	w.check(patient.Wait())
 	w.wantHolds(own, given)
 	left, _ := filepath.Glob(filepath.Join(filepath.Dir(w.cluster.Path()), "state", "*", "*", "*"))

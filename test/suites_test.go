@@ -63,7 +63,6 @@ func TestStoreOutageOfOneNodeThatDoesNotWait(t *testing.T) {
 func TestHostsAndUsers(t *testing.T) {
 	play(t, 3, 3, []scenario{
 		{"RequestsOnTheirWay", requestsOnTheirWay},
-		{"InterruptedCommands", interruptedCommands},
 		{"FencedZombie", fencedZombie},
 		{"Names", cliNames},
 		{"Prune", cliPrune},

@@ -135,6 +135,7 @@ func (s *Shard) Release(ctx context.Context, req *api.ReleaseRequest) (*api.Rele
 			tx.ReleaseToken(*receipt)
 		}
 		if req.Durable {
+			tx.StandsInOutage = true
 			tx.RestsOn(max(tx.LastWrite(), hold.Serial)) // A deposed group finds nothing to release of a later one's hold.
 		}
 		return tx.LastWrite(), nil

@@ -40,6 +40,9 @@ type settleable interface {
 func (s *Shard) callerOf(holder uint32, req settleable) (catalog.Caller, error) {
 	caller := catalog.Caller{Durable: req.GetDurable(), HasTicket: len(req.GetTicket()) > 0}
 	if !caller.HasTicket {
+		// Nobody would miss an unwanted grant, so its loss needs no operator either.
+		repeat, ok := req.(interface{ GetUnwanted() bool })
+		caller.HasTicket = ok && repeat.GetUnwanted()
 		return caller, nil
 	}
 	_, err := s.openTicket(holder, req.GetTicket())

@@ -281,6 +281,7 @@ const schema: Schema = {
     citedHolds: { type: "string", shape: "list" },
     caller: { type: "Caller", shape: "optional" },
     encryptionKey: { type: "Uint8Array" },
+    unwanted: { type: "boolean" },
   },
   AddLayersResponse: {
     hold: { type: "Hold", shape: "optional" },
@@ -789,6 +790,7 @@ const schema: Schema = {
     encryptionKey: { type: "Uint8Array" },
     durable: { type: "boolean" },
     ticket: { type: "Uint8Array" },
+    unwanted: { type: "boolean" },
   },
   PinResponse: {
     hold: { type: "Hold", shape: "optional" },
