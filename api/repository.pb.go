@@ -1692,8 +1692,11 @@ type PinRequest struct {
 	// as its head. It is not compared when the token is retried.
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
 	// Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it.
-	Durable       bool   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`
-	Ticket        []byte `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"` // from TakeTicket; a retry may change it
+	Durable bool   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`
+	Ticket  []byte `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"` // from TakeTicket; a retry may change it
+	// Says that the sender has given the request up, and repeats it only to release its hold.
+	// The answer may then be early without a ticket, so do not use that hold.
+	Unwanted      bool `protobuf:"varint,182,opt,name=unwanted,proto3" json:"unwanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1872,6 +1875,13 @@ func (x *PinRequest) GetTicket() []byte {
 		return x.Ticket
 	}
 	return nil
+}
+
+func (x *PinRequest) GetUnwanted() bool {
+	if x != nil {
+		return x.Unwanted
+	}
+	return false
 }
 
 type isPinRequest_Target interface {
@@ -2700,6 +2710,7 @@ type AddLayersRequest struct {
 	// The key of the last layer, if that is encrypted, as it must be if any below it is. The hold
 	// keeps it. It is not compared when the token is retried.
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
+	Unwanted      bool   `protobuf:"varint,182,opt,name=unwanted,proto3" json:"unwanted,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2844,6 +2855,13 @@ func (x *AddLayersRequest) GetEncryptionKey() []byte {
 		return x.EncryptionKey
 	}
 	return nil
+}
+
+func (x *AddLayersRequest) GetUnwanted() bool {
+	if x != nil {
+		return x.Unwanted
+	}
+	return false
 }
 
 type AddLayersResponse struct {
@@ -4937,7 +4955,7 @@ const file_repository_proto_rawDesc = "" +
 	"\brebooted\x18\x03 \x01(\bR\brebooted\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12\"\n" +
 	"\reven_if_alive\x18? \x01(\bR\vevenIfAlive\"\x13\n" +
-	"\x11FenceHostResponse\"\xb9\x04\n" +
+	"\x11FenceHostResponse\"\xd6\x04\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
@@ -4960,7 +4978,8 @@ const file_repository_proto_rawDesc = "" +
 	"lost_proof\x18\x18 \x01(\fR\tlostProof\x12%\n" +
 	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\x12\x18\n" +
 	"\adurable\x18F \x01(\bR\adurable\x12\x16\n" +
-	"\x06ticket\x18G \x01(\fR\x06ticketB\b\n" +
+	"\x06ticket\x18G \x01(\fR\x06ticket\x12\x1b\n" +
+	"\bunwanted\x18\xb6\x01 \x01(\bR\bunwantedB\b\n" +
 	"\x06target\"\x89\x03\n" +
 	"\vPinResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x122\n" +
@@ -5036,7 +5055,7 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"d\n" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd9\x03\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xf6\x03\n" +
 	"\x10AddLayersRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x16\n" +
@@ -5054,7 +5073,8 @@ const file_repository_proto_rawDesc = "" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12%\n" +
-	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\"f\n" +
+	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\x12\x1b\n" +
+	"\bunwanted\x18\xb6\x01 \x01(\bR\bunwanted\"f\n" +
 	"\x11AddLayersResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12*\n" +
 	"\x06layers\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x06layers\"\x8d\x01\n" +

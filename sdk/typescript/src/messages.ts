@@ -82,6 +82,8 @@ export interface AddLayersRequest {
   /** The key of the last layer, if that is encrypted, as it must be if any below it is. The hold
    * keeps it. It is not compared when the token is retried. */
   encryptionKey: Uint8Array;
+  /** as in PinRequest */
+  unwanted: boolean;
 }
 
 export interface AddLayersResponse {
@@ -1003,6 +1005,9 @@ export interface PinRequest {
   durable: boolean;
   /** from TakeTicket; a retry may change it */
   ticket: Uint8Array;
+  /** Says that the sender has given the request up, and repeats it only to release its hold.
+   * The answer may then be early without a ticket, so do not use that hold. */
+  unwanted: boolean;
 }
 
 export interface PinResponse {

@@ -60,6 +60,8 @@ class AddLayersRequest:
     encryption_key: builtins.bytes = b""
     """The key of the last layer, if that is encrypted, as it must be if any below it is. The hold
     keeps it. It is not compared when the token is retried."""
+    unwanted: bool = False
+    """as in PinRequest"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1071,6 +1073,9 @@ class PinRequest:
     """Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it."""
     ticket: builtins.bytes = b""
     """from TakeTicket; a retry may change it"""
+    unwanted: bool = False
+    """Says that the sender has given the request up, and repeats it only to release its hold.
+    The answer may then be early without a ticket, so do not use that hold."""
 
 
 @dataclass(frozen=True, kw_only=True)
