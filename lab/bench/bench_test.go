@@ -64,7 +64,6 @@ func TestARunOnItsOwnClusterDoesEveryPartOfTheWorkload(t *testing.T) {
 	o.Scenario = Deep(1)
 	o.Workload.Clients = o.Workload.Holders
 	o.Workload.HotShare = 0.2
-	o.Workload.HotByName = true
 	r := mustRun(t, o).Result
 	if r.Violations > 0 || r.NeverReclaimed > 0 || r.Scenario == nil {
 		t.Errorf("got %+v", r)
@@ -149,12 +148,15 @@ func TestPartsAndLaterRunsShareOneCatalog(t *testing.T) {
 	t.Parallel()
 	o, _ := given(t)
 	o.Duration = 2 * time.Second
+	o.Workload.HotShare = 0.2
+	o.Workload.HotByName = true
 	began := time.Now()
 	for _, o.Scenario = range []Scenario{Purge(60), Stampede(50)} {
 		mustRun(t, o) // deletes snapshots that later runs must avoid
 	}
 
 	o.Scenario = nil
+	o.Workload.HotByName = false // the parts would race to set the name
 	o.Parts = 2
 	// The parts need less time to get ready than the two runs above took, however slow the machine is.
 	o.StartAt = time.Now().Add(max(20*time.Second, time.Since(began)))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/bench/worker"
 )
 
@@ -47,6 +48,11 @@ type Options struct {
 
 	Workload worker.Workload
 	Workers  int
+	// SDK sends every call through the SDK, even if the lean client would do.
+	//
+	// It shows what a change of the SDK gains. It is off because the workers then take much more CPU. Use
+	// it after any change of what the SDK sends. See journal/cheap-benchmark.md.
+	SDK bool
 	// Rate is that of the run, or the first that a search tries.
 	Rate             float64
 	Warmup, Duration time.Duration
@@ -103,6 +109,16 @@ func (o Options) validate() error {
 		return errors.New("large-bucket and store-delay: they need memory stores, so leave out --cluster and --disk-store")
 	}
 	return nil
+}
+
+// isLean reports whether the run uses the lean client, which knows nothing of TLS, names or sandboxes, and renews no URL.
+func (o Options) isLean() bool {
+	w := o.Workload
+	switch {
+	case o.SDK, w.Grants, w.HotByName, w.Sandboxes > 0, o.Warmup+o.Duration > s3.TransferLife*2/3:
+		return false
+	}
+	return o.hasMemoryStores()
 }
 
 func (o Options) say(format string, args ...any) {

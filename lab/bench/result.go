@@ -89,6 +89,7 @@ type Setting struct {
 	Sandboxes   int     `json:"sandboxes,omitempty"`
 	LargeBucket bool    `json:"large_bucket,omitempty"`
 	MemoryStore bool    `json:"memory_store,omitempty"`
+	Lean        bool    `json:"lean_client,omitempty"`
 	StoreDelay  int64   `json:"store_delay_ms,omitempty"`
 	NodeBinary  string  `json:"node_binary,omitempty"`
 	Holds       int     `json:"lasting_holds"`
@@ -110,7 +111,7 @@ func (t *target) setting(f *forest.Forest, setup time.Duration) Setting {
 		Clients: max(w.Clients, t.Workers*t.Parts), ReadsAsked: w.ReadShare, HotShare: w.HotShare, HotByName: w.HotByName, Grants: w.Grants,
 		Nodes: len(t.nodes), Shards: t.shards, Stores: len(t.stores), Workers: t.Workers, Cores: runtime.NumCPU(),
 		Heartbeats: w.Heartbeats, Sandboxes: w.Sandboxes, LargeBucket: t.LargeBucket,
-		MemoryStore: t.hasMemoryStores(), StoreDelay: t.StoreDelay.Milliseconds(), NodeBinary: t.NodeBinary,
+		Lean: t.isLean(), MemoryStore: t.hasMemoryStores(), StoreDelay: t.StoreDelay.Milliseconds(), NodeBinary: t.NodeBinary,
 		Setup: int(setup.Seconds()),
 	}
 }

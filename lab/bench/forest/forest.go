@@ -32,6 +32,14 @@ type Layer struct {
 	Filler bool
 }
 
+// Kind returns the kind that an answer must give the layer.
+func (l Layer) Kind() string {
+	if l.Filler {
+		return FillerKind
+	}
+	return RealKind
+}
+
 // A Tree is a part of the working set. Its layers have objects.
 type Tree struct {
 	Layers    [TreeLayers]Layer

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/lab/bench/forest"
 )
@@ -18,7 +17,7 @@ func CheckChain(got []*api.Layer, head string, want []forest.Layer) error {
 
 // CheckDraft compares granted layers with those that were asked for, and
 // returns what later answers must say about them.
-func CheckDraft(d *client.Draft) ([]forest.Layer, error) {
+func CheckDraft(d Draft) ([]forest.Layer, error) {
 	specs := d.Request().Layers
 	if len(d.Layers()) != len(specs) {
 		return nil, fmt.Errorf("%d layers were granted instead of %d", len(d.Layers()), len(specs))
@@ -46,10 +45,7 @@ func checkLayers(got []*api.Layer, head, parent string, want []forest.Layer, sta
 	}
 	for i, l := range got {
 		w := want[i]
-		kind := forest.RealKind
-		if w.Filler {
-			kind = forest.FillerKind
-		}
+		kind := w.Kind()
 		var sum [64]byte
 		hex.Encode(sum[:], w.Sum[:])
 		id, _ := ids.ParseLayer(l.Id) // a malformed one reads as serial 0, which no layer has

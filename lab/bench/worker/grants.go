@@ -112,7 +112,7 @@ func (s *scheduler) pin(ctx context.Context, host *client.Host, snapshot string)
 }
 
 // addLayers has a host add layers on one of its holds, or start a chain if that is nil.
-func (s *scheduler) addLayers(ctx context.Context, host *client.Host, on *client.Hold, sources []client.Source) (*client.Draft, error) {
+func (s *scheduler) addLayers(ctx context.Context, host *client.Host, on held, sources []client.Source) (*client.Draft, error) {
 	if on != nil {
 		return host.Citing(on.ID()).AddLayersIn(ctx, Namespace, on.Head(), sources...)
 	}
@@ -132,7 +132,7 @@ func (w *worker) deleter() *client.Client {
 }
 
 // actingFor returns a client that may repeat a host's requests, or fence it.
-func (w *worker) actingFor(host *client.Host) *client.Client {
+func (w *worker) actingFor(host *host) *client.Client {
 	if w.scheduler == nil {
 		return w.anyClient()
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/lab/bench/forest"
 	"github.com/tidemark/tidemark/lab/bench/score"
 )
@@ -55,7 +54,7 @@ func (w *worker) replayPin(p *pin) replay {
 	}
 }
 
-func (w *worker) replayAdd(host *client.Host, d *client.Draft, layers []forest.Layer, release *sharedProgress) replay {
+func (w *worker) replayAdd(host *host, d Draft, layers []forest.Layer, release *sharedProgress) replay {
 	request := d.Request()
 	id := d.ID()
 	head := d.Head()
@@ -70,7 +69,7 @@ func (w *worker) replayAdd(host *client.Host, d *client.Draft, layers []forest.L
 	}
 }
 
-func (w *worker) replayPublish(host *client.Host, request *api.PublishRequest, s *snapshot) replay {
+func (w *worker) replayPublish(host *host, request *api.PublishRequest, s *snapshot) replay {
 	return func(ctx context.Context) (wrong, err error) {
 		before := w.snapshots.deletion(s)
 		answer, err := w.actingFor(host).Raw().Publish(ctx, request)

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,9 +24,11 @@ func (s *sharedProgress) store(p progress) { s.value.Store(int32(p)) }
 
 // A pin is a running VM.
 type pin struct {
-	host     *client.Host
-	hold     *client.Hold
+	host     *host
+	hold     hold
+	whole    bool // every layer of its chain has bytes
 	snapshot *snapshot
+	depth    int
 	slot     int            // in worker.running
 	builders sync.WaitGroup // publishes on top of it
 	release  sharedProgress
@@ -57,7 +59,7 @@ func (w *worker) pin(ctx context.Context, intended time.Time, s *snapshot, why c
 	if why == hot && w.Workload.HotByName {
 		target = HotName
 	}
-	hold, err := w.scheduler.pin(ctx, host, target)
+	hold, err := w.sendPin(ctx, host, target)
 	if shard, ok := ids.ShardOf(s.id); ok {
 		w.log.pinned(intended, shard, time.Since(intended))
 	}
@@ -72,14 +74,16 @@ func (w *worker) pin(ctx context.Context, intended time.Time, s *snapshot, why c
 		return
 	}
 	w.log.count(time.Now(), score.References, score.Holds)
-	if err := CheckChain(hold.Chain(), hold.Head(), w.snapshots.chain(s)); err != nil {
+	chain := w.snapshots.chain(s)
+	if err := hold.Check(chain); err != nil {
 		w.violation("pin of "+s.id, err)
+		return
 	}
 	if why == spread {
 		w.log.count(intended, score.SpreadPins)
-		w.log.add(intended, score.SpreadDepth, int64(len(hold.Chain())))
+		w.log.add(intended, score.SpreadDepth, int64(len(chain)))
 	}
-	p := &pin{host: host, hold: hold, snapshot: s}
+	p := &pin{host: host, hold: hold, whole: hasAllObjects(chain), depth: len(chain), snapshot: s}
 	w.mu.Lock()
 	p.slot = len(w.running)
 	w.running = append(w.running, p)
@@ -91,7 +95,6 @@ func (w *worker) pin(ctx context.Context, intended time.Time, s *snapshot, why c
 
 // shutDown ends a VM. It may first read its chain.
 func (w *worker) shutDown(p *pin) {
-	whole := hasAllObjects(p.hold.Chain())
 	// A hold that outlived its snapshot is the one most worth checking.
 	orphan := w.snapshots.deletion(p.snapshot) != unsent
 	w.mu.Lock()
@@ -99,51 +102,45 @@ func (w *worker) shutDown(p *pin) {
 	w.running[p.slot] = last
 	last.slot = p.slot
 	w.running = w.running[:len(w.running)-1]
-	read := orphan || whole && w.readsOwed > 0
-	if read && whole {
+	read := orphan || p.whole && w.readsOwed > 0
+	if read && p.whole {
 		w.readsOwed--
 	}
 	w.mu.Unlock()
 
 	p.builders.Wait()
 	if read {
-		w.read(p.hold)
+		w.read(p.hold, w.snapshots.chain(p.snapshot))
 	}
 	dropped := time.Now()
 	w.release(p.host, p.hold.ID(), p.hold.Release, &p.release)
 	w.watch(w.snapshots.unpin(p.snapshot), dropped)
 }
 
-func hasAllObjects(chain []*api.Layer) bool {
-	for _, l := range chain {
-		if l.Spec.GetKind() == forest.FillerKind {
-			return false
-		}
-	}
-	return true
+func hasAllObjects(chain []forest.Layer) bool {
+	return !slices.ContainsFunc(chain, func(l forest.Layer) bool { return l.Filler })
 }
 
-// read fetches every layer of a hold that has an object. The SDK verifies the
-// bytes against the checksums, which CheckChain has seen to be the right ones.
-func (w *worker) read(hold *client.Hold) {
+// read fetches and verifies every layer of a hold's chain that has bytes.
+func (w *worker) read(hold hold, chain []forest.Layer) {
 	now := time.Now()
 	ctx, cancel := context.WithTimeout(w.ctx, 4*Timeout)
 	defer cancel()
-	for i, l := range hold.Chain() {
-		if l.Spec.GetKind() == forest.FillerKind {
+	for i, l := range chain {
+		if l.Filler {
 			continue
 		}
-		if err := hold.Copy(ctx, io.Discard, i); err != nil {
+		if err := hold.Read(ctx, i, l); err != nil {
 			w.failed(now, "read under "+hold.ID(), err)
 			return
 		}
 	}
-	if hasAllObjects(hold.Chain()) {
+	if hasAllObjects(chain) {
 		w.log.count(now, score.ChainsRead)
 	}
 }
 
-func (w *worker) release(host *client.Host, id string, release func(context.Context) error, state *sharedProgress) {
+func (w *worker) release(host *host, id string, release func(context.Context) error, state *sharedProgress) {
 	state.store(sent)
 	if w.insist("release of "+id, release) {
 		state.store(acknowledged)
@@ -163,7 +160,7 @@ func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 	s := &snapshot{old: -1}
 	host := w.hosts[rand.IntN(len(w.hosts))]
 	parent := ""
-	var on *client.Hold
+	var on held
 	if p := w.buildOn(len(sources)); p != nil {
 		defer p.builders.Done()
 		host = p.host
@@ -172,7 +169,7 @@ func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 		on = p.hold
 	}
 	w.log.count(intended, score.Requests)
-	draft, err := w.scheduler.addLayers(ctx, host, on, sources)
+	draft, err := w.sendAdd(ctx, host, on, sources)
 	s.layers = w.added(intended, parent, draft, err)
 	if s.layers == nil {
 		return
@@ -195,7 +192,7 @@ func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 }
 
 // added records and checks the outcome of an AddLayers. It returns nil if there is nothing to publish.
-func (w *worker) added(intended time.Time, parent string, draft *client.Draft, err error) []forest.Layer {
+func (w *worker) added(intended time.Time, parent string, draft Draft, err error) []forest.Layer {
 	w.answered(intended, score.Add, "add on "+parent, err)
 	if err != nil {
 		w.log.time(intended, score.Publish, Timeout)
@@ -222,7 +219,7 @@ func (w *worker) buildOn(layers int) *pin {
 		return nil
 	}
 	p := w.running[rand.IntN(len(w.running))]
-	if len(p.hold.Chain())+layers > forest.MaxDepth {
+	if p.depth+layers > forest.MaxDepth {
 		return nil
 	}
 	p.builders.Add(1)
@@ -230,7 +227,7 @@ func (w *worker) buildOn(layers int) *pin {
 }
 
 // adopt makes a new snapshot one of those that are pinned, and has one deleted for it.
-func (w *worker) adopt(host *client.Host, s *snapshot, draft *client.Draft, published *api.Snapshot) {
+func (w *worker) adopt(host *host, s *snapshot, draft Draft, published *api.Snapshot) {
 	if published.GetId() == "" || published.Head != draft.Head() || published.Namespace != Namespace {
 		w.violation("publish of "+draft.Head(), fmt.Errorf("the answer is {%v}", published))
 		return

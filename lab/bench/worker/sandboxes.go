@@ -31,8 +31,9 @@ type sandbox struct {
 	id     string
 	chain  []forest.Layer // of its head
 	writer client.SandboxWriter
-	host   *client.Host
-	hold   *client.Hold // that of the open
+	host   *host
+	hold   *client.Hold   // that of the open
+	opened []forest.Layer // the chain of that hold
 	// first is the first layer that the sandbox has added to its chain, and former is that of the chain
 	// before. The latter is garbage from the checkpoint with the sequence formerUntil. Either is nil unless it is watched.
 	first, former *object
@@ -110,6 +111,7 @@ func (w *worker) openSandbox(ctx context.Context, intended time.Time, s *sandbox
 		return false
 	}
 	s.hold = hold
+	s.opened = s.chain
 	s.writer = *hold.Writer()
 	w.sandboxes.open <- s
 	return true
@@ -184,7 +186,7 @@ func (w *worker) putBack(s *sandbox, sent time.Time, closes bool) {
 		return
 	}
 	if chance(w.Workload.ReadShare) {
-		w.read(s.hold)
+		w.read(sdkHold{s.hold}, s.opened)
 	}
 	closed := w.insist("close of "+s.id, func(ctx context.Context) error { return s.host.CloseSandbox(ctx, s.writer) })
 	w.release(s.host, s.hold.ID(), s.hold.Release, new(sharedProgress))

@@ -1,6 +1,6 @@
 // Package worker is the process that stands in for a fleet's VMs. It sends its
-// share of the arrivals through the SDK, checks every answer, and reports to the
-// process that started it.
+// share of the arrivals through the SDK or the lean client, checks every answer, and
+// reports to the process that started it.
 package worker
 
 import (
@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/bench/forest"
+	"github.com/tidemark/tidemark/lab/bench/lean"
 	"github.com/tidemark/tidemark/lab/bench/score"
 )
 
@@ -43,8 +44,8 @@ type Setup struct {
 	// Tidy has it leave the cluster fit for another run. With KeepHolders it
 	// fences no holder, and their holds stay.
 	Tidy, KeepHolders bool
-	// MemoryStores says that the stores are those of package memstore.
-	MemoryStores bool
+	// Lean sends the frequent calls through package lean.
+	Lean bool
 }
 
 // A Pace is an order to change the rate, or to end. It takes effect at once, or at Epoch if that is
@@ -84,7 +85,8 @@ type worker struct {
 	clients   []*client.Client
 	scheduler *scheduler // nil without grants
 	buckets   []s3.Bucket
-	hosts     []*client.Host
+	lean      []*lean.Client // one for each client, with Setup.Lean
+	hosts     []*host
 	snapshots *population
 	sandboxes sandboxes
 	crew      crew
@@ -96,7 +98,7 @@ type worker struct {
 
 	mu        sync.Mutex
 	running   []*pin
-	lasting   []*client.Hold // the long-lived holds that will be read
+	lasting   []*pin // the long-lived holds that will be read
 	readsOwed float64
 	ending    bool
 }
@@ -165,9 +167,6 @@ func (w *worker) connect() (err error) {
 	storeHTTP := &http.Client{Transport: &http.Transport{
 		DisableCompression: true, MaxConnsPerHost: 128, MaxIdleConnsPerHost: 128, IdleConnTimeout: 30 * time.Second,
 	}}
-	if w.MemoryStores {
-		storeHTTP.Transport = newLeanTransport()
-	}
 	w.clients = make([]*client.Client, max(1, w.share(w.Workload.Clients)))
 	if w.Workload.Grants {
 		w.scheduler, err = newScheduler(w.ctx, w.Setup)
@@ -199,21 +198,29 @@ func (w *worker) share(total int) int { return (total + w.Count - 1 - w.Index) /
 
 // setUp registers the holders and takes the holds that last for the whole run.
 func (w *worker) setUp() error {
-	w.hosts = make([]*client.Host, max(1, w.share(w.Workload.Holders)))
+	if err := w.connectLean(); err != nil {
+		return err
+	}
+	w.hosts = make([]*host, max(1, w.share(w.Workload.Holders)))
 	boot := fmt.Sprintf("%016x", rand.Uint64())
 	err := Each(w.ctx, len(w.hosts), setupCalls, func(ctx context.Context, i int) (err error) {
 		c := w.clients[i%len(w.clients)]
-		w.hosts[i], err = c.Register(ctx, w.scheduler.hostName(c, fmt.Sprintf("bench-%d", w.Index+i*w.Count)), boot)
+		h := &host{}
+		w.hosts[i] = h
+		h.Host, err = c.Register(ctx, w.scheduler.hostName(c, fmt.Sprintf("bench-%d", w.Index+i*w.Count)), boot)
 		if err != nil {
 			return err
 		}
+		if w.Lean {
+			h.lean = w.lean[i%len(w.clients)].Host(h.ID())
+		}
 		if w.Workload.Heartbeats {
-			go w.keepAlive(w.hosts[i])
+			go w.keepAlive(h)
 		}
 		if !w.Workload.Tickets {
 			return nil
 		}
-		return w.hosts[i].TakeTicket(ctx)
+		return w.takeTicket(ctx, h)
 	})
 	if err != nil {
 		return fmt.Errorf("registering holders: %w", err)
@@ -223,9 +230,10 @@ func (w *worker) setUp() error {
 	}
 	return Each(w.ctx, w.share(w.Workload.Holds), setupCalls, func(ctx context.Context, i int) error {
 		s, _ := w.snapshots.pick()
-		hold, err := w.scheduler.pin(ctx, w.hosts[i%len(w.hosts)], s.id)
+		chain := w.snapshots.chain(s)
+		hold, err := w.sendPin(ctx, w.hosts[i%len(w.hosts)], s.id)
 		if err == nil {
-			err = CheckChain(hold.Chain(), hold.Head(), w.snapshots.chain(s))
+			err = hold.Check(chain)
 		}
 		if err != nil {
 			return fmt.Errorf("pinning %s for the whole run: %w", s.id, err)
@@ -233,16 +241,16 @@ func (w *worker) setUp() error {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.readsOwed += w.Workload.ReadShare
-		if w.readsOwed > 0 && hasAllObjects(hold.Chain()) {
+		if w.readsOwed > 0 && hasAllObjects(chain) {
 			w.readsOwed--
-			w.lasting = append(w.lasting, hold)
+			w.lasting = append(w.lasting, &pin{hold: hold, snapshot: s})
 		}
 		return nil
 	})
 }
 
 // keepAlive sends a holder's heartbeats until the run ends. Nothing gives a node cause to refuse one.
-func (w *worker) keepAlive(host *client.Host) {
+func (w *worker) keepAlive(host *host) {
 	w.violation("heartbeat of "+host.ID(), host.KeepAlive(w.ctx))
 }
 
@@ -350,7 +358,7 @@ func (w *worker) drain() {
 	w.mu.Unlock()
 	w.watching.Wait()
 	_ = Each(w.ctx, len(w.lasting), setupCalls/8, func(_ context.Context, i int) error {
-		w.read(w.lasting[i]) // it records its own errors
+		w.read(w.lasting[i].hold, w.snapshots.chain(w.lasting[i].snapshot)) // it records its own errors
 		return nil
 	})
 }
@@ -362,6 +370,12 @@ func (w *worker) returnTickets(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
+	_ = Each(ctx, len(w.hosts), setupCalls, func(ctx context.Context, i int) error {
+		if h := w.hosts[i]; h != nil && h.lean != nil {
+			_ = h.lean.ReturnTicket(ctx) // a fenced holder has none any more
+		}
+		return nil
+	})
 	_ = Each(ctx, len(w.clients), setupCalls, func(ctx context.Context, i int) error {
 		_ = w.clients[i].Close(ctx) // status names any holder that is left
 		return nil

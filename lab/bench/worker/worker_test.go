@@ -74,7 +74,7 @@ func against(t *testing.T, lie func(*worker, *api.PinResponse) error) *worker {
 	}
 	t.Cleanup(func() { _ = c.Close(t.Context()) })
 	w.clients = []*client.Client{c}
-	w.hosts = []*client.Host{c.Host("h0-holder")}
+	w.hosts = []*host{{Host: c.Host("h0-holder")}}
 	return w
 }
 
