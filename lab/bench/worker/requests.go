@@ -277,7 +277,7 @@ func (w *worker) delete(s *snapshot) {
 
 func (w *worker) sendDelete(id string) bool {
 	w.log.count(time.Now(), score.Deletes)
-	send := func(ctx context.Context) error { return w.deleter().DeleteSnapshot(ctx, id) }
+	send := func(ctx context.Context) error { return w.deleteSnapshot(ctx, id) }
 	done := w.insist("delete of "+id, send)
 	w.sometimes("a delete", func(ctx context.Context) (wrong, err error) { return nil, send(ctx) })
 	return done
