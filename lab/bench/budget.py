@@ -32,7 +32,7 @@ CAUSES = {
     "Log writes and syncs": r"raft/wal\.\(\*WAL\)\.(write|tendFiles)$",
     "Pebble's background": r"startSpill|pebble/v2\.\(\*DB\)\.(compact|flush|runCompaction)|pprof\.Do|RawColumnWriter",
     "Applying commits": r"\(\*replica\)\.apply",
-    "Raft, its sockets, gossip": r"etcd\.io/raft|raft/(wire|wal|cluster)|raft\.\(\*(replica|Engine\)\.[a-z]|network|superv|shard\)\.Commit)",
+    "Raft and gossip": r"etcd\.io/raft|raft/(wire|wal|cluster)|raft\.\(\*(replica|Engine\)\.[a-z]|network|superv|shard\)\.Commit)",
     "Arbiters deciding": r"arbiter\.\(\*Loop\)\.Run|arbiter\.\(\*Order\)",
     "Reads outside decisions": r"schema\.\(\*View\)",
     "Relays and forwards": r"mux\.\(\*Client\)|mux\.call|mux\.\(\*mux\)",
