@@ -109,6 +109,7 @@ func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 	if err == nil {
 		a.requests.forget(v.Name())
 		a.notes.Forget(v)
+		a.trackers.Forget(v)
 		a.firecrackers().Forget(v)
 		err = os.RemoveAll(a.qemuDir(v))
 	}

@@ -172,7 +172,7 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 	if err != nil {
 		return captured{}, err
 	}
-	checkpoint, stats, err := vmm.CaptureQEMU(ctx, v, vmm.QEMUOptions{
+	checkpoint, stats, err := a.captureQEMUEitherWay(ctx, v, vmm.QEMUOptions{
 		QMP: socket, Files: a.filesOf(v), WorkDir: a.qemuWorkDir(), Allowance: a.captures, Freeze: watch.Freeze, Last: last,
 	})
 	if errors.Is(err, vmm.ErrNotRunning) {
@@ -193,6 +193,7 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 func (a *agent) takeMemoryForQEMU(v *volume.Volume) error {
 	writer := a.fs.MemoryWriter(v)
 	if writer != "" && writer != vmm.QEMU {
+		a.trackers.Forget(v)
 		err := vmm.ForgetCaptured(v)
 		if err != nil {
 			return err

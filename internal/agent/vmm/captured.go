@@ -76,8 +76,27 @@ func ForgetCaptured(v *volume.Volume) error {
 }
 
 func writeCaptured(checkpoint *volume.Checkpoint, image *volume.Image, set pageSet) error {
-	body := append([]byte(image.Head()+"\n"), set...)
-	return checkpoint.SetFile(capturedFile, withChecksum(body))
+	return checkpoint.SetFile(capturedFile, encodeCaptured(image, set))
+}
+
+// writeCapturedNow is writeCaptured for a volume that has not been frozen yet.
+func writeCapturedNow(ctx context.Context, v *volume.Volume, set pageSet) error {
+	file, err := v.CreateFile(capturedFile)
+	if errors.Is(err, fs.ErrExist) {
+		file = v.File(capturedFile)
+	}
+	if file == nil {
+		return err
+	}
+	content := encodeCaptured(v.Mapped(), set)
+	if _, err := file.WriteAt(ctx, content, 0); err != nil {
+		return err
+	}
+	return file.Truncate(int64(len(content)))
+}
+
+func encodeCaptured(image *volume.Image, set pageSet) []byte {
+	return withChecksum(append([]byte(image.Head()+"\n"), set...))
 }
 
 func withChecksum(body []byte) []byte {

@@ -76,14 +76,21 @@ func (m *mapping) close() { _ = m.pagemap.Close() }
 
 // The categories of PAGEMAP_SCAN, from linux/fs.h.
 const (
-	pageIsFile    = 1 << 2
-	pageIsPresent = 1 << 3
-	pageIsSwapped = 1 << 4
+	pageIsRegistered = 1 << 0 // its area can be protected asynchronously
+	pageIsWritten    = 1 << 1 // it is not protected
+	pageIsFile       = 1 << 2
+	pageIsPresent    = 1 << 3
+	pageIsSwapped    = 1 << 4
+	pageIsZero       = 1 << 5 // it is the kernel's page of zeros
 )
 
 // A pageFilter selects the pages that are in at least one category of anyOf and in no category of
 // noneOf.
 type pageFilter struct{ anyOf, noneOf uint64 }
+
+func (f pageFilter) passes(categories uint64) bool {
+	return categories&f.anyOf != 0 && categories&f.noneOf == 0
+}
 
 var (
 	// A write to a private mapping replaces the file's page with an anonymous one, which may then be swapped out.
@@ -122,6 +129,12 @@ func (m *mapping) pages(filter pageFilter) (pageSet, error) {
 
 // scan asks the kernel for the runs of pages that pass the filter.
 func (m *mapping) scan(filter pageFilter) (pageSet, error) {
+	set := newPageSet(m.size)
+	return set, m.walk(filter, 0, func(offset, length int64, _ uint64) { set.add(offset, length) })
+}
+
+// walk visits the runs of pages that pass the filter, or all if that is empty. The pages of a run agree in the wanted categories.
+func (m *mapping) walk(filter pageFilter, wanted uint64, visit func(offset, length int64, categories uint64)) error {
 	const pagemapScan = 0xc0606610
 	type region struct{ start, end, categories uint64 }
 	// The kernel's own buffer has 512 regions. When it must refill that within one call, some
@@ -143,24 +156,24 @@ func (m *mapping) scan(filter pageFilter) (pageSet, error) {
 	request.inverted = filter.noneOf
 	request.required = filter.noneOf
 	request.anyOf = filter.anyOf
+	request.returned = wanted
 
-	set := newPageSet(m.size)
 	for request.start < request.end {
 		count, _, errno := unix.Syscall(unix.SYS_IOCTL, m.pagemap.Fd(), pagemapScan, uintptr(unsafe.Pointer(&request)))
 		if errno == unix.EINTR {
 			continue
 		}
 		if errno != 0 {
-			return nil, os.NewSyscallError("PAGEMAP_SCAN", errno)
+			return os.NewSyscallError("PAGEMAP_SCAN", errno)
 		}
 		for _, r := range regions[:count] {
-			set.add(int64(r.start)-m.start, int64(r.end-r.start))
+			visit(int64(r.start)-m.start, int64(r.end-r.start), r.categories)
 		}
 		// When its buffer is full, a scan stops early without an error. walk_end says where it
 		// stopped.
 		request.start = request.walkEnd
 	}
-	return set, nil
+	return nil
 }
 
 // readPagemap reads the entry of every page, which is slower than scan.
@@ -177,7 +190,7 @@ func (m *mapping) readPagemap(filter pageFilter) (pageSet, error) {
 		}
 		for i := 0; i < len(entries); i += entrySize {
 			categories := categoriesOf(binary.NativeEndian.Uint64(entries[i:]))
-			if categories&filter.anyOf != 0 && categories&filter.noneOf == 0 {
+			if filter.passes(categories) {
 				set.add(offset, hostPage)
 			}
 			offset += hostPage

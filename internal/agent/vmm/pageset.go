@@ -19,10 +19,15 @@ func newPageSet(fileSize int64) pageSet {
 
 // add adds the pages in a range of bytes.
 func (s pageSet) add(offset, length int64) {
-	for page := offset / pageSize; page < (offset+length)/pageSize; page++ {
-		s[page/8] |= 1 << (page % 8)
+	end := (offset + length) / pageSize
+	for page := offset / pageSize; page < end; {
+		count := min(8-page%8, end-page) // of the pages in this byte
+		s[page/8] |= byte(1<<count-1) << (page % 8)
+		page += count
 	}
 }
+
+func (s pageSet) remove(page int64) { s[page/8] &^= 1 << (page % 8) }
 
 // has reports whether the set has a page. A nil set has none.
 func (s pageSet) has(page int64) bool { return s != nil && s[page/8]&(1<<(page%8)) != 0 }
@@ -31,6 +36,14 @@ func (s pageSet) union(other pageSet) pageSet {
 	result := make(pageSet, len(s))
 	for i := range s {
 		result[i] = s[i] | other[i]
+	}
+	return result
+}
+
+func (s pageSet) intersection(other pageSet) pageSet {
+	result := make(pageSet, len(s))
+	for i := range s {
+		result[i] = s[i] & other[i]
 	}
 	return result
 }
@@ -85,6 +98,20 @@ func (s pageSet) extents() []layer.Extent {
 		} else {
 			extents = append(extents, layer.Extent{Offset: page * pageSize, Length: pageSize})
 		}
+	}
+	return extents
+}
+
+// within returns the part of the set that a region has, counted from the region's start. That must be the start of a byte.
+func (s pageSet) within(r Region) pageSet {
+	return s[r.Offset/pageSize/8:][:(r.Size/pageSize+7)/8]
+}
+
+// extentsIn returns the extents that lie in a region.
+func (s pageSet) extentsIn(r Region) []layer.Extent {
+	extents := s.within(r).extents()
+	for i := range extents {
+		extents[i].Offset += r.Offset
 	}
 	return extents
 }

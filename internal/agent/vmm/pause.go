@@ -79,18 +79,12 @@ func whileStopped(monitor *qmp.Monitor, pid int, o QEMUOptions, capture func() e
 	if err != nil {
 		return 0, err
 	}
-	status, err := monitor.Status()
+	running, err := isRunning(monitor, o.Last)
 	if err != nil {
 		return 0, err
 	}
-	if status == "paused" {
+	if !running {
 		return 0, undisturbed(monitor, capture)
-	}
-	if status != "running" {
-		return 0, fmt.Errorf("the VM is neither running nor paused: QEMU says %q", status)
-	}
-	if o.Last {
-		return 0, ErrNotPaused
 	}
 	err = note.write(notePath)
 	if err != nil {
@@ -112,6 +106,21 @@ func whileStopped(monitor *qmp.Monitor, pid int, o QEMUOptions, capture func() e
 		return 0, err
 	}
 	return 0, undisturbed(monitor, capture)
+}
+
+// isRunning reports whether a VM runs or is paused. It refuses any other VM, and one that runs at its last checkpoint.
+func isRunning(monitor *qmp.Monitor, last bool) (bool, error) {
+	status, err := monitor.Status()
+	if err != nil || status == "paused" {
+		return false, err
+	}
+	if status != "running" {
+		return false, fmt.Errorf("the VM is neither running nor paused: QEMU says %q", status)
+	}
+	if last {
+		return false, ErrNotPaused
+	}
+	return true, nil
 }
 
 // errDisturbed refuses a capture whose parts may be of different moments.

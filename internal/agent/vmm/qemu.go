@@ -30,7 +30,7 @@ type QEMUOptions struct {
 type Stats struct {
 	PID        int
 	Pause      time.Duration // from before "stop" until the answer to "cont"
-	DirtyBytes int64         // all that the VM has written to its memory since it was started
+	DirtyBytes int64         // how much of the VM's memory was copied
 }
 
 // ErrNotRunning is returned by a capture if no QEMU is listening on the socket.
@@ -93,7 +93,22 @@ type capture struct {
 
 // prepare does all the work that does not need the VM to be paused. Most failures are found here,
 // before the pause.
-func (c *capture) prepare(ctx context.Context) (err error) {
+func (c *capture) prepare(ctx context.Context) error {
+	err := c.connect(ctx)
+	if err != nil {
+		return err
+	}
+	estimate, err := c.mapping.pages(written)
+	if err != nil {
+		return err
+	}
+	const growth = 4 << 20 // what a busy guest may add before it stops
+	c.pages, err = newBuffer(c.options.WorkDir, c.mapping.size, estimate.bytes()+growth, c.options.Allowance)
+	return err
+}
+
+// connect finds QEMU, and checks that its VM can be saved in the volume.
+func (c *capture) connect(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
 	defer cancel()
 	c.monitor, err = qmp.Dial(ctx, c.options.QMP)
@@ -124,13 +139,7 @@ func (c *capture) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	c.devices = devices
-	estimate, err := c.mapping.pages(written)
-	if err != nil {
-		return err
-	}
-	const growth = 4 << 20 // what a busy guest may add before it stops
-	c.pages, err = newBuffer(c.options.WorkDir, c.mapping.size, estimate.bytes()+growth, c.options.Allowance)
-	return err
+	return nil
 }
 
 // take runs while the VM is stopped, and waits for neither the store nor the catalog.
@@ -178,6 +187,11 @@ func (c *capture) addToCheckpoint(ctx context.Context, before pageSet) error {
 	if err != nil {
 		return err
 	}
+	return c.addDevices()
+}
+
+// addDevices adds the VM's state and its description to the checkpoint.
+func (c *capture) addDevices() error {
 	state, err := c.devices.stream()
 	if err != nil {
 		return err

@@ -1,0 +1,127 @@
+package vmm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
+	"github.com/tidemark/tidemark/internal/agent/vmm/remotecall"
+	"github.com/tidemark/tidemark/internal/agent/volume"
+)
+
+// CaptureTrackedQEMU is CaptureQEMU, but copies only what the VM has changed since its last capture, and most of
+// that before the pause. After ErrUntracked the caller may use CaptureQEMU. The Stats are valid after an error too.
+func CaptureTrackedQEMU(ctx context.Context, v *volume.Volume, o QEMUOptions, trackers *Trackers) (*volume.Checkpoint, Stats, error) {
+	c := &trackedCapture{capture: capture{volume: v, options: o}}
+	defer c.close()
+	if err := c.connect(ctx); err != nil {
+		return nil, Stats{}, err
+	}
+	c.stats.PID = c.mapping.pid
+	// A capture that is bound to be refused must not change the volume first.
+	if _, err := isRunning(c.monitor, o.Last); err != nil {
+		return nil, Stats{}, err
+	}
+	started, err := startTime(c.mapping.pid)
+	if err != nil {
+		return nil, Stats{}, err
+	}
+	err = trackers.Use(v, fmt.Sprint(c.mapping.pid, started),
+		func() (*Tracker, error) { return c.startTracker(ctx) },
+		func(tracker *Tracker) error { return c.run(ctx, tracker) })
+	if err != nil {
+		if c.checkpoint != nil {
+			c.checkpoint.Discard()
+		}
+		return nil, c.stats, err
+	}
+	return c.checkpoint, c.stats, nil
+}
+
+// A trackedCapture is the state of one call of CaptureTrackedQEMU.
+type trackedCapture struct {
+	capture
+	stats Stats
+}
+
+// startTracker leaves no descriptor in QEMU, so all protection ends with the Tracker or with this process.
+func (c *trackedCapture) startTracker(ctx context.Context) (*Tracker, error) {
+	pid := c.mapping.pid
+	if err := errors.Join(checkLastingPins(pid), c.checkNoNestedGuest()); err != nil {
+		return nil, err
+	}
+	qemu := remotecall.Process{PID: pid, WaitsIn: unix.SYS_PPOLL}
+	userfaultfd, theirs, err := MakeUserfaultfd(ctx, qemu)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := qemu.Call(context.WithoutCancel(ctx), unix.SYS_CLOSE, uint64(theirs)); err != nil {
+		userfaultfd.Close()
+		return nil, err
+	}
+	return NewTracker(pid, userfaultfd, []Region{{Address: c.mapping.start, Size: c.mapping.size}}, c.options.Files)
+}
+
+func (c *trackedCapture) run(ctx context.Context, tracker *Tracker) error {
+	// QEMU finishes all I/O when it stops, and promises that of no other command.
+	settle := func() error { return c.pauseFor(func() error { return nil }) }
+	rest, err := tracker.CopyAhead(ctx, c.volume, AheadOptions{WorkDir: c.options.WorkDir, Allowance: c.options.Allowance, Settle: settle})
+	if err != nil {
+		return err
+	}
+	defer rest.Close()
+	if err := c.pauseFor(func() error { return c.takeRest(ctx, rest) }); err != nil {
+		return err
+	}
+	c.stats.DirtyBytes = rest.CopiedBytes
+	if err := c.checkNoNestedGuest(); err != nil {
+		return Untracked(err)
+	}
+	if err := rest.AddTo(ctx, c.checkpoint); err != nil {
+		return err
+	}
+	return c.addDevices()
+}
+
+func (c *trackedCapture) pauseFor(work func() error) error {
+	pause, err := whileStopped(c.monitor, c.mapping.pid, c.options, work)
+	c.stats.Pause += pause
+	return err
+}
+
+// takeRest has the steps of capture.take, in the same order and for the same reasons.
+func (c *trackedCapture) takeRest(ctx context.Context, rest *Rest) (err error) {
+	if err := c.devices.save(); err != nil {
+		return err
+	}
+	if err := rest.Take(); err != nil {
+		return err
+	}
+	c.checkpoint, err = c.options.Freeze(ctx)
+	return err
+}
+
+// checkNoNestedGuest returns an error if the guest may ever have run a VM of its own. KVM pins some of such a
+// guest's pages, which the processor then writes by itself.
+func (c *trackedCapture) checkNoNestedGuest() error {
+	if c.description.Emulated {
+		return nil
+	}
+	var processors []struct{ Stats []struct{ Value uint64 } }
+	wanted := []qmp.Arguments{{"provider": "kvm", "names": []string{"nested_run"}}}
+	if err := c.monitor.Run("query-stats", qmp.Arguments{"target": "vcpu", "providers": wanted}, &processors); err != nil {
+		return err
+	}
+	if len(processors) == 0 {
+		return errors.New("KVM does not say whether the guest runs VMs of its own")
+	}
+	for _, processor := range processors {
+		if len(processor.Stats) != 1 || processor.Stats[0].Value != 0 {
+			return errors.New("the guest runs VMs of its own")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package remotecall
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"unsafe"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+// checkFilters returns an error unless each seccomp filter of a stopped thread allows the system call in some
+// registers. A filter may kill the process, so we run the filters ourselves instead of trying the call.
+func (t *tracee) checkFilters(call unix.PtraceRegs) error {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", t.id))
+	if err != nil || bytes.Contains(status, []byte("\nSeccomp:\t0\n")) {
+		return err
+	}
+	for index := 0; ; index++ {
+		filter, err := t.filter(index)
+		if err == unix.ENOENT {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("reading its seccomp filters, which needs CAP_SYS_ADMIN and an agent without a filter: %w", err)
+		}
+		action, err := filter.Run(describeCall(call))
+		if err != nil {
+			return err
+		}
+		if action&unix.SECCOMP_RET_ACTION_FULL != unix.SECCOMP_RET_ALLOW {
+			return ErrForbidden
+		}
+	}
+}
+
+func (t *tracee) filter(index int) (*bpf.VM, error) {
+	raw := make([]bpf.RawInstruction, unix.BPF_MAXINSNS)
+	length, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SECCOMP_GET_FILTER,
+		uintptr(t.id), uintptr(index), uintptr(unsafe.Pointer(&raw[0])), 0, 0)
+	if errno != 0 {
+		return nil, errno
+	}
+	instructions, _ := bpf.Disassemble(raw[:length]) // running one that was not understood is an error
+	return bpf.NewVM(instructions)
+}
+
+// describeCall returns the kernel's struct seccomp_data. Package bpf is made for packets, so each word is big-endian.
+func describeCall(call unix.PtraceRegs) []byte {
+	data := binary.BigEndian.AppendUint32(nil, uint32(call.Orig_rax))
+	data = binary.BigEndian.AppendUint32(data, unix.AUDIT_ARCH_X86_64)
+	for _, register := range []uint64{call.Rip, call.Rdi, call.Rsi, call.Rdx, call.R10, call.R8, call.R9} {
+		data = binary.BigEndian.AppendUint32(data, uint32(register))
+		data = binary.BigEndian.AppendUint32(data, uint32(register>>32))
+	}
+	return data
+}

@@ -1,0 +1,124 @@
+package vmm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/agent/vmm/remotecall"
+)
+
+// These are from the kernel's include/uapi/linux/userfaultfd.h.
+const (
+	uffdAPI          = 0xc018aa3f
+	uffdRegister     = 0xc020aa00
+	uffdWriteProtect = 0xc018aa06
+
+	uffdVersion        = 0xaa
+	uffdUserModeOnly   = 1
+	uffdFeatureWPAsync = 1 << 15
+	uffdRegisterModeWP = 1 << 1
+	uffdUnprotect      = 0
+	uffdProtect        = 1
+)
+
+// userfaultfdFlags need no privilege. Asynchronous protection notes the kernel's writes in spite of uffdUserModeOnly.
+const userfaultfdFlags = unix.O_CLOEXEC | uffdUserModeOnly
+
+// A Userfaultfd protects pages of the process that has made it. The protection is asynchronous: a write ends
+// a page's protection and goes on. So a VM never waits for the agent, alive or dead.
+type Userfaultfd struct{ file *os.File }
+
+// checkKernel returns an error unless this host can protect pages asynchronously.
+var checkKernel = sync.OnceValue(func() error {
+	if os.Getpagesize() != pageSize {
+		return errors.New("the host's pages do not have 4 KiB")
+	}
+	own, err := ownUserfaultfd()
+	if err != nil {
+		return fmt.Errorf("that needs userfaultfd and Linux 6.7: %w", err)
+	}
+	own.Close()
+	return nil
+})
+
+func ownUserfaultfd() (Userfaultfd, error) {
+	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, userfaultfdFlags, 0, 0)
+	if errno != 0 {
+		return Userfaultfd{}, errno
+	}
+	return Userfaultfd{os.NewFile(fd, "userfaultfd")}.enable()
+}
+
+// MakeUserfaultfd has a process make a Userfaultfd. It returns ours, and the number of the process's own descriptor.
+func MakeUserfaultfd(ctx context.Context, process remotecall.Process) (ours Userfaultfd, theirs int, err error) {
+	if err := checkKernel(); err != nil {
+		return Userfaultfd{}, 0, err
+	}
+	theirs, err = process.Call(ctx, unix.SYS_USERFAULTFD, userfaultfdFlags)
+	if err != nil {
+		return Userfaultfd{}, 0, err
+	}
+	ours, err = CopyUserfaultfd(process.PID, theirs)
+	if err != nil {
+		return Userfaultfd{}, 0, err
+	}
+	ours, err = ours.enable()
+	return ours, theirs, err
+}
+
+// CopyUserfaultfd returns a Userfaultfd that a process has kept open since MakeUserfaultfd.
+func CopyUserfaultfd(pid, theirs int) (Userfaultfd, error) {
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return Userfaultfd{}, os.NewSyscallError("pidfd_open", err)
+	}
+	defer unix.Close(process)
+	fd, err := unix.PidfdGetfd(process, theirs, 0)
+	if err != nil {
+		return Userfaultfd{}, os.NewSyscallError("pidfd_getfd", err)
+	}
+	// A VMM that its guest has taken over could have put any file there.
+	if kind, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", fd)); kind != "anon_inode:[userfaultfd]" {
+		unix.Close(fd)
+		return Userfaultfd{}, fmt.Errorf("descriptor %d of process %d is no userfaultfd", theirs, pid)
+	}
+	return Userfaultfd{os.NewFile(uintptr(fd), "userfaultfd")}, nil
+}
+
+// enable makes a new descriptor usable, or else closes it.
+func (u Userfaultfd) enable() (Userfaultfd, error) {
+	if err := u.control("UFFDIO_API", uffdAPI, uffdVersion, uffdFeatureWPAsync, 0); err != nil {
+		u.Close()
+		return Userfaultfd{}, err
+	}
+	return u, nil
+}
+
+// register lets the areas of a region be protected. It fails if another Userfaultfd has one of them, so nobody
+// else can protect a page again, and so hide a write from us.
+func (u Userfaultfd) register(r Region) error {
+	return u.control("UFFDIO_REGISTER", uffdRegister, r.Address, r.Size, uffdRegisterModeWP)
+}
+
+// setProtection fails with unix.ENOENT at an area that is not registered.
+func (u Userfaultfd) setProtection(address, length, mode int64) error {
+	return u.control("UFFDIO_WRITEPROTECT", uffdWriteProtect, address, length, mode)
+}
+
+func (u Userfaultfd) control(name string, request uintptr, first, second, third int64) error {
+	argument := [4]int64{first, second, third} // the last is for an answer
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, u.file.Fd(), request, uintptr(unsafe.Pointer(&argument)))
+	if errno != 0 {
+		return os.NewSyscallError(name, errno)
+	}
+	return nil
+}
+
+// Close ends all protection, unless the process has a descriptor too.
+func (u Userfaultfd) Close() { _ = u.file.Close() }
