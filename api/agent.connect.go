@@ -46,6 +46,9 @@ const (
 	// AgentServicePrepareQemuProcedure is the fully-qualified name of the AgentService's PrepareQemu
 	// RPC.
 	AgentServicePrepareQemuProcedure = "/tidemark.v1.AgentService/PrepareQemu"
+	// AgentServiceAttachFirecrackerProcedure is the fully-qualified name of the AgentService's
+	// AttachFirecracker RPC.
+	AgentServiceAttachFirecrackerProcedure = "/tidemark.v1.AgentService/AttachFirecracker"
 	// AgentServiceCheckpointVolumeProcedure is the fully-qualified name of the AgentService's
 	// CheckpointVolume RPC.
 	AgentServiceCheckpointVolumeProcedure = "/tidemark.v1.AgentService/CheckpointVolume"
@@ -66,6 +69,7 @@ type AgentServiceClient interface {
 	CreateVolume(context.Context, *CreateVolumeRequest) (*CreateVolumeResponse, error)
 	ExtendVolume(context.Context, *ExtendVolumeRequest) (*ExtendVolumeResponse, error)
 	PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error)
+	AttachFirecracker(context.Context, *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
 	ListVolumes(context.Context, *ListVolumesRequest) (*ListVolumesResponse, error)
@@ -107,6 +111,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("PrepareQemu")),
 			connect.WithClientOptions(opts...),
 		),
+		attachFirecracker: connect.NewClient[AttachFirecrackerRequest, AttachFirecrackerResponse](
+			httpClient,
+			baseURL+AgentServiceAttachFirecrackerProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("AttachFirecracker")),
+			connect.WithClientOptions(opts...),
+		),
 		checkpointVolume: connect.NewClient[CheckpointVolumeRequest, CheckpointVolumeResponse](
 			httpClient,
 			baseURL+AgentServiceCheckpointVolumeProcedure,
@@ -136,14 +146,15 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // agentServiceClient implements AgentServiceClient.
 type agentServiceClient struct {
-	openVolume       *connect.Client[OpenVolumeRequest, OpenVolumeResponse]
-	createVolume     *connect.Client[CreateVolumeRequest, CreateVolumeResponse]
-	extendVolume     *connect.Client[ExtendVolumeRequest, ExtendVolumeResponse]
-	prepareQemu      *connect.Client[PrepareQemuRequest, PrepareQemuResponse]
-	checkpointVolume *connect.Client[CheckpointVolumeRequest, CheckpointVolumeResponse]
-	closeVolume      *connect.Client[CloseVolumeRequest, CloseVolumeResponse]
-	listVolumes      *connect.Client[ListVolumesRequest, ListVolumesResponse]
-	getAgentStatus   *connect.Client[GetAgentStatusRequest, GetAgentStatusResponse]
+	openVolume        *connect.Client[OpenVolumeRequest, OpenVolumeResponse]
+	createVolume      *connect.Client[CreateVolumeRequest, CreateVolumeResponse]
+	extendVolume      *connect.Client[ExtendVolumeRequest, ExtendVolumeResponse]
+	prepareQemu       *connect.Client[PrepareQemuRequest, PrepareQemuResponse]
+	attachFirecracker *connect.Client[AttachFirecrackerRequest, AttachFirecrackerResponse]
+	checkpointVolume  *connect.Client[CheckpointVolumeRequest, CheckpointVolumeResponse]
+	closeVolume       *connect.Client[CloseVolumeRequest, CloseVolumeResponse]
+	listVolumes       *connect.Client[ListVolumesRequest, ListVolumesResponse]
+	getAgentStatus    *connect.Client[GetAgentStatusRequest, GetAgentStatusResponse]
 }
 
 // OpenVolume calls tidemark.v1.AgentService.OpenVolume.
@@ -176,6 +187,15 @@ func (c *agentServiceClient) ExtendVolume(ctx context.Context, req *ExtendVolume
 // PrepareQemu calls tidemark.v1.AgentService.PrepareQemu.
 func (c *agentServiceClient) PrepareQemu(ctx context.Context, req *PrepareQemuRequest) (*PrepareQemuResponse, error) {
 	response, err := c.prepareQemu.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AttachFirecracker calls tidemark.v1.AgentService.AttachFirecracker.
+func (c *agentServiceClient) AttachFirecracker(ctx context.Context, req *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error) {
+	response, err := c.attachFirecracker.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -224,6 +244,7 @@ type AgentServiceHandler interface {
 	CreateVolume(context.Context, *CreateVolumeRequest) (*CreateVolumeResponse, error)
 	ExtendVolume(context.Context, *ExtendVolumeRequest) (*ExtendVolumeResponse, error)
 	PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error)
+	AttachFirecracker(context.Context, *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
 	ListVolumes(context.Context, *ListVolumesRequest) (*ListVolumesResponse, error)
@@ -261,6 +282,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("PrepareQemu")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceAttachFirecrackerHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceAttachFirecrackerProcedure,
+		svc.AttachFirecracker,
+		connect.WithSchema(agentServiceMethods.ByName("AttachFirecracker")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceCheckpointVolumeHandler := connect.NewUnaryHandlerSimple(
 		AgentServiceCheckpointVolumeProcedure,
 		svc.CheckpointVolume,
@@ -295,6 +322,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceExtendVolumeHandler.ServeHTTP(w, r)
 		case AgentServicePrepareQemuProcedure:
 			agentServicePrepareQemuHandler.ServeHTTP(w, r)
+		case AgentServiceAttachFirecrackerProcedure:
+			agentServiceAttachFirecrackerHandler.ServeHTTP(w, r)
 		case AgentServiceCheckpointVolumeProcedure:
 			agentServiceCheckpointVolumeHandler.ServeHTTP(w, r)
 		case AgentServiceCloseVolumeProcedure:
@@ -326,6 +355,10 @@ func (UnimplementedAgentServiceHandler) ExtendVolume(context.Context, *ExtendVol
 
 func (UnimplementedAgentServiceHandler) PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.PrepareQemu is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) AttachFirecracker(context.Context, *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.AttachFirecracker is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error) {

@@ -741,6 +741,144 @@ func (x *PrepareQemuResponse) GetState() string {
 	return ""
 }
 
+// Not switched on yet: only an agent of tidemark-lab accepts it. It attaches the agent to a Firecracker that
+// has no VM, so that checkpoints copy only what has changed, and loads the volume's VM if it has one.
+type AttachFirecrackerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"` // as in CheckpointVolumeRequest
+	Firecracker   *Firecracker           `protobuf:"bytes,3,opt,name=firecracker,proto3" json:"firecracker,omitempty"`
+	Paused        bool                   `protobuf:"varint,4,opt,name=paused,proto3" json:"paused,omitempty"`                             // leave the VM paused once it is loaded
+	LoadOptions   string                 `protobuf:"bytes,5,opt,name=load_options,json=loadOptions,proto3" json:"load_options,omitempty"` // a JSON object with more fields for Firecracker's PUT /snapshot/load
+	Force         bool                   `protobuf:"varint,6,opt,name=force,proto3" json:"force,omitempty"`                               // load it even if another release has saved it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttachFirecrackerRequest) Reset() {
+	*x = AttachFirecrackerRequest{}
+	mi := &file_agent_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttachFirecrackerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttachFirecrackerRequest) ProtoMessage() {}
+
+func (x *AttachFirecrackerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttachFirecrackerRequest.ProtoReflect.Descriptor instead.
+func (*AttachFirecrackerRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AttachFirecrackerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AttachFirecrackerRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AttachFirecrackerRequest) GetFirecracker() *Firecracker {
+	if x != nil {
+		return x.Firecracker
+	}
+	return nil
+}
+
+func (x *AttachFirecrackerRequest) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *AttachFirecrackerRequest) GetLoadOptions() string {
+	if x != nil {
+		return x.LoadOptions
+	}
+	return ""
+}
+
+func (x *AttachFirecrackerRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type AttachFirecrackerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Loaded        bool                   `protobuf:"varint,1,opt,name=loaded,proto3" json:"loaded,omitempty"`      // if not, the volume has no VM, so configure and boot one
+	Untracked     string                 `protobuf:"bytes,2,opt,name=untracked,proto3" json:"untracked,omitempty"` // why checkpoints will copy all that the VM has written, or empty
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttachFirecrackerResponse) Reset() {
+	*x = AttachFirecrackerResponse{}
+	mi := &file_agent_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttachFirecrackerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttachFirecrackerResponse) ProtoMessage() {}
+
+func (x *AttachFirecrackerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttachFirecrackerResponse.ProtoReflect.Descriptor instead.
+func (*AttachFirecrackerResponse) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AttachFirecrackerResponse) GetLoaded() bool {
+	if x != nil {
+		return x.Loaded
+	}
+	return false
+}
+
+func (x *AttachFirecrackerResponse) GetUntracked() string {
+	if x != nil {
+		return x.Untracked
+	}
+	return ""
+}
+
 // Publishes a volume's files as they are at one instant during the call. The reply comes when the
 // snapshot is durable. After a failure nothing is lost: the next checkpoint has the same changes.
 type CheckpointVolumeRequest struct {
@@ -792,7 +930,7 @@ type CheckpointVolumeRequest struct {
 
 func (x *CheckpointVolumeRequest) Reset() {
 	*x = CheckpointVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[9]
+	mi := &file_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +942,7 @@ func (x *CheckpointVolumeRequest) String() string {
 func (*CheckpointVolumeRequest) ProtoMessage() {}
 
 func (x *CheckpointVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[9]
+	mi := &file_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +955,7 @@ func (x *CheckpointVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{9}
+	return file_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckpointVolumeRequest) GetName() string {
@@ -957,14 +1095,14 @@ type CheckpointVolumeResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot         *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	PauseUs          int64                  `protobuf:"varint,2,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`                              // how long the VM was paused by this call
-	DirtyMemoryBytes int64                  `protobuf:"varint,3,opt,name=dirty_memory_bytes,json=dirtyMemoryBytes,proto3" json:"dirty_memory_bytes,omitempty"` // how much of QEMU's memory was copied during that pause
+	DirtyMemoryBytes int64                  `protobuf:"varint,3,opt,name=dirty_memory_bytes,json=dirtyMemoryBytes,proto3" json:"dirty_memory_bytes,omitempty"` // how much of the VM's memory the agent has copied; 0 if Firecracker has written it
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckpointVolumeResponse) Reset() {
 	*x = CheckpointVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[10]
+	mi := &file_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1114,7 @@ func (x *CheckpointVolumeResponse) String() string {
 func (*CheckpointVolumeResponse) ProtoMessage() {}
 
 func (x *CheckpointVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[10]
+	mi := &file_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1127,7 @@ func (x *CheckpointVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointVolumeResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{10}
+	return file_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckpointVolumeResponse) GetSnapshot() *Snapshot {
@@ -1023,7 +1161,7 @@ type Qemu struct {
 
 func (x *Qemu) Reset() {
 	*x = Qemu{}
-	mi := &file_agent_proto_msgTypes[11]
+	mi := &file_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1173,7 @@ func (x *Qemu) String() string {
 func (*Qemu) ProtoMessage() {}
 
 func (x *Qemu) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[11]
+	mi := &file_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1186,7 @@ func (x *Qemu) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qemu.ProtoReflect.Descriptor instead.
 func (*Qemu) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{11}
+	return file_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Qemu) GetSocket() string {
@@ -1068,7 +1206,7 @@ type NoVm struct {
 
 func (x *NoVm) Reset() {
 	*x = NoVm{}
-	mi := &file_agent_proto_msgTypes[12]
+	mi := &file_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1218,7 @@ func (x *NoVm) String() string {
 func (*NoVm) ProtoMessage() {}
 
 func (x *NoVm) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[12]
+	mi := &file_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1231,7 @@ func (x *NoVm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoVm.ProtoReflect.Descriptor instead.
 func (*NoVm) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{12}
+	return file_agent_proto_rawDescGZIP(), []int{14}
 }
 
 // A running Firecracker, of version 1.15.0 or later, with `track_dirty_pages` on.
@@ -1107,7 +1245,7 @@ type Firecracker struct {
 
 func (x *Firecracker) Reset() {
 	*x = Firecracker{}
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1257,7 @@ func (x *Firecracker) String() string {
 func (*Firecracker) ProtoMessage() {}
 
 func (x *Firecracker) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1270,7 @@ func (x *Firecracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Firecracker.ProtoReflect.Descriptor instead.
 func (*Firecracker) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{13}
+	return file_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Firecracker) GetSocket() string {
@@ -1165,7 +1303,7 @@ type CloseVolumeRequest struct {
 
 func (x *CloseVolumeRequest) Reset() {
 	*x = CloseVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[14]
+	mi := &file_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1315,7 @@ func (x *CloseVolumeRequest) String() string {
 func (*CloseVolumeRequest) ProtoMessage() {}
 
 func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[14]
+	mi := &file_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1328,7 @@ func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CloseVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{14}
+	return file_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CloseVolumeRequest) GetName() string {
@@ -1223,7 +1361,7 @@ type CloseVolumeResponse struct {
 
 func (x *CloseVolumeResponse) Reset() {
 	*x = CloseVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[15]
+	mi := &file_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1373,7 @@ func (x *CloseVolumeResponse) String() string {
 func (*CloseVolumeResponse) ProtoMessage() {}
 
 func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[15]
+	mi := &file_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1386,7 @@ func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeResponse.ProtoReflect.Descriptor instead.
 func (*CloseVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{15}
+	return file_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CloseVolumeResponse) GetWasOpen() bool {
@@ -1270,7 +1408,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_agent_proto_msgTypes[16]
+	mi := &file_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1420,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[16]
+	mi := &file_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1433,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{16}
+	return file_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListVolumesRequest) GetStartedUnixMs() int64 {
@@ -1314,7 +1452,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_agent_proto_msgTypes[17]
+	mi := &file_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1464,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[17]
+	mi := &file_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1477,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{17}
+	return file_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -1357,7 +1495,7 @@ type GetAgentStatusRequest struct {
 
 func (x *GetAgentStatusRequest) Reset() {
 	*x = GetAgentStatusRequest{}
-	mi := &file_agent_proto_msgTypes[18]
+	mi := &file_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1507,7 @@ func (x *GetAgentStatusRequest) String() string {
 func (*GetAgentStatusRequest) ProtoMessage() {}
 
 func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[18]
+	mi := &file_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1520,7 @@ func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{18}
+	return file_agent_proto_rawDescGZIP(), []int{20}
 }
 
 type GetAgentStatusResponse struct {
@@ -1401,7 +1539,7 @@ type GetAgentStatusResponse struct {
 
 func (x *GetAgentStatusResponse) Reset() {
 	*x = GetAgentStatusResponse{}
-	mi := &file_agent_proto_msgTypes[19]
+	mi := &file_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1551,7 @@ func (x *GetAgentStatusResponse) String() string {
 func (*GetAgentStatusResponse) ProtoMessage() {}
 
 func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[19]
+	mi := &file_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1564,7 @@ func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{19}
+	return file_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetAgentStatusResponse) GetVersion() string {
@@ -1557,7 +1695,17 @@ const file_agent_proto_rawDesc = "" +
 	"\x06memory\x18\x01 \x01(\tR\x06memory\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x16\n" +
 	"\x06socket\x18\x03 \x01(\tR\x06socket\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"\xb0\x04\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\"\xcb\x01\n" +
+	"\x18AttachFirecrackerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12:\n" +
+	"\vfirecracker\x18\x03 \x01(\v2\x18.tidemark.v1.FirecrackerR\vfirecracker\x12\x16\n" +
+	"\x06paused\x18\x04 \x01(\bR\x06paused\x12!\n" +
+	"\fload_options\x18\x05 \x01(\tR\vloadOptions\x12\x14\n" +
+	"\x05force\x18\x06 \x01(\bR\x05force\"Q\n" +
+	"\x19AttachFirecrackerResponse\x12\x16\n" +
+	"\x06loaded\x18\x01 \x01(\bR\x06loaded\x12\x1c\n" +
+	"\tuntracked\x18\x02 \x01(\tR\tuntracked\"\xb0\x04\n" +
 	"\x17CheckpointVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18* \x01(\x04R\x02id\x12\x14\n" +
@@ -1608,13 +1756,14 @@ const file_agent_proto_rawDesc = "" +
 	"\avolumes\x18\x05 \x01(\x05R\avolumes\x12%\n" +
 	"\x0eresident_bytes\x18\x06 \x01(\x03R\rresidentBytes\x12\x14\n" +
 	"\x05lacks\x18\a \x03(\tR\x05lacks\x120\n" +
-	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems2\xb9\x05\n" +
+	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems2\x9d\x06\n" +
 	"\fAgentService\x12M\n" +
 	"\n" +
 	"OpenVolume\x12\x1e.tidemark.v1.OpenVolumeRequest\x1a\x1f.tidemark.v1.OpenVolumeResponse\x12S\n" +
 	"\fCreateVolume\x12 .tidemark.v1.CreateVolumeRequest\x1a!.tidemark.v1.CreateVolumeResponse\x12S\n" +
 	"\fExtendVolume\x12 .tidemark.v1.ExtendVolumeRequest\x1a!.tidemark.v1.ExtendVolumeResponse\x12P\n" +
-	"\vPrepareQemu\x12\x1f.tidemark.v1.PrepareQemuRequest\x1a .tidemark.v1.PrepareQemuResponse\x12_\n" +
+	"\vPrepareQemu\x12\x1f.tidemark.v1.PrepareQemuRequest\x1a .tidemark.v1.PrepareQemuResponse\x12b\n" +
+	"\x11AttachFirecracker\x12%.tidemark.v1.AttachFirecrackerRequest\x1a&.tidemark.v1.AttachFirecrackerResponse\x12_\n" +
 	"\x10CheckpointVolume\x12$.tidemark.v1.CheckpointVolumeRequest\x1a%.tidemark.v1.CheckpointVolumeResponse\x12P\n" +
 	"\vCloseVolume\x12\x1f.tidemark.v1.CloseVolumeRequest\x1a .tidemark.v1.CloseVolumeResponse\x12P\n" +
 	"\vListVolumes\x12\x1f.tidemark.v1.ListVolumesRequest\x1a .tidemark.v1.ListVolumesResponse\x12Y\n" +
@@ -1632,72 +1781,77 @@ func file_agent_proto_rawDescGZIP() []byte {
 	return file_agent_proto_rawDescData
 }
 
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_agent_proto_goTypes = []any{
-	(*Volume)(nil),                   // 0: tidemark.v1.Volume
-	(*OpenVolumeRequest)(nil),        // 1: tidemark.v1.OpenVolumeRequest
-	(*OpenVolumeResponse)(nil),       // 2: tidemark.v1.OpenVolumeResponse
-	(*CreateVolumeRequest)(nil),      // 3: tidemark.v1.CreateVolumeRequest
-	(*CreateVolumeResponse)(nil),     // 4: tidemark.v1.CreateVolumeResponse
-	(*ExtendVolumeRequest)(nil),      // 5: tidemark.v1.ExtendVolumeRequest
-	(*ExtendVolumeResponse)(nil),     // 6: tidemark.v1.ExtendVolumeResponse
-	(*PrepareQemuRequest)(nil),       // 7: tidemark.v1.PrepareQemuRequest
-	(*PrepareQemuResponse)(nil),      // 8: tidemark.v1.PrepareQemuResponse
-	(*CheckpointVolumeRequest)(nil),  // 9: tidemark.v1.CheckpointVolumeRequest
-	(*CheckpointVolumeResponse)(nil), // 10: tidemark.v1.CheckpointVolumeResponse
-	(*Qemu)(nil),                     // 11: tidemark.v1.Qemu
-	(*NoVm)(nil),                     // 12: tidemark.v1.NoVm
-	(*Firecracker)(nil),              // 13: tidemark.v1.Firecracker
-	(*CloseVolumeRequest)(nil),       // 14: tidemark.v1.CloseVolumeRequest
-	(*CloseVolumeResponse)(nil),      // 15: tidemark.v1.CloseVolumeResponse
-	(*ListVolumesRequest)(nil),       // 16: tidemark.v1.ListVolumesRequest
-	(*ListVolumesResponse)(nil),      // 17: tidemark.v1.ListVolumesResponse
-	(*GetAgentStatusRequest)(nil),    // 18: tidemark.v1.GetAgentStatusRequest
-	(*GetAgentStatusResponse)(nil),   // 19: tidemark.v1.GetAgentStatusResponse
-	nil,                              // 20: tidemark.v1.Volume.FilesEntry
-	nil,                              // 21: tidemark.v1.CreateVolumeRequest.FilesEntry
-	nil,                              // 22: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	(*Terms)(nil),                    // 23: tidemark.v1.Terms
-	(*OpenedSandbox)(nil),            // 24: tidemark.v1.OpenedSandbox
-	(*Snapshot)(nil),                 // 25: tidemark.v1.Snapshot
-	(*Problem)(nil),                  // 26: tidemark.v1.Problem
+	(*Volume)(nil),                    // 0: tidemark.v1.Volume
+	(*OpenVolumeRequest)(nil),         // 1: tidemark.v1.OpenVolumeRequest
+	(*OpenVolumeResponse)(nil),        // 2: tidemark.v1.OpenVolumeResponse
+	(*CreateVolumeRequest)(nil),       // 3: tidemark.v1.CreateVolumeRequest
+	(*CreateVolumeResponse)(nil),      // 4: tidemark.v1.CreateVolumeResponse
+	(*ExtendVolumeRequest)(nil),       // 5: tidemark.v1.ExtendVolumeRequest
+	(*ExtendVolumeResponse)(nil),      // 6: tidemark.v1.ExtendVolumeResponse
+	(*PrepareQemuRequest)(nil),        // 7: tidemark.v1.PrepareQemuRequest
+	(*PrepareQemuResponse)(nil),       // 8: tidemark.v1.PrepareQemuResponse
+	(*AttachFirecrackerRequest)(nil),  // 9: tidemark.v1.AttachFirecrackerRequest
+	(*AttachFirecrackerResponse)(nil), // 10: tidemark.v1.AttachFirecrackerResponse
+	(*CheckpointVolumeRequest)(nil),   // 11: tidemark.v1.CheckpointVolumeRequest
+	(*CheckpointVolumeResponse)(nil),  // 12: tidemark.v1.CheckpointVolumeResponse
+	(*Qemu)(nil),                      // 13: tidemark.v1.Qemu
+	(*NoVm)(nil),                      // 14: tidemark.v1.NoVm
+	(*Firecracker)(nil),               // 15: tidemark.v1.Firecracker
+	(*CloseVolumeRequest)(nil),        // 16: tidemark.v1.CloseVolumeRequest
+	(*CloseVolumeResponse)(nil),       // 17: tidemark.v1.CloseVolumeResponse
+	(*ListVolumesRequest)(nil),        // 18: tidemark.v1.ListVolumesRequest
+	(*ListVolumesResponse)(nil),       // 19: tidemark.v1.ListVolumesResponse
+	(*GetAgentStatusRequest)(nil),     // 20: tidemark.v1.GetAgentStatusRequest
+	(*GetAgentStatusResponse)(nil),    // 21: tidemark.v1.GetAgentStatusResponse
+	nil,                               // 22: tidemark.v1.Volume.FilesEntry
+	nil,                               // 23: tidemark.v1.CreateVolumeRequest.FilesEntry
+	nil,                               // 24: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	(*Terms)(nil),                     // 25: tidemark.v1.Terms
+	(*OpenedSandbox)(nil),             // 26: tidemark.v1.OpenedSandbox
+	(*Snapshot)(nil),                  // 27: tidemark.v1.Snapshot
+	(*Problem)(nil),                   // 28: tidemark.v1.Problem
 }
 var file_agent_proto_depIdxs = []int32{
-	20, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
-	23, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
-	24, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
+	22, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
+	25, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
+	26, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
 	0,  // 3: tidemark.v1.OpenVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	21, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
+	23, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
 	0,  // 5: tidemark.v1.CreateVolumeResponse.volume:type_name -> tidemark.v1.Volume
 	0,  // 6: tidemark.v1.ExtendVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	22, // 7: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	13, // 8: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	11, // 9: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
-	12, // 10: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
-	25, // 11: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	0,  // 12: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
-	26, // 13: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
-	1,  // 14: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
-	3,  // 15: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
-	5,  // 16: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
-	7,  // 17: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
-	9,  // 18: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
-	14, // 19: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
-	16, // 20: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
-	18, // 21: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
-	2,  // 22: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
-	4,  // 23: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
-	6,  // 24: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
-	8,  // 25: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
-	10, // 26: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
-	15, // 27: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
-	17, // 28: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
-	19, // 29: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
-	22, // [22:30] is the sub-list for method output_type
-	14, // [14:22] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 7: tidemark.v1.AttachFirecrackerRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	24, // 8: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	15, // 9: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	13, // 10: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
+	14, // 11: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
+	27, // 12: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	0,  // 13: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
+	28, // 14: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
+	1,  // 15: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
+	3,  // 16: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
+	5,  // 17: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
+	7,  // 18: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
+	9,  // 19: tidemark.v1.AgentService.AttachFirecracker:input_type -> tidemark.v1.AttachFirecrackerRequest
+	11, // 20: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
+	16, // 21: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
+	18, // 22: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
+	20, // 23: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
+	2,  // 24: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
+	4,  // 25: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
+	6,  // 26: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
+	8,  // 27: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
+	10, // 28: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
+	12, // 29: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
+	17, // 30: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
+	19, // 31: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
+	21, // 32: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
+	24, // [24:33] is the sub-list for method output_type
+	15, // [15:24] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -1709,7 +1863,7 @@ func file_agent_proto_init() {
 	file_repository_proto_init()
 	file_agent_proto_msgTypes[1].OneofWrappers = []any{}
 	file_agent_proto_msgTypes[3].OneofWrappers = []any{}
-	file_agent_proto_msgTypes[9].OneofWrappers = []any{
+	file_agent_proto_msgTypes[11].OneofWrappers = []any{
 		(*CheckpointVolumeRequest_Firecracker)(nil),
 		(*CheckpointVolumeRequest_Qemu)(nil),
 		(*CheckpointVolumeRequest_NoVm)(nil),
@@ -1720,7 +1874,7 @@ func file_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -122,6 +122,16 @@ func (c *Client) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (
 	return c.AgentServiceClient.PrepareQemu(ctx, req)
 }
 
+// AttachFirecracker looks the volume's ID up if the request has none.
+func (c *Client) AttachFirecracker(ctx context.Context, req *api.AttachFirecrackerRequest) (*api.AttachFirecrackerResponse, error) {
+	req = proto.CloneOf(req)
+	err := c.identify(ctx, req.Name, &req.Id)
+	if err != nil {
+		return nil, err
+	}
+	return c.AgentServiceClient.AttachFirecracker(ctx, req)
+}
+
 // CloseVolume looks the volume's ID up if the request has none.
 func (c *Client) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*api.CloseVolumeResponse, error) {
 	req = proto.CloneOf(req)

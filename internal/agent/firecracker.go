@@ -13,18 +13,29 @@ import (
 )
 
 func (a *agent) firecrackers() firecracker.Capturer {
-	return firecracker.Capturer{Dir: filepath.Join(a.State, "firecracker"), FS: a.fs, Files: a.filesOf, Lock: a.locks.lock}
+	return firecracker.Capturer{
+		Dir: filepath.Join(a.State, "firecracker"), FS: a.fs, Files: a.filesOf, Lock: a.locks.lock,
+		Trackers: a.trackers, Allowance: a.captures, NeedsFullCapture: a.needsFullCapture,
+	}
+}
+
+// checkReachable returns an error if the agent could not find a Firecracker, or the volume's files in it.
+func (a *agent) checkReachable(where *api.Firecracker) error {
+	if !filepath.IsAbs(where.GetSocket()) {
+		return api.Errorf(api.InvalidArgument, "give the absolute path of Firecracker's socket")
+	}
+	if a.device == 0 {
+		return fmt.Errorf("%s is not mounted", a.Mount)
+	}
+	return nil
 }
 
 func (a *agent) captureFirecracker(ctx context.Context, v *volume.Volume, where *api.Firecracker, last bool) (captured, error) {
 	if err := refuseOtherState(ctx, v); err != nil {
 		return captured{}, err
 	}
-	if !filepath.IsAbs(where.GetSocket()) {
-		return captured{}, api.Errorf(api.InvalidArgument, "give the absolute path of Firecracker's socket")
-	}
-	if a.device == 0 {
-		return captured{}, fmt.Errorf("%s is not mounted", a.Mount)
+	if err := a.checkReachable(where); err != nil {
+		return captured{}, err
 	}
 	capture, err := a.firecrackers().Capture(ctx, v, where.Socket, cmp.Or(where.Directory, a.path(v)), last)
 	if err != nil {
@@ -38,7 +49,7 @@ func (a *agent) captureFirecracker(ctx context.Context, v *volume.Volume, where 
 		capture.Checkpoint.Discard()
 		return captured{}, err
 	}
-	return captured{checkpoint: capture.Checkpoint, stats: vmm.Stats{PID: capture.PID, Pause: capture.Pause}}, nil
+	return captured{checkpoint: capture.Checkpoint, stats: vmm.Stats{PID: capture.PID, Pause: capture.Pause, DirtyBytes: capture.CopiedBytes}}, nil
 }
 
 // resumeFirecrackers lets the VMs go on that the last server had paused when it died.

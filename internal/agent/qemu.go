@@ -75,16 +75,21 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 		if a.locks.isHeld(captureKey(v)) && v.IsAsOpened() {
 			return nil, api.Errorf(api.Unavailable, "a checkpoint of volume %s is being captured, and may change its saved VM; try again", req.Name)
 		}
-		if !v.IsAsOpened() {
-			return nil, api.Errorf(api.DoesNotFit,
-				"volume %s has changed since it was opened, so its memory no longer matches its disks; open its last snapshot again", req.Name)
-		}
-		err = checkFit(ctx, v, vmm.QEMU+"/"+req.Version, req.Force)
+		err = checkResumable(ctx, v, vmm.QEMU+"/"+req.Version, req.Force)
 		if err != nil {
 			return nil, err
 		}
 	}
 	return resp, os.MkdirAll(a.qemuDir(v), 0o700)
+}
+
+// checkResumable is checkFit, and also refuses a volume whose saved VM is older than its disks.
+func checkResumable(ctx context.Context, v *volume.Volume, name string, force bool) error {
+	if !v.IsAsOpened() {
+		return api.Errorf(api.DoesNotFit,
+			"volume %s has changed since it was opened, so its memory no longer matches its disks; open its last snapshot again", v.Name())
+	}
+	return checkFit(ctx, v, name, force)
 }
 
 // checkFit returns an error if a volume's saved VM cannot be resumed on this host, or by the VMM if

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +16,8 @@ import (
 )
 
 const maxReplyBytes = 1 << 20
+
+var errRefused = errors.New("refused by Firecracker")
 
 // A process is a Firecracker, reached through its API socket.
 type process struct{ socket string }
@@ -48,10 +51,10 @@ func (p process) pid(ctx context.Context) (int, error) {
 }
 
 // call sends body and decodes the reply into result. Either may be nil.
-func (p process) call(ctx context.Context, method, path string, body map[string]string, result any) error {
+func (p process) call(ctx context.Context, method, path string, body, result any) error {
 	var encoded []byte
 	if body != nil {
-		encoded, _ = json.Marshal(body) // it has only strings
+		encoded, _ = json.Marshal(body) // it has only plain values
 	}
 	req, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, bytes.NewReader(encoded))
 	if err != nil {
@@ -70,7 +73,7 @@ func (p process) call(ctx context.Context, method, path string, body map[string]
 		return fmt.Errorf("calling Firecracker: %w", err)
 	}
 	if resp.StatusCode/100 != 2 {
-		return fmt.Errorf("%s %s was refused by Firecracker: %q", method, path, reply)
+		return fmt.Errorf("%s %s was %w: %q", method, path, errRefused, reply)
 	}
 	if result == nil {
 		return nil

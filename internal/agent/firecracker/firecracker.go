@@ -14,7 +14,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/agent/vmm"
@@ -38,7 +37,15 @@ type Capturer struct {
 	Files func(*volume.Volume) vmm.Files
 	// Lock keeps two captures of one process apart, even if they are for different volumes.
 	Lock func(ctx context.Context, key string) (unlock func(), err error)
+
+	// Trackers, if set, lets a capture copy only what has changed. The fields after it are needed only then.
+	Trackers  *vmm.Trackers
+	Allowance *vmm.Allowance
+	// NeedsFullCapture is given the outcome of a tracked capture, and says whether to take an untracked one.
+	NeedsFullCapture func(context.Context, *volume.Volume, error) bool
 }
+
+func lockKey(pid int) string { return fmt.Sprint("firecracker/", pid) }
 
 // A Capture is a VM at one instant. Its Checkpoint must be published or discarded.
 type Capture struct {
@@ -46,6 +53,8 @@ type Capture struct {
 	Pause      time.Duration
 	PID        int
 	Version    string // Firecracker's
+	// CopiedBytes is how much of the VM's memory a tracked capture has copied.
+	CopiedBytes int64
 }
 
 // pausedNote returns the path of a file that exists while the agent has a VM paused. The file has
@@ -70,7 +79,7 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 	if err != nil {
 		return Capture{}, fmt.Errorf("calling Firecracker: %w", err)
 	}
-	unlock, err := c.Lock(ctx, fmt.Sprint("firecracker/", pid))
+	unlock, err := c.Lock(ctx, lockKey(pid))
 	if err != nil {
 		return Capture{}, err
 	}
@@ -79,8 +88,9 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 	if err != nil {
 		return Capture{}, err
 	}
-	if open := c.FS.VolumesOpenIn(pid); len(open) > 0 && !open[v] {
-		return Capture{}, fmt.Errorf("the Firecracker at %s has its drives in another volume than %s", socket, v.Name())
+	err = c.checkOpenVolumes(v, pid, socket)
+	if err != nil {
+		return Capture{}, err
 	}
 	drives, err := p.drives(ctx)
 	if err != nil {
@@ -91,45 +101,76 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 		return Capture{}, err
 	}
 	capture := Capture{PID: pid, Version: info.Version}
+	if c.Trackers != nil {
+		tracked := trackedCapture{Capturer: c, volume: v, process: p, directory: directory, last: last, result: &capture}
+		err = tracked.run(ctx, info)
+		if !c.NeedsFullCapture(ctx, v, err) {
+			return capture, err
+		}
+		// A pause that it has failed to end must not pass for the owner's.
+		err = c.ResumeInterrupted(v)
+		if err != nil {
+			return Capture{}, err
+		}
+	}
 	todo, err := c.prepare(ctx, v, p, pid)
 	if err != nil {
 		return Capture{}, err
 	}
-	// That may have taken long, and a VM that its owner has paused meanwhile must stay paused.
-	info, err = p.inspect(ctx)
+	pause, err := c.whilePaused(ctx, v, p, last, func() (err error) {
+		capture.Checkpoint, err = c.snapshot(ctx, v, todo, directory)
+		return err
+	})
+	capture.Pause += pause
+	if err != nil && capture.Checkpoint != nil {
+		capture.Checkpoint.Discard()
+	}
+	return capture, err
+}
+
+func (c Capturer) checkOpenVolumes(v *volume.Volume, pid int, socket string) error {
+	if open := c.FS.VolumesOpenIn(pid); len(open) > 0 && !open[v] {
+		return fmt.Errorf("the Firecracker at %s has its drives in another volume than %s", socket, v.Name())
+	}
+	return nil
+}
+
+// whilePaused pauses a VM, calls work, and resumes the VM even if that fails. It returns how long it has paused the VM.
+func (c Capturer) whilePaused(ctx context.Context, v *volume.Volume, p process, last bool, work func() error) (time.Duration, error) {
+	// Preparing may have taken long, and a VM that its owner has paused meanwhile must stay paused.
+	info, err := p.inspect(ctx)
 	if err != nil {
-		return Capture{}, err
+		return 0, err
 	}
 	if info.State == "Paused" {
 		// A VM that was loaded and never resumed counts as paused, but its devices run until this call.
 		err = p.setState(context.WithoutCancel(ctx), "Paused")
 		if err != nil {
-			return Capture{}, err
+			return 0, err
 		}
-		capture.Checkpoint, err = c.snapshot(ctx, v, todo, directory)
-		return capture, err
+		return 0, work()
 	}
 	if last {
-		return Capture{}, vmm.ErrNotPaused
+		return 0, vmm.ErrNotPaused
 	}
 
-	err = errors.Join(os.MkdirAll(c.Dir, 0o700), os.WriteFile(c.pausedNote(v), []byte(socket), 0o600))
+	err = errors.Join(os.MkdirAll(c.Dir, 0o700), os.WriteFile(c.pausedNote(v), []byte(p.socket), 0o600))
 	if err != nil {
-		return Capture{}, err
+		return 0, err
 	}
 	start := time.Now()
 	// Do not cancel the request to pause. Once it is sent, we must have its answer before we resume
 	// the VM.
 	err = p.setState(context.WithoutCancel(ctx), "Paused")
 	if err == nil {
-		capture.Checkpoint, err = c.snapshot(ctx, v, todo, directory)
+		err = work()
 	}
-	err = errors.Join(err, c.ResumeInterrupted(v))
-	capture.Pause = time.Since(start)
-	if err != nil && capture.Checkpoint != nil {
-		capture.Checkpoint.Discard()
+	resumeErr := p.resume()
+	pause := time.Since(start)
+	if resumeErr == nil {
+		resumeErr = os.RemoveAll(c.pausedNote(v)) // closing the volume may have removed it
 	}
-	return capture, err
+	return pause, errors.Join(err, resumeErr)
 }
 
 // snapshot captures a VM that is paused.
@@ -227,19 +268,27 @@ func (c Capturer) ResumeInterrupted(v *volume.Volume) error {
 	}
 	// An empty note is from an agent that died before it paused the VM.
 	if len(socket) > 0 {
-		ctx, cancel := context.WithTimeout(context.Background(), resumeTimeout)
-		defer cancel()
-		err = process{string(socket)}.setState(ctx, "Resumed")
-		vmIsGone := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED)
-		if err != nil && !vmIsGone {
-			return fmt.Errorf("the VM may still be paused: %w", err)
+		if err := (process{string(socket)}).resume(); err != nil {
+			return err
 		}
 	}
 	return os.Remove(c.pausedNote(v))
+}
+
+// resume lets the VM go on, if it still exists.
+func (p process) resume() error {
+	ctx, cancel := context.WithTimeout(context.Background(), resumeTimeout)
+	defer cancel()
+	err := p.setState(ctx, "Resumed")
+	if err != nil && !isNotListening(err) {
+		return fmt.Errorf("the VM may still be paused: %w", err)
+	}
+	return nil
 }
 
 // Forget removes the notes about a volume that has been closed.
 func (c Capturer) Forget(v *volume.Volume) {
 	// No later volume has its ID, so a note that stays does no harm.
 	_ = os.Remove(c.pausedNote(v))
+	_ = os.Remove(c.attachmentNote(v))
 }

@@ -71,8 +71,11 @@ func (fs *FS) child(parent uint64, name string) any {
 		return nil
 	}
 	d, isDirectory := fs.node(parent).(*directory)
-	if !isDirectory || IsHidden(name) {
+	if !isDirectory {
 		return nil
+	}
+	if IsHidden(name) {
+		return fs.portIn(d, name)
 	}
 	if d.image != nil {
 		switch memory := d.image.content.Name(); name {
@@ -130,6 +133,9 @@ func (fs *FS) describe(node any, attr *fuse.Attr) time.Duration {
 		attr.Size = uint64(node.content.Size())
 		attr.Mtime = uint64(node.modified.Load())
 		valid = 0 // a checkpoint can replace a file behind the kernel's back
+	case *port:
+		attr.Ino = node.id
+		attr.Mode = fuse.S_IFREG | 0o222
 	case *image:
 		attr.Ino = node.id
 		attr.Mode = fuse.S_IFREG | 0o666 // so that any user's write gets EROFS, and a warning in the log

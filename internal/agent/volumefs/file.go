@@ -58,6 +58,8 @@ func (fs *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.S
 		return fs.opened(node, &in.InHeader, in.Flags, out)
 	case *image:
 		return fs.openImage(node, in, out)
+	case *port:
+		return node.open(in, out)
 	}
 	return stale
 }
@@ -114,6 +116,9 @@ func (fs *FS) writable(header *fuse.InHeader, change string) (*file, fuse.Status
 }
 
 func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	if p, isPort := fs.node(in.NodeId).(*port); isPort {
+		return p.write(in, data)
+	}
 	f, status := fs.writable(&in.InHeader, "write")
 	// The file may be of a broken volume, and come back. If this descriptor can read too, its note
 	// leads to AcceptLoss, which needs the cached pages.
@@ -222,7 +227,8 @@ func (fs *FS) undoInPageCache(node uint64, offset, length int64) {
 // SetAttr changes only sizes. It ignores owners, modes and times without an error,
 // because scripts that set up a jail change them as a matter of course.
 func (fs *FS) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if size, resizes := in.GetSize(); resizes {
+	_, isPort := fs.node(in.NodeId).(*port)
+	if size, resizes := in.GetSize(); resizes && !isPort {
 		f, status := fs.writable(&in.InHeader, "truncate")
 		if status.Ok() {
 			status = fs.truncate(f, int64(size))
@@ -315,7 +321,7 @@ func (fs *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 			node.directory.recordDiffSync()
 		}
 		return fs.fileStatus(node, node.content.Sync())
-	case *image:
+	case *image, *port:
 		return fuse.OK
 	}
 	return stale

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
@@ -24,6 +25,15 @@ func firecrackerKey(v *volume.Volume) string { return fmt.Sprint(v.ID(), ".firec
 // HasHadFirecracker reports whether a Firecracker has ever opened a writable file of a volume.
 func (fs *FS) HasHadFirecracker(v *volume.Volume) bool {
 	return fs.o.Notes.get(firecrackerKey(v)) != ""
+}
+
+// ReserveForFirecracker records that a Firecracker runs on a volume, even if it opens none of its files. It refuses a second one.
+func (fs *FS) ReserveForFirecracker(v *volume.Volume, pid int) error {
+	process := identifyProcess(pid)
+	if fs.isFirecrackerRunning(v) && fs.o.Notes.get(firecrackerKey(v)) != process {
+		return api.Errorf(api.AlreadyExists, "a Firecracker is running on volume %s; for another VM, open another volume", v.Name())
+	}
+	return fs.o.Notes.replace(firecrackerKey(v), process)
 }
 
 // isFirecrackerRunning reports whether the last Firecracker that opened a file of a volume still runs.

@@ -20,6 +20,7 @@ export interface AgentOptions {
 export type CreateVolumeOptions = TokenOptions & Init<Omit<messages.CreateVolumeRequest, "name" | "token">>;
 export type OpenVolumeOptions = TokenOptions & Init<Omit<messages.OpenVolumeRequest, "name" | "token">>;
 export type CheckpointOptions = TokenOptions & Init<Omit<messages.CheckpointVolumeRequest, "name" | "id" | "token">>;
+export type AttachFirecrackerOptions = CallOptions & Init<Omit<messages.AttachFirecrackerRequest, "name" | "id">>;
 export type CloseOptions = CallOptions & { discard?: boolean };
 
 // A restart takes much less, so after this time the agent is not running.
@@ -90,6 +91,14 @@ export class Volume {
   /** Returns the path of one of its files, or without a name that of its directory. */
   path(file = ""): string {
     return join(this.info.path, file);
+  }
+
+  /**
+   * Attaches a Firecracker that has no VM, and loads the volume's VM if it has one.
+   * Not switched on yet: only an agent of tidemark-lab accepts it.
+   */
+  attachFirecracker({ timeoutMs, signal, ...request }: AttachFirecrackerOptions): Promise<messages.AttachFirecrackerResponse> {
+    return this.#service.attachFirecracker({ ...request, name: this.name, id: this.info.id }, { timeoutMs, signal });
   }
 
   /** Publishes the files as they are at one instant, and resolves once that is durable. Under a grant, the namespace is the grant's. */

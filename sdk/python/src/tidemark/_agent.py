@@ -171,6 +171,30 @@ class Volume:
         )
         return present(self._service.checkpoint_volume(request).snapshot)
 
+    def attach_firecracker(
+        self,
+        firecracker: messages.Firecracker,
+        *,
+        paused: bool = False,
+        load_options: str = "",
+        # internal/cli/volume_qemu.go says what `force` gains, why it is off and when to set it.
+        force: bool = False,
+    ) -> messages.AttachFirecrackerResponse:
+        """Attaches a Firecracker that has no VM, and loads the volume's VM if it has one.
+
+        Not switched on yet: only an agent of tidemark-lab accepts it. `load_options` is a JSON object
+        with more fields for Firecracker's request to load.
+        """
+        request = messages.AttachFirecrackerRequest(
+            name=self.name,
+            id=self.info.id,
+            firecracker=firecracker,
+            paused=paused,
+            load_options=load_options,
+            force=force,
+        )
+        return self._service.attach_firecracker(request)
+
     def fork(self, name: str, snapshot_id: str, *, token: str | None = None) -> Volume:
         """Opens this volume's latest checkpoint as a new volume on this host, under this volume's grant.
 

@@ -44,6 +44,9 @@ class AgentService:
     def prepare_qemu(self, request: messages.PrepareQemuRequest, *, timeout: float | None = None) -> messages.PrepareQemuResponse:
         return self._transport.call("/tidemark.v1.AgentService/PrepareQemu", request, messages.PrepareQemuResponse, timeout)
 
+    def attach_firecracker(self, request: messages.AttachFirecrackerRequest, *, timeout: float | None = None) -> messages.AttachFirecrackerResponse:
+        return self._transport.call("/tidemark.v1.AgentService/AttachFirecracker", request, messages.AttachFirecrackerResponse, timeout)
+
     def checkpoint_volume(self, request: messages.CheckpointVolumeRequest, *, timeout: float | None = None) -> messages.CheckpointVolumeResponse:
         return self._transport.call("/tidemark.v1.AgentService/CheckpointVolume", request, messages.CheckpointVolumeResponse, timeout)
 

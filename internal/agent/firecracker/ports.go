@@ -1,0 +1,117 @@
+package firecracker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc64"
+	"net/http"
+	"path"
+
+	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/agent/volumefs"
+)
+
+// Firecracker has no request for its state alone, and none for the addresses of its VM's memory. So the functions in
+// this file ask for a snapshot whose two files are ports, and make it fail as soon as they have what they need.
+
+// savesStateFirst has the releases that write all of the state before they open the memory's file, and that take no
+// harm if they cannot open it. Firecracker's API promises neither. Add a release once it has passed
+// `make firecracker ARGS=-track-writes`.
+var savesStateFirst = map[string]bool{"1.15.1": true, "1.16.2": true, "1.18.0": true}
+
+// maxStateBytes bounds what a Firecracker can make us allocate, since its guest may have taken it over.
+const maxStateBytes = 16 << 20
+
+// takeState returns a paused VM's state. It calls atThatMoment where Firecracker would go on to read the memory.
+// Firecracker takes no other request meanwhile, so not even the VM's owner can resume it too early.
+func (c *trackedCapture) takeState(ctx context.Context, atThatMoment func() error) ([]byte, error) {
+	var state []byte
+	var hasMoment bool
+	var outcome error
+	collect := func(_ int, data []byte, offset int64) bool {
+		fits := offset == int64(len(state)) && len(state)+len(data) <= maxStateBytes
+		if hasMoment || !fits {
+			return false
+		}
+		state = append(state, data...)
+		return true
+	}
+	refuseMemory := func() bool {
+		if !hasMoment && isWholeState(state) {
+			hasMoment = true
+			outcome = atThatMoment()
+		}
+		return false
+	}
+	err := c.snapshotInto(ctx, "Diff", volumefs.Port{Writing: collect}, volumefs.Port{Opening: refuseMemory})
+	if !hasMoment {
+		return nil, vmm.Untracked(fmt.Errorf("no state with a right checksum came before the memory: %v", err))
+	}
+	if outcome != nil {
+		return nil, outcome
+	}
+	// The answer shows that Firecracker still had its memory when we had finished reading that.
+	if !errors.Is(err, errRefused) {
+		return nil, vmm.Untracked(fmt.Errorf("a snapshot that had to be refused has ended with: %v", err))
+	}
+	return state, nil
+}
+
+// stateChecksum is the CRC-64 of Jones.
+var stateChecksum = crc64.MakeTable(0x95ac9329ac4bc9b5)
+
+// isWholeState reports whether a state ends with the checksum of its other bytes. The checksum of the whole is then zero.
+func isWholeState(state []byte) bool {
+	const zero = ^uint64(0) // package crc64 inverts the sum before and after, and Firecracker does not
+	return len(state) > crc64.Size && crc64.Update(zero, stateChecksum, state) == zero
+}
+
+// learnRegions finds the memory of a VM that has booted. That is anonymous, and the kernel may have merged it with
+// a heap. But a full snapshot passes each region to one call of write, whose arguments we can see.
+func (c *trackedCapture) learnRegions(ctx context.Context) ([]vmm.Region, error) {
+	size := c.volume.Mapped().Size()
+	var config struct {
+		MiB int64 `json:"mem_size_mib"`
+	}
+	if err := c.process.call(ctx, http.MethodGet, "/machine-config", nil, &config); err != nil {
+		return nil, err
+	}
+	if config.MiB<<20 != size {
+		return nil, fmt.Errorf("the VM has booted with %d MiB of the memory file's %d; the rest may be for plugging in", config.MiB, size>>20)
+	}
+	var regions []vmm.Region
+	var known int64
+	var failure error
+	learn := func(thread int, data []byte, offset int64) bool {
+		if offset == known && failure == nil {
+			var region vmm.Region
+			region, failure = vmm.RegionBeingWritten(thread, data, offset)
+			regions = append(regions, region)
+			known += region.Size
+		}
+		return offset < known && known < size
+	}
+	ignore := func(int, []byte, int64) bool { return true }
+	err := c.pauseFor(ctx, func() error {
+		err := c.snapshotInto(ctx, "Full", volumefs.Port{Writing: ignore}, volumefs.Port{Writing: learn})
+		if known != size {
+			return fmt.Errorf("a full snapshot has shown %d of the VM's %d bytes: %v", known, size, errors.Join(failure, err))
+		}
+		return nil
+	})
+	return regions, err
+}
+
+// snapshotInto asks a paused VM for a snapshot of some kind, and returns Firecracker's answer.
+func (c *trackedCapture) snapshotInto(ctx context.Context, kind string, state, memory volumefs.Port) error {
+	request := map[string]string{"snapshot_type": kind}
+	for field, port := range map[string]volumefs.Port{"snapshot_path": state, "mem_file_path": memory} {
+		port.PID = c.result.PID
+		name, remove := c.FS.AddPort(c.volume, port)
+		defer remove()
+		request[field] = path.Join(c.directory, name)
+	}
+	// Like the request to pause, this one must have its answer before we resume the VM.
+	return c.process.call(context.WithoutCancel(ctx), http.MethodPut, "/snapshot/create", request, nil)
+}

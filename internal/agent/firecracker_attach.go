@@ -1,0 +1,42 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/firecracker"
+)
+
+func (a *agent) AttachFirecracker(ctx context.Context, req *api.AttachFirecrackerRequest) (*api.AttachFirecrackerResponse, error) {
+	if !a.TrackWrites {
+		return nil, api.Errorf(api.InvalidArgument, "this agent attaches no Firecracker; load the VM as docs/how-to/firecracker.md says")
+	}
+	var load map[string]any
+	if err := json.Unmarshal([]byte(cmp.Or(req.LoadOptions, "{}")), &load); err != nil {
+		return nil, api.Errorf(api.InvalidArgument, "the load options must be a JSON object: %v", err)
+	}
+	if err := a.awaitReady(ctx); err != nil {
+		return nil, err
+	}
+	v, err := a.findVolume(req.Name, req.Id)
+	if err != nil {
+		return nil, err
+	}
+	if v.Mapped() == nil {
+		return nil, api.Errorf(api.InvalidArgument, "volume %s has no memory file", req.Name)
+	}
+	if err := a.checkReachable(req.Firecracker); err != nil {
+		return nil, err
+	}
+	unlock, err := a.lockCapture(ctx, v)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	return a.firecrackers().Attach(ctx, v, firecracker.AttachOptions{
+		Socket: req.Firecracker.Socket, Directory: cmp.Or(req.Firecracker.Directory, a.path(v)), Paused: req.Paused, Load: load,
+		CheckFit: func(version string) error { return checkResumable(ctx, v, "firecracker/"+version, req.Force) },
+	})
+}
