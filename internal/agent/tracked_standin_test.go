@@ -57,7 +57,7 @@ type order struct {
 
 // These are what another release might do differently.
 const (
-	memoryFirst   = "it writes the memory before the state"
+	memoryFirst   = "it opens the memory's file before it writes the state"
 	wrongChecksum = "its state has a wrong checksum"
 	directDrive   = "it has a drive that reads directly and asynchronously"
 )
@@ -195,18 +195,15 @@ func (s *standIn) create(request map[string]string) error {
 	if s.quirk == wrongChecksum {
 		checksum++
 	}
-	writeState := func() error {
-		return writeParts(request["snapshot_path"], state, binary.LittleEndian.AppendUint64(nil, checksum))
-	}
-	writeMemory := func() error { return writeParts(request["mem_file_path"], s.regions...) }
-	first, second := writeState, writeMemory
 	if s.quirk == memoryFirst {
-		first, second = second, first
+		if err := writeParts(request["mem_file_path"]); err != nil {
+			return err
+		}
 	}
-	if err := first(); err != nil {
+	if err := writeParts(request["snapshot_path"], state, binary.LittleEndian.AppendUint64(nil, checksum)); err != nil {
 		return err
 	}
-	return second()
+	return writeParts(request["mem_file_path"], s.regions...)
 }
 
 func writeParts(path string, parts ...[]byte) error {

@@ -23,6 +23,7 @@ type scenario struct {
 }
 
 var scenarios = []scenario{
+	{"long", 4, (*bench).long},
 	{"resume", 4, (*bench).resume},
 	{"evict", 4, (*bench).evict},
 	{"disk", 4, (*bench).diskThroughput},
@@ -82,15 +83,19 @@ func main() {
 		}
 		defer func() { err = errors.Join(err, b.Close()) }()
 		defer b.results.print(os.Stdout)
-		err = b.makeSandbox(ctx)
 		for _, s := range chosen {
+			if needsSandbox := s.name != "long"; needsSandbox && b.snapshot == "" {
+				err = b.makeSandbox(ctx)
+			}
 			if err != nil {
-				break
+				return err
 			}
 			b.Cores = cores(*firstCore, s.cores)
-			err = s.run(b, ctx)
+			if err := s.run(b, ctx); err != nil {
+				return err
+			}
 		}
-		return err
+		return nil
 	})
 }
 

@@ -89,6 +89,11 @@ func (h host) runFirecracker(volume string) firecracker {
 
 func (f firecracker) start() {
 	f.t.Helper()
+	if f.tracksWrites() {
+		if isLoaded := f.attach(); isLoaded {
+			return
+		}
+	}
 	if hasState(f.dir) {
 		f.check(f.tryLoad(true))
 	} else {

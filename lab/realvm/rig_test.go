@@ -134,7 +134,12 @@ type host struct {
 	*agenttest.Agent
 }
 
-func (r rig) newHost() host { return host{r, agenttest.Start(r.t, r.cluster)} }
+func (r rig) newHost() host {
+	if *trackWrites {
+		return r.newTrackingHost()
+	}
+	return host{r, agenttest.Start(r.t, r.cluster)}
+}
 
 func (h host) create(volume string, files map[string]int64) {
 	h.t.Helper()

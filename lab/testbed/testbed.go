@@ -149,7 +149,11 @@ func (t *Testbed) Tidemark(ctx context.Context, args ...string) (string, error) 
 
 // PushImage publishes the guest's disk beside a memory of zeros. A VM boots from that snapshot.
 func (t *Testbed) PushImage(ctx context.Context) (string, error) {
-	const memorySize = 1 << 30
+	return t.PushImageOfSize(ctx, 1<<30)
+}
+
+// PushImageOfSize is PushImage with a memory of another size.
+func (t *Testbed) PushImageOfSize(ctx context.Context, memorySize int64) (string, error) {
 	memory, err := os.CreateTemp(t.Dir, "memory")
 	if err != nil {
 		return "", err
