@@ -181,10 +181,10 @@ func (c Capturer) attach(ctx context.Context, v *volume.Volume, pid int, info in
 
 // lendUserfaultfd returns the number of a new descriptor in a Firecracker.
 func lendUserfaultfd(ctx context.Context, pid int, version string) (int, error) {
-	if !savesStateFirst[version] {
+	if !trackableReleases[version] {
 		return 0, fmt.Errorf("tracking has not been tested with Firecracker %q", version)
 	}
-	ours, theirs, err := vmm.MakeUserfaultfd(ctx, remotecall.Process{PID: pid, WaitsIn: unix.SYS_FUTEX})
+	ours, theirs, err := vmm.MakeUserfaultfd(ctx, remotecall.Process{PID: pid, WaitsIn: unix.SYS_FUTEX}, vmm.OnlyProtect)
 	if err != nil {
 		return 0, err
 	}

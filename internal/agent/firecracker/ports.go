@@ -15,10 +15,10 @@ import (
 // Firecracker has no request for its state alone, and none for the addresses of its VM's memory. So the functions in
 // this file ask for a snapshot whose two files are ports, and make it fail as soon as they have what they need.
 
-// savesStateFirst has the releases that write all of the state before they open the memory's file, and that take no
-// harm if they cannot open it. Firecracker's API promises neither. Add a release once it has passed
-// `make firecracker ARGS=-track-writes`.
-var savesStateFirst = map[string]bool{"1.15.1": true, "1.16.2": true, "1.18.0": true}
+// trackableReleases write all of the state before they open the memory's file, take no harm if they cannot open it,
+// and never use MADV_DONTNEED where they map a file. Firecracker's API promises none of that. Add a release once it
+// has passed `make firecracker ARGS=-track-writes`.
+var trackableReleases = map[string]bool{"1.15.1": true, "1.16.2": true, "1.18.0": true}
 
 // maxStateBytes bounds what a Firecracker can make us allocate, since its guest may have taken it over.
 const maxStateBytes = 16 << 20

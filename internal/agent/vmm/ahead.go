@@ -72,20 +72,20 @@ func (r *Rest) copyRounds(to target, o AheadOptions) error {
 	if err := r.makeRoom(spareBytes, o); err != nil {
 		return err
 	}
-	var last int64
+	var lastExamined, lastCopied int64
 	for round := range maxRounds {
-		copied, err := r.tracker.copyRound(to, o.Settle)
+		examined, copied, err := r.tracker.copyRound(to, o.Settle)
 		r.CopiedBytes += copied
-		if err != nil || copied <= fewBytes {
+		if err != nil || examined <= fewBytes {
 			return err
 		}
-		isGaining := round == 0 || copied < last*3/4
-		last = copied
+		isGaining := round == 0 || examined < lastExamined*3/4
+		lastExamined, lastCopied = examined, copied
 		if !isGaining {
 			break
 		}
 	}
-	return r.makeRoom(last+spareBytes, o)
+	return r.makeRoom(lastCopied+spareBytes, o)
 }
 
 func (r *Rest) makeRoom(bytes int64, o AheadOptions) (err error) {
@@ -96,14 +96,21 @@ func (r *Rest) makeRoom(bytes int64, o AheadOptions) (err error) {
 
 // Take copies what the volume lacks of a paused VM, and waits for neither the store nor the catalog.
 // It protects nothing, which would lengthen the pause, so the next capture copies these few pages again.
-func (r *Rest) Take() (err error) {
-	r.changes, err = r.tracker.findChanges()
+func (r *Rest) Take() error { return Untracked(r.take()) }
+
+func (r *Rest) take() error {
+	s, err := r.tracker.survey()
 	if err != nil {
-		return Untracked(err)
+		return err
 	}
-	if !r.changes.isExact {
-		return Untracked(errors.New("the VMM keeps remapping the memory of a paused VM"))
+	if !s.isExact {
+		return errors.New("the VMM keeps remapping the memory of a paused VM")
 	}
+	r.changes, err = r.tracker.findChanges(s)
+	if err != nil {
+		return err
+	}
+	r.tracker.discards.forget(s.discarded)
 	var byAddress []layer.Extent
 	for _, slab := range r.tracker.slabs {
 		for _, extent := range r.changes.private.extentsIn(slab) {
@@ -111,7 +118,7 @@ func (r *Rest) Take() (err error) {
 			r.CopiedBytes += extent.Length
 		}
 	}
-	return Untracked(r.pages.fill(&mapping{pid: r.tracker.pid}, byAddress))
+	return r.pages.fill(&mapping{pid: r.tracker.pid}, byAddress)
 }
 
 // AddTo gives a checkpoint what Take has found.

@@ -54,7 +54,7 @@ func (c *trackedCapture) startTracker(ctx context.Context) (*Tracker, error) {
 		return nil, err
 	}
 	qemu := remotecall.Process{PID: pid, WaitsIn: unix.SYS_PPOLL}
-	userfaultfd, theirs, err := MakeUserfaultfd(ctx, qemu)
+	userfaultfd, theirs, err := MakeUserfaultfd(ctx, qemu, ReportDiscards)
 	if err != nil {
 		return nil, err
 	}

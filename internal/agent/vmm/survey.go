@@ -6,160 +6,184 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"github.com/prometheus/procfs"
+	"github.com/tidemark/tidemark/layer"
 )
+
+// A survey is what the page tables alone say about a VM. If the VM runs, it is of no one moment.
+type survey struct {
+	occupied pageSet // the pages that are in memory or in swap space; all others have the bytes of their area
+	suspects pageSet // the occupied pages that the volume may lack
+	// discarded are the discards of which it has taken account.
+	discarded pageSet
+	// isExact is false if the VMM has replaced some of its areas meanwhile, so that zeros may pass for the file's bytes.
+	isExact bool
+}
+
+// scanWorkers is how many cores read the page tables.
+var scanWorkers = min(runtime.NumCPU(), 8)
+
+func (t *Tracker) survey() (survey, error) {
+	s, err := t.surveyOnce()
+	if err != nil || s.isExact {
+		return s, err
+	}
+	if err := t.registerAreas(); err != nil {
+		return survey{}, err
+	}
+	return t.surveyOnce()
+}
+
+func (t *Tracker) surveyOnce() (s survey, err error) {
+	s.occupied, s.suspects = newPageSet(t.files.MemorySize), newPageSet(t.files.MemorySize)
+	s.discarded, err = t.discards.sinceLastPause()
+	if err != nil {
+		return survey{}, err
+	}
+	var hasNewAreas atomic.Bool
+	err = t.eachSlab(scanWorkers, func(slab Region) error {
+		e, err := t.readEntries(slab)
+		if err != nil {
+			return err
+		}
+		if e.hasNewAreas {
+			hasNewAreas.Store(true)
+		}
+		unchanged := t.saved.within(slab).without(s.discarded.within(slab))
+		// A page of the file leaves a marker when it is evicted, and that has the same bytes.
+		asMapped := unchanged.without(t.differing.within(slab))
+		if err := t.examineSwapped(slab, e.swapped.without(asMapped), e); err != nil {
+			return err
+		}
+		copy(s.occupied.within(slab), e.occupied)
+		copy(s.suspects.within(slab), e.occupied.without(unchanged.without(e.written)))
+		return nil
+	})
+	s.isExact = !hasNewAreas.Load()
+	return s, err
+}
+
+// entries sums up the page tables of one slab. Its sets count from the slab's start.
+type entries struct {
+	occupied    pageSet
+	written     pageSet // occupied, and not protected
+	swapped     pageSet // protected, and not in memory
+	hasNewAreas bool    // some area is not registered
+}
+
+// readEntries asks about every page, and not only about the written ones, because kernels differ in whether
+// an absent page counts as written. It must not ask for pageIsFile, for the reason given at discards.
+func (t *Tracker) readEntries(slab Region) (entries, error) {
+	e := entries{occupied: newPageSet(slab.Size), written: newPageSet(slab.Size), swapped: newPageSet(slab.Size)}
+	const wanted = pageIsRegistered | pageIsWritten | pageIsPresent | pageIsSwapped
+	err := t.walk(slab.Address, slab.Size, wanted, func(offset, length int64, categories uint64) {
+		e.hasNewAreas = e.hasNewAreas || categories&pageIsRegistered == 0
+		if !touched.passes(categories) {
+			return
+		}
+		e.occupied.add(offset, length)
+		if categories&pageIsWritten != 0 {
+			e.written.add(offset, length)
+		} else if categories&pageIsSwapped != 0 {
+			e.swapped.add(offset, length)
+		}
+	})
+	return e, err
+}
+
+// walk visits every page of a range, in runs whose offsets count from the range's start.
+func (t *Tracker) walk(address, size int64, wanted uint64, visit func(offset, length int64, categories uint64)) error {
+	var covered int64
+	m := mapping{pid: t.pid, start: address, size: size, pagemap: t.pagemap}
+	err := m.walk(pageFilter{}, wanted, func(offset, length int64, categories uint64) {
+		covered += length
+		visit(offset, length, categories)
+	})
+	if err == nil && covered != size {
+		return fmt.Errorf("process %d no longer maps all of its VM's memory", t.pid)
+	}
+	return err
+}
 
 // changes are the pages in which a volume may differ from its VM, by what the VM has there.
 type changes struct {
 	private pageSet // a page of its own
 	zeros   pageSet // no page of its own, in an anonymous area
 	mapped  pageSet // no page of its own, in an area that maps the memory file
-	// isExact is false if the VMM has replaced some of its areas meanwhile, so that zeros may have passed for the file's.
-	isExact bool
 }
 
-// findChanges compares the VM's page tables with the record. If the VM runs, the answer is of no one moment.
-func (t *Tracker) findChanges() (changes, error) {
-	found, err := t.compare()
-	if err != nil || found.isExact {
-		return found, err
-	}
-	if err := t.registerAreas(); err != nil {
-		return changes{}, err
-	}
-	return t.compare()
-}
-
-func (t *Tracker) compare() (changes, error) {
+// findChanges takes a closer look at the suspects of a survey.
+func (t *Tracker) findChanges(s survey) (changes, error) {
 	size := t.files.MemorySize
 	found := changes{private: newPageSet(size), zeros: newPageSet(size), mapped: newPageSet(size)}
-	var hasNewAreas atomic.Bool
-	err := t.eachSlab(min(runtime.NumCPU(), 8), func(slab Region) error {
-		s, err := t.survey(slab)
-		if s.hasNewAreas {
-			hasNewAreas.Store(true)
-		}
+	return found, t.eachSlab(scanWorkers, func(slab Region) error {
+		private, err := t.findPrivate(slab, s.suspects.within(slab))
 		first := int(slab.Offset / pageSize / 8)
-		for i, private := range s.private {
+		for i := range private {
 			at := first + i
-			unchanged := t.copied[at] &^ s.written[i]
-			found.private[at] = private &^ unchanged
-			found.zeros[at] = t.anonymous[at] &^ private &^ t.zeroed[at]
-			found.mapped[at] = t.differing[at] &^ private &^ t.anonymous[at]
+			found.private[at] = s.suspects[at] & private[i]
+			asItsArea := ^s.occupied[at] | s.suspects[at]&^private[i]
+			found.zeros[at] = t.anonymous[at] & asItsArea &^ t.zeroed[at]
+			found.mapped[at] = t.differing[at] & asItsArea &^ t.anonymous[at]
 		}
 		return err
 	})
-	found.isExact = !hasNewAreas.Load()
-	return found, err
 }
 
-// registerAreas registers all of the VM's memory, and notes which of it is anonymous. Firecracker's balloon puts
-// new, anonymous areas in the place of others. Those are not registered, so the note is right for as long as a
-// survey finds every area registered.
-func (t *Tracker) registerAreas() error {
-	for _, region := range t.regions {
-		if err := t.userfaultfd.register(region); err != nil {
-			return err
-		}
-	}
-	process, err := procfs.NewProc(t.pid)
-	if err != nil {
-		return err
-	}
-	areas, err := process.ProcMaps()
-	if err != nil {
-		return err
-	}
-	t.anonymous = newPageSet(t.files.MemorySize)
-	for _, region := range t.regions {
-		for _, area := range areas {
-			if err := t.noteArea(region, area); err != nil {
-				return err
+// findPrivate returns the pages that are the VM's own, among some of a slab and their neighbours.
+func (t *Tracker) findPrivate(slab Region, pages pageSet) (pageSet, error) {
+	private, zeroPages := newPageSet(slab.Size), newPageSet(slab.Size)
+	const wanted = pageIsFile | pageIsPresent | pageIsSwapped | pageIsZero
+	for _, span := range joinNeighbours(pages.extents()) {
+		err := t.walk(slab.Address+span.Offset, span.Length, wanted, func(offset, length int64, categories uint64) {
+			if written.passes(categories) {
+				private.add(span.Offset+offset, length)
 			}
+			if categories&pageIsZero != 0 {
+				zeroPages.add(span.Offset+offset, length)
+			}
+		})
+		if err != nil {
+			return nil, err
 		}
-	}
-	return nil
-}
-
-func (t *Tracker) noteArea(region Region, area *procfs.ProcMap) error {
-	start := max(int64(area.StartAddr), region.Address)
-	end := min(int64(area.EndAddr), region.Address+region.Size)
-	isMemoryFile := area.Dev == t.files.Device && area.Inode == t.files.Memory
-	switch {
-	case start >= end:
-	case area.Perms.Shared:
-		return fmt.Errorf("process %d shares its VM's memory at %#x", t.pid, start)
-	case area.Inode == 0:
-		t.anonymous.add(region.offsetOf(start), end-start)
-	case !isMemoryFile || area.Offset != region.offsetOf(int64(area.StartAddr)):
-		return fmt.Errorf("process %d maps something else than its VM's memory at %#x", t.pid, start)
-	}
-	return nil
-}
-
-// A survey is what the page tables say about one slab. Its sets count from the slab's start.
-type survey struct {
-	private     pageSet // the pages that are the VM's own
-	written     pageSet // those that are not protected
-	hasNewAreas bool    // some area is not registered
-}
-
-// survey asks about every page, and not only about those that are written. A page that a balloon has
-// taken has other bytes than before, but it stays protected.
-func (t *Tracker) survey(slab Region) (survey, error) {
-	s := survey{private: newPageSet(slab.Size), written: newPageSet(slab.Size)}
-	zeroPages := newPageSet(slab.Size)
-	swapped := newPageSet(slab.Size)
-	var covered int64
-	const all = pageIsRegistered | pageIsWritten | pageIsFile | pageIsPresent | pageIsSwapped | pageIsZero
-	m := mapping{pid: t.pid, start: slab.Address, size: slab.Size, pagemap: t.pagemap}
-	err := m.walk(pageFilter{}, all, func(offset, length int64, categories uint64) {
-		covered += length
-		s.hasNewAreas = s.hasNewAreas || categories&pageIsRegistered == 0
-		if !written.passes(categories) {
-			return
-		}
-		s.private.add(offset, length)
-		if categories&pageIsZero != 0 {
-			zeroPages.add(offset, length)
-		}
-		if categories&pageIsWritten != 0 {
-			s.written.add(offset, length)
-		} else if categories&pageIsSwapped != 0 {
-			swapped.add(offset, length)
-		}
-	})
-	if err != nil {
-		return s, err
-	}
-	if covered != slab.Size {
-		return s, fmt.Errorf("process %d no longer maps all of its VM's memory", t.pid)
 	}
 	// A read of anonymous memory maps the kernel's page of zeros.
-	s.private = s.private.without(zeroPages.intersection(t.anonymous.within(slab)))
-	return s, t.examineSwapped(slab, swapped, s)
+	return private.without(zeroPages.intersection(t.anonymous.within(slab))), nil
 }
 
-// examineSwapped corrects a survey for the protected pages that count as swapped. When a protected page is
-// discarded, the kernel leaves a marker in its place, which PAGEMAP_SCAN does not tell from a page in swap space.
-func (t *Tracker) examineSwapped(slab Region, swapped pageSet, s survey) error {
+// joinNeighbours closes the gaps between extents that take less time to scan than another system call does.
+func joinNeighbours(extents []layer.Extent) (joined []layer.Extent) {
+	const largestGap = 16 * pageSize
+	for _, e := range extents {
+		last := len(joined) - 1
+		if last >= 0 && e.Offset <= joined[last].Offset+joined[last].Length+largestGap {
+			joined[last].Length = e.Offset + e.Length - joined[last].Offset
+		} else {
+			joined = append(joined, e)
+		}
+	}
+	return joined
+}
+
+// examineSwapped corrects the entries of some protected pages that count as swapped. When a protected page is discarded
+// or evicted, the kernel leaves a marker in its place, which PAGEMAP_SCAN does not tell from a page in swap space.
+func (t *Tracker) examineSwapped(slab Region, swapped pageSet, e entries) error {
 	const entrySize, entriesAtOnce = 8, 512
-	var entries [entriesAtOnce * entrySize]byte
+	var window [entriesAtOnce * entrySize]byte
 	var first, end int64 // of the pages whose entries have been read
 	for page := range swapped.all() {
 		if page >= end {
 			first = page
 			end = min(page+entriesAtOnce, slab.Size/pageSize)
-			_, err := t.pagemap.ReadAt(entries[:(end-first)*entrySize], (slab.Address/pageSize+first)*entrySize)
+			_, err := t.pagemap.ReadAt(window[:(end-first)*entrySize], (slab.Address/pageSize+first)*entrySize)
 			if err != nil {
 				return fmt.Errorf("reading the page tables of process %d: %w", t.pid, err)
 			}
 		}
-		entry := pagemapEntry(binary.NativeEndian.Uint64(entries[(page-first)*entrySize:]))
+		entry := pagemapEntry(binary.NativeEndian.Uint64(window[(page-first)*entrySize:]))
 		if entry.isMarker() || !written.passes(categoriesOf(uint64(entry))) {
-			s.private.remove(page)
+			e.occupied.remove(page)
 		} else if !entry.isInSwapSpace() {
-			s.written.add(page*pageSize, pageSize) // whatever it is, copying it is right
+			e.written.add(page*pageSize, pageSize) // whatever it is, copying it is right
 		}
 	}
 	return nil

@@ -35,10 +35,11 @@ func (r Region) addressOf(offset int64) int64 { return r.Address + offset - r.Of
 const slabBytes = 64 << 20
 
 // A Tracker records what a volume has of each page of one VM, so that a capture copies only what has changed since
-// the last one. journal/tracking-writes.md says why it works this way. It keeps two rules:
+// the last one. journal/tracking-writes.md says why it works this way.
 //
-//   - A page is protected before it is copied. So the volume has every copied page that is still protected.
-//   - Only pages that are the VM's own are protected. The first write to any other shows, because it gives the VM a page.
+// Its rule is that a page is protected first, and examined and copied afterwards. So the volume has every saved
+// page that is still protected, unless that has been discarded. Absent pages need no protection, because
+// the VM cannot write to one without making it present.
 //
 // The record is only in memory. After any error the Tracker must be closed, and the next one copies all that the
 // VM has written. A Tracker is not safe for concurrent use.
@@ -46,12 +47,13 @@ type Tracker struct {
 	pid         int
 	files       Files
 	userfaultfd Userfaultfd
+	discards    *discards
 	pagemap     *os.File
 	regions     []Region
 	slabs       []Region // in the order of their addresses
 	anonymous   pageSet  // the pages whose areas map no file
 
-	copied    pageSet // the volume has the bytes that these had when they were last protected
+	saved     pageSet // the volume has the bytes that these had when they were last protected
 	zeroed    pageSet // the volume has zeros in these
 	differing pageSet // as in capturedFile, or nil until that has been read
 }
@@ -61,7 +63,7 @@ type Tracker struct {
 func NewTracker(pid int, userfaultfd Userfaultfd, regions []Region, files Files) (*Tracker, error) {
 	t := &Tracker{
 		pid: pid, files: files, userfaultfd: userfaultfd, regions: regions,
-		copied: newPageSet(files.MemorySize), zeroed: newPageSet(files.MemorySize),
+		saved: newPageSet(files.MemorySize), zeroed: newPageSet(files.MemorySize),
 	}
 	if err := t.setUp(); err != nil {
 		t.Close()
@@ -90,12 +92,19 @@ func (t *Tracker) setUp() (err error) {
 	if err != nil {
 		return err
 	}
+	t.discards, err = collectDiscards(t.userfaultfd, t.regions, end)
+	if err != nil {
+		return err
+	}
 	return t.registerAreas()
 }
 
 // Close forgets the record.
 func (t *Tracker) Close() {
 	t.userfaultfd.Close()
+	if t.discards != nil {
+		t.discards.close()
+	}
 	_ = t.pagemap.Close() // it may be nil
 }
 
@@ -118,40 +127,43 @@ type target struct {
 	image io.ReaderAt
 }
 
-// copyRound brings a target up to date while the VM runs, and returns how many bytes it has copied.
+// copyRound brings a target up to date while the VM runs, and returns how many bytes it has examined and copied.
 // Settle must return once all direct I/O that the VMM has begun so far has ended.
-func (t *Tracker) copyRound(to target, settle func() error) (int64, error) {
-	found, err := t.findChanges()
+func (t *Tracker) copyRound(to target, settle func() error) (examined, copied int64, err error) {
+	s, err := t.survey()
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	// This removes the markers of discarded pages, which would make each later survey slower.
-	if _, err := t.setProtection(found.mapped.intersection(t.copied), uffdUnprotect); err != nil {
-		return 0, err
-	}
-	protected, err := t.setProtection(found.private, uffdProtect)
+	protected, err := t.protect(s.suspects)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	if err := t.outlastPins(protected, settle); err != nil {
-		return 0, err
+	found, err := t.findChanges(s)
+	if err != nil {
+		return 0, 0, err
+	}
+	copied = found.private.bytes()
+	if copied > 0 {
+		if err := t.outlastPins(settle); err != nil {
+			return 0, 0, err
+		}
 	}
 	if err := t.apply(found, processReader(t.pid), to); err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	t.copied = t.copied.union(protected)
-	return found.private.bytes(), nil
+	t.saved = t.saved.union(protected)
+	return s.suspects.bytes(), copied, nil
 }
 
-// setProtection returns the pages for which it has succeeded. It skips areas that a balloon has just replaced.
+// protect returns the pages for which it has succeeded. It skips those where a balloon has got in its way.
 //
 // PAGEMAP_SCAN could protect the pages as it finds them, but KVM would then drop its mappings of all the others too.
-func (t *Tracker) setProtection(pages pageSet, mode int64) (pageSet, error) {
+func (t *Tracker) protect(pages pageSet) (pageSet, error) {
 	done := newPageSet(t.files.MemorySize)
 	for _, slab := range t.slabs {
 		for _, extent := range pages.extentsIn(slab) {
-			err := t.userfaultfd.setProtection(slab.addressOf(extent.Offset), extent.Length, mode)
-			if errors.Is(err, unix.ENOENT) {
+			err := t.userfaultfd.protect(slab.addressOf(extent.Offset), extent.Length)
+			if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EAGAIN) {
 				continue
 			}
 			if err != nil {
@@ -163,11 +175,8 @@ func (t *Tracker) setProtection(pages pageSet, mode int64) (pageSet, error) {
 	return done, nil
 }
 
-// outlastPins returns once no pin is left that some pages had when they were protected.
-func (t *Tracker) outlastPins(protected pageSet, settle func() error) error {
-	if protected.bytes() == 0 {
-		return nil
-	}
+// outlastPins returns once none of the pins is left that the VM's pages have now.
+func (t *Tracker) outlastPins(settle func() error) error {
 	if err := checkLastingPins(t.pid); err != nil {
 		return err
 	}
@@ -197,9 +206,7 @@ func (t *Tracker) apply(c changes, vm io.ReaderAt, to target) error {
 	if err != nil {
 		return err
 	}
-	changed := c.private.union(c.zeros).union(c.mapped)
-	t.copied = t.copied.without(changed)
-	t.zeroed = t.zeroed.without(changed).union(c.zeros)
+	t.zeroed = t.zeroed.without(c.private).without(c.mapped).union(c.zeros)
 	return t.setDiffering(t.differing.without(c.mapped), to)
 }
 

@@ -32,10 +32,12 @@ var (
 // A bareVM is memory of this process, with a Tracker whose volume is a slice. It needs no cluster, so the test
 // program can also run by itself in a VM that has swap space or another kernel.
 type bareVM struct {
-	t       *testing.T
-	files   Files
-	image   []byte
-	tracker *Tracker // nil after a failure
+	t        *testing.T
+	files    Files
+	features Features
+	kept     *Userfaultfd
+	image    []byte
+	tracker  *Tracker // nil after a failure
 
 	running   sync.Mutex // whoever holds it keeps the guest from acting
 	memory    []byte
@@ -52,7 +54,7 @@ type bareVM struct {
 func newBareVM(t *testing.T, pages int) *bareVM {
 	tracktest.Need(t)
 	dir := t.TempDir()
-	b := &bareVM{t: t, image: noise(pages), afterChange: func() error { return nil }}
+	b := &bareVM{t: t, features: ReportDiscards, image: noise(pages), afterChange: func() error { return nil }}
 	must(t, os.WriteFile(filepath.Join(dir, "memory"), b.image, 0o600))
 	b.files = filesIn(t, dir)
 	b.memory = mapFile(t, filepath.Join(dir, "memory"), unix.MAP_PRIVATE)
@@ -65,10 +67,25 @@ func newBareVM(t *testing.T, pages int) *bareVM {
 func (b *bareVM) address() int64 { return int64(uintptr(unsafe.Pointer(&b.memory[0]))) }
 
 func (b *bareVM) newTracker() (*Tracker, error) {
-	userfaultfd, err := ownUserfaultfd()
-	must(b.t, err)
+	userfaultfd := b.userfaultfd()
 	half := b.files.MemorySize / 2
 	return NewTracker(os.Getpid(), userfaultfd, []Region{{0, b.address(), half}, {half, b.address() + half, half}}, b.files)
+}
+
+// userfaultfd returns a new one for QEMU. A Firecracker keeps its own, and so keeps the protection of earlier Trackers.
+func (b *bareVM) userfaultfd() Userfaultfd {
+	if b.kept == nil {
+		made, err := ownUserfaultfd(b.features)
+		must(b.t, err)
+		if b.features == ReportDiscards {
+			return made
+		}
+		b.kept = &made
+		b.t.Cleanup(made.Close)
+	}
+	copied, err := CopyUserfaultfd(os.Getpid(), b.kept.fd)
+	must(b.t, err)
+	return copied
 }
 
 // forget loses the record, as a restart of the agent does.
@@ -219,16 +236,20 @@ func TestRandomLivesOfATrackedVM(t *testing.T) {
 // guest returns a function that does one random thing to the memory.
 func (b *bareVM) guest(kind string) func() {
 	pages := len(b.memory) / pageSize
-	acts := []func(first, count int){b.write, b.write, b.write, b.receive, b.read, b.evict, b.discard}
+	acts := []func(first, count int){b.write, b.write, b.write, b.receive, b.read, b.evict}
 	switch kind {
+	case "QEMU":
+		acts = append(acts, b.discard)
 	case "LoadedFirecracker":
+		b.features = OnlyProtect
 		// Part of the memory goes on mapping the file.
 		acts = append(acts, func(first, count int) { b.replace(first/2, (count+1)/2) })
 	case "BootedFirecracker":
+		b.features = OnlyProtect
 		b.replace(0, pages)
 		// The kernel may have no huge pages, or none to spare.
 		_ = unix.Madvise(b.memory, unix.MADV_HUGEPAGE)
-		acts = append(acts, func(int, int) { _ = unix.Madvise(b.memory, unix.MADV_COLLAPSE) })
+		acts = append(acts, b.discard, func(int, int) { _ = unix.Madvise(b.memory, unix.MADV_COLLAPSE) })
 	}
 	random := rand.New(rand.NewPCG(*seed, 1))
 	return func() {
@@ -297,6 +318,7 @@ func TestACaptureCopiesOnlyWhatHasChanged(t *testing.T) {
 	}
 	b.wantCopied(2048)
 	b.read(0, 4096)
+	b.wantCopied(0)
 	b.evict(0, 1024)
 	b.wantCopied(0)
 	b.write(2047, 3)
@@ -347,7 +369,7 @@ func TestMemoryThatMayStayPinnedIsNotTracked(t *testing.T) {
 // Few test machines have swap space, so this one reads a page map that it has written itself.
 func TestAMarkerIsToldFromAPageInSwapSpace(t *testing.T) {
 	const present, swapped, file pagemapEntry = 1 << 63, 1 << 62, 1 << 61
-	entries := []pagemapEntry{
+	table := []pagemapEntry{
 		swapped | 7<<5 | 1,              // in swap space, and so unchanged
 		swapped | 1<<5 | markerType,     // discarded
 		present | file,                  // discarded, and just read again
@@ -356,14 +378,14 @@ func TestAMarkerIsToldFromAPageInSwapSpace(t *testing.T) {
 		swapped | 7<<5 | markerType - 1, // being moved in memory
 	}
 	path := filepath.Join(t.TempDir(), "pagemap")
-	must(t, os.WriteFile(path, unsafe.Slice((*byte)(unsafe.Pointer(&entries[0])), 8*len(entries)), 0o600))
+	must(t, os.WriteFile(path, unsafe.Slice((*byte)(unsafe.Pointer(&table[0])), 8*len(table)), 0o600))
 	pagemap, err := os.Open(path)
 	must(t, err)
 	defer pagemap.Close()
-	s := survey{private: pageSet{0b111111}, written: pageSet{0}}
-	must(t, (&Tracker{pagemap: pagemap}).examineSwapped(Region{Size: 6 * pageSize}, pageSet{0b111111}, s))
-	if s.private[0] != 0b110001 || s.written[0] != 0b110000 {
-		t.Errorf("the pages %06b count as the VM's own, and %06b as written", s.private[0], s.written[0])
+	e := entries{occupied: pageSet{0b111111}, written: pageSet{0}}
+	must(t, (&Tracker{pagemap: pagemap}).examineSwapped(Region{Size: 6 * pageSize}, pageSet{0b111111}, e))
+	if e.occupied[0] != 0b110001 || e.written[0] != 0b110000 {
+		t.Errorf("the pages %06b count as occupied, and %06b as written", e.occupied[0], e.written[0])
 	}
 }
 

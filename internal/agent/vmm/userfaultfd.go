@@ -23,23 +23,36 @@ const (
 	uffdUserModeOnly   = 1
 	uffdFeatureWPAsync = 1 << 15
 	uffdRegisterModeWP = 1 << 1
-	uffdUnprotect      = 0
 	uffdProtect        = 1
 )
 
 // userfaultfdFlags need no privilege. Asynchronous protection notes the kernel's writes in spite of uffdUserModeOnly.
-const userfaultfdFlags = unix.O_CLOEXEC | uffdUserModeOnly
+const userfaultfdFlags = unix.O_CLOEXEC | unix.O_NONBLOCK | uffdUserModeOnly
 
 // A Userfaultfd protects pages of the process that has made it. The protection is asynchronous: a write ends
-// a page's protection and goes on. So a VM never waits for the agent, alive or dead.
-type Userfaultfd struct{ file *os.File }
+// a page's protection and goes on. So no write ever waits for the agent.
+type Userfaultfd struct {
+	fd       int
+	features Features
+}
+
+// Features are what a Userfaultfd does besides protecting pages.
+type Features int64
+
+const (
+	// ReportDiscards is for a VMM that may use MADV_DONTNEED where it maps the memory file. Each such call then waits
+	// until a Tracker has noted it, or the last descriptor is closed. So the VMM must keep no descriptor itself.
+	ReportDiscards Features = 1 << 3 // UFFD_FEATURE_EVENT_REMOVE
+	// OnlyProtect is for any other VMM.
+	OnlyProtect Features = 0
+)
 
 // checkKernel returns an error unless this host can protect pages asynchronously.
 var checkKernel = sync.OnceValue(func() error {
 	if os.Getpagesize() != pageSize {
 		return errors.New("the host's pages do not have 4 KiB")
 	}
-	own, err := ownUserfaultfd()
+	own, err := ownUserfaultfd(ReportDiscards)
 	if err != nil {
 		return fmt.Errorf("that needs userfaultfd and Linux 6.7: %w", err)
 	}
@@ -47,16 +60,16 @@ var checkKernel = sync.OnceValue(func() error {
 	return nil
 })
 
-func ownUserfaultfd() (Userfaultfd, error) {
+func ownUserfaultfd(features Features) (Userfaultfd, error) {
 	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, userfaultfdFlags, 0, 0)
 	if errno != 0 {
 		return Userfaultfd{}, errno
 	}
-	return Userfaultfd{os.NewFile(fd, "userfaultfd")}.enable()
+	return Userfaultfd{fd: int(fd)}.enable(features)
 }
 
 // MakeUserfaultfd has a process make a Userfaultfd. It returns ours, and the number of the process's own descriptor.
-func MakeUserfaultfd(ctx context.Context, process remotecall.Process) (ours Userfaultfd, theirs int, err error) {
+func MakeUserfaultfd(ctx context.Context, process remotecall.Process, features Features) (ours Userfaultfd, theirs int, err error) {
 	if err := checkKernel(); err != nil {
 		return Userfaultfd{}, 0, err
 	}
@@ -68,7 +81,7 @@ func MakeUserfaultfd(ctx context.Context, process remotecall.Process) (ours User
 	if err != nil {
 		return Userfaultfd{}, 0, err
 	}
-	ours, err = ours.enable()
+	ours, err = ours.enable(features)
 	return ours, theirs, err
 }
 
@@ -88,15 +101,16 @@ func CopyUserfaultfd(pid, theirs int) (Userfaultfd, error) {
 		unix.Close(fd)
 		return Userfaultfd{}, fmt.Errorf("descriptor %d of process %d is no userfaultfd", theirs, pid)
 	}
-	return Userfaultfd{os.NewFile(uintptr(fd), "userfaultfd")}, nil
+	return Userfaultfd{fd: fd}, nil
 }
 
 // enable makes a new descriptor usable, or else closes it.
-func (u Userfaultfd) enable() (Userfaultfd, error) {
-	if err := u.control("UFFDIO_API", uffdAPI, uffdVersion, uffdFeatureWPAsync, 0); err != nil {
+func (u Userfaultfd) enable(features Features) (Userfaultfd, error) {
+	if err := u.control("UFFDIO_API", uffdAPI, uffdVersion, uffdFeatureWPAsync|int64(features), 0); err != nil {
 		u.Close()
 		return Userfaultfd{}, err
 	}
+	u.features = features
 	return u, nil
 }
 
@@ -106,14 +120,14 @@ func (u Userfaultfd) register(r Region) error {
 	return u.control("UFFDIO_REGISTER", uffdRegister, r.Address, r.Size, uffdRegisterModeWP)
 }
 
-// setProtection fails with unix.ENOENT at an area that is not registered.
-func (u Userfaultfd) setProtection(address, length, mode int64) error {
-	return u.control("UFFDIO_WRITEPROTECT", uffdWriteProtect, address, length, mode)
+// protect fails with unix.ENOENT at an area that is not registered, and with unix.EAGAIN while a discard is being reported.
+func (u Userfaultfd) protect(address, length int64) error {
+	return u.control("UFFDIO_WRITEPROTECT", uffdWriteProtect, address, length, uffdProtect)
 }
 
 func (u Userfaultfd) control(name string, request uintptr, first, second, third int64) error {
 	argument := [4]int64{first, second, third} // the last is for an answer
-	_, _, errno := unix.Syscall(unix.SYS_IOCTL, u.file.Fd(), request, uintptr(unsafe.Pointer(&argument)))
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(u.fd), request, uintptr(unsafe.Pointer(&argument)))
 	if errno != 0 {
 		return os.NewSyscallError(name, errno)
 	}
@@ -121,4 +135,4 @@ func (u Userfaultfd) control(name string, request uintptr, first, second, third 
 }
 
 // Close ends all protection, unless the process has a descriptor too.
-func (u Userfaultfd) Close() { _ = u.file.Close() }
+func (u Userfaultfd) Close() { unix.Close(u.fd) }

@@ -2,6 +2,7 @@ package remotecall
 
 import (
 	"context"
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -126,7 +127,7 @@ func (t *tracee) replace(registers unix.PtraceRegs, number, argument uint64) err
 func (t *tracee) finish(own unix.PtraceRegs) (int, error) {
 	exit, err := t.step()
 	if err != nil {
-		return 0, err
+		return 0, fmt.Errorf("the call may have been made, and is not repeated: %w", err)
 	}
 	const noSystemCall = ^uint64(0)
 	own.Rip -= instructionBytes
