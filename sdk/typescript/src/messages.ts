@@ -133,6 +133,28 @@ export interface ApiKey {
   metrics: boolean;
 }
 
+/** Not switched on yet: only an agent of tidemark-lab accepts it. It attaches the agent to a Firecracker that
+ * has no VM, so that checkpoints copy only what has changed, and loads the volume's VM if it has one. */
+export interface AttachFirecrackerRequest {
+  name: string;
+  /** as in CheckpointVolumeRequest */
+  id: bigint;
+  firecracker?: Firecracker;
+  /** leave the VM paused once it is loaded */
+  paused: boolean;
+  /** a JSON object with more fields for Firecracker's PUT /snapshot/load */
+  loadOptions: string;
+  /** load it even if another release has saved it */
+  force: boolean;
+}
+
+export interface AttachFirecrackerResponse {
+  /** if not, the volume has no VM, so configure and boot one */
+  loaded: boolean;
+  /** why checkpoints will copy all that the VM has written, or empty */
+  untracked: string;
+}
+
 /** Call this with the token of a SetName, SetExpiry, SetRetention or SetQuota before you first send that
  * request. The request is then refused with `token_expired` once one that was begun later has changed the
  * same setting, whatever the callers' clocks say. Without this call the request is refused, unless it is a SetName
@@ -214,7 +236,7 @@ export interface CheckpointVolumeResponse {
   snapshot?: Snapshot;
   /** how long the VM was paused by this call */
   pauseUs: number;
-  /** how much of QEMU's memory was copied during that pause */
+  /** how much of the VM's memory the agent has copied; 0 if Firecracker has written it */
   dirtyMemoryBytes: number;
 }
 

@@ -52,6 +52,10 @@ export class AgentService {
     return decode(schema, "PrepareQemuResponse", await this.transport.call("/tidemark.v1.AgentService/PrepareQemu", request, options));
   }
 
+  async attachFirecracker(request: Init<messages.AttachFirecrackerRequest>, options?: CallOptions): Promise<messages.AttachFirecrackerResponse> {
+    return decode(schema, "AttachFirecrackerResponse", await this.transport.call("/tidemark.v1.AgentService/AttachFirecracker", request, options));
+  }
+
   async checkpointVolume(request: Init<messages.CheckpointVolumeRequest>, options?: CallOptions): Promise<messages.CheckpointVolumeResponse> {
     return decode(schema, "CheckpointVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/CheckpointVolume", request, options));
   }
@@ -308,6 +312,18 @@ const schema: Schema = {
     expiresUnixMs: { type: "number" },
     revoked: { type: "boolean" },
     metrics: { type: "boolean" },
+  },
+  AttachFirecrackerRequest: {
+    name: { type: "string" },
+    id: { type: "bigint" },
+    firecracker: { type: "Firecracker", shape: "optional" },
+    paused: { type: "boolean" },
+    loadOptions: { type: "string" },
+    force: { type: "boolean" },
+  },
+  AttachFirecrackerResponse: {
+    loaded: { type: "boolean" },
+    untracked: { type: "string" },
   },
   BeginChangeRequest: {
     token: { type: "string" },

@@ -116,6 +116,30 @@ class ApiKey:
 
 
 @dataclass(frozen=True, kw_only=True)
+class AttachFirecrackerRequest:
+    """Not switched on yet: only an agent of tidemark-lab accepts it. It attaches the agent to a Firecracker that
+    has no VM, so that checkpoints copy only what has changed, and loads the volume's VM if it has one."""
+    name: str = ""
+    id: int = 0
+    """as in CheckpointVolumeRequest"""
+    firecracker: Firecracker | None = None
+    paused: bool = False
+    """leave the VM paused once it is loaded"""
+    load_options: str = ""
+    """a JSON object with more fields for Firecracker's PUT /snapshot/load"""
+    force: bool = False
+    """load it even if another release has saved it"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class AttachFirecrackerResponse:
+    loaded: bool = False
+    """if not, the volume has no VM, so configure and boot one"""
+    untracked: str = ""
+    """why checkpoints will copy all that the VM has written, or empty"""
+
+
+@dataclass(frozen=True, kw_only=True)
 class BeginChangeRequest:
     """Call this with the token of a SetName, SetExpiry, SetRetention or SetQuota before you first send that
     request. The request is then refused with `token_expired` once one that was begun later has changed the
@@ -203,7 +227,7 @@ class CheckpointVolumeResponse:
     pause_us: int = 0
     """how long the VM was paused by this call"""
     dirty_memory_bytes: int = 0
-    """how much of QEMU's memory was copied during that pause"""
+    """how much of the VM's memory the agent has copied; 0 if Firecracker has written it"""
 
 
 @dataclass(frozen=True, kw_only=True)
