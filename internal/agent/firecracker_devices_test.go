@@ -49,6 +49,20 @@ func TestAFirecrackerThatWasLoadedButNotResumedIsSavedWhilePacketsArrive(t *test
 	}
 }
 
+func TestWhatFirecrackersDevicesWriteWhileTheyAreSavedIsInTheSnapshot(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.open("vm", w.push(files{"memory": noise(mib)}))
+	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	f.change(func() { f.hasVsock = true })
+	for round := range 2 {
+		f.run(round, 10+round)
+		w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+		// The devices write even if the snapshot then fails.
+		h.wantRefusal(1, `by Firecracker: "open /missing/state`, "checkpoint", "vm", "--firecracker", f.socket, "--firecracker-dir", "/missing")
+	}
+}
+
 func TestUnpluggedMemoryIsZerosInTheSnapshot(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost()

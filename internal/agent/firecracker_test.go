@@ -43,7 +43,11 @@ type fakeFirecracker struct {
 	receives bool
 	// unplugged is how many pages at the end of the memory no snapshot writes.
 	unplugged int
+	// hasVsock makes saving the state write to vsockPage. That is how a guest learns that its connections have ended.
+	hasVsock bool
 }
+
+const vsockPage = 77
 
 func (w *world) startFirecracker(dir string, memory []byte) *fakeFirecracker {
 	f := &fakeFirecracker{
@@ -123,14 +127,28 @@ func (f *fakeFirecracker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		f.receives = false
 		err = nil
 	case "PUT /snapshot/create":
-		if f.state == "Paused" {
-			f.kinds = append(f.kinds, body["snapshot_type"])
-			err = errors.Join(f.writeState(body["snapshot_path"]), f.writeMemory(body["mem_file_path"], body["snapshot_type"] == "Full"))
-		}
+		err = f.create(body)
 	}
 	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
+		w.WriteHeader(http.StatusBadRequest)
+		_ = json.NewEncoder(w).Encode(map[string]string{"fault_message": err.Error()}) // the agent may have been killed
 	}
+}
+
+func (f *fakeFirecracker) create(body map[string]string) error {
+	if f.state != "Paused" {
+		return errors.New("save/restore unavailable while running")
+	}
+	f.kinds = append(f.kinds, body["snapshot_type"])
+	if f.hasVsock {
+		copy(f.memory[vsockPage*page:], noise(page))
+		f.dirty[vsockPage] = true
+	}
+	err := f.writeState(body["snapshot_path"])
+	if err != nil {
+		return err
+	}
+	return f.writeMemory(body["mem_file_path"], body["snapshot_type"] == "Full")
 }
 
 func (f *fakeFirecracker) writeState(path string) error {

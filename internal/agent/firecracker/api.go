@@ -2,6 +2,7 @@ package firecracker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -73,12 +74,21 @@ func (p process) call(ctx context.Context, method, path string, body, result any
 		return fmt.Errorf("calling Firecracker: %w", err)
 	}
 	if resp.StatusCode/100 != 2 {
-		return fmt.Errorf("%s %s was %w: %q", method, path, errRefused, reply)
+		return fmt.Errorf("%s %s was %w: %q", method, path, errRefused, reasonIn(reply))
 	}
 	if result == nil {
 		return nil
 	}
 	return json.Unmarshal(reply, result)
+}
+
+// reasonIn returns the message of a refusal, or all of a reply that has none.
+func reasonIn(reply []byte) string {
+	var fault struct {
+		Message string `json:"fault_message"`
+	}
+	_ = json.Unmarshal(reply, &fault) // the socket may be another program's
+	return cmp.Or(fault.Message, string(reply))
 }
 
 func (p process) setState(ctx context.Context, state string) error {

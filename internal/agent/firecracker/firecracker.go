@@ -1,8 +1,8 @@
 // Package firecracker checkpoints a stock Firecracker through its API. Firecracker
 // itself writes its state and its dirty pages into the volume's files.
 //
-// This package was written from Firecracker's source, and is tested against a
-// stand-in. docs/how-to/firecracker.md says what was never run.
+// The agent's tests use a stand-in, and those of lab/realvm use the real program.
+// docs/how-to/firecracker.md says what was run.
 package firecracker
 
 import (
