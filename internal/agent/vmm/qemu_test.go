@@ -274,6 +274,8 @@ func startQEMU(t *testing.T, o QEMUOptions, resume bool, more ...string) *qmp.Mo
 		testreport.CannotRun(t, "this needs ", program)
 	}
 	launch := Launch{Memory: filepath.Join(o.WorkDir, "memory"), MemorySize: 16 << 20, QMP: o.QMP}
+	launch.Version, err = QEMUVersion(t.Context(), program)
+	must(t, err)
 	cmd := exec.CommandContext(t.Context(), program, "-accel", "tcg", "-nodefaults", "-display", "none", "-qmp", "unix:"+o.QMP+"2,server=on,wait=off")
 	if resume {
 		launch.State = filepath.Join(o.WorkDir, StateFile)
@@ -318,8 +320,9 @@ func dump(t *testing.T, monitor *qmp.Monitor) (string, []byte) {
 func TestRealQEMUResumesWhereItStopped(t *testing.T) {
 	h := newHost(t)
 	base := h.snapshotOf(t, make([]byte, 16<<20))
-	for _, machine := range []string{"microvm", "q35"} {
-		t.Run(machine, func(t *testing.T) {
+	// Some packages of QEMU give microvm another firmware by default, which never halts.
+	for name, machine := range map[string]string{"microvm": "microvm,firmware=qboot.rom", "q35": "q35"} {
+		t.Run(name, func(t *testing.T) {
 			v := h.open(t, base)
 			options := copyOut(t, v)
 			source := startQEMU(t, options, false, "-M", machine)
