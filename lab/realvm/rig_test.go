@@ -37,11 +37,14 @@ type rig struct {
 	store   *slowstore.Proxy
 }
 
-func newRig(t *testing.T) rig {
+func newRig(t *testing.T) rig { return newRigOf(t, local.Options{}) }
+
+func newRigOf(t *testing.T, o local.Options) rig {
 	agenttest.NeedFUSE(t)
 	store := slowstore.New()
 	t.Cleanup(store.Close)
-	return rig{t: t, store: store, cluster: localtest.Start(t, local.Options{Front: store.Front})}
+	o.Front = store.Front
+	return rig{t: t, store: store, cluster: localtest.Start(t, o)}
 }
 
 // run runs a subtest on the same cluster.
