@@ -45,20 +45,28 @@ guest: system-packages .tools/vm/disk ## Install QEMU, and build a small Debian 
 test-tutorial: guest ## Run every command of docs/tutorial.md, with its VM (needs what demo-vm needs)
 	go test -count=1 -v -run WholeTutorial ./test/docs -vm
 
-.PHONY: kvm firecracker firecracker-kvm bench-firecracker
+.PHONY: kvm firecracker firecracker-kvm firecracker-linux bench-firecracker
 REAL_VMS := go test -tags large -count=1 -timeout 2h -v ./lab/realvm
 ON_FIRECRACKER = $(REAL_VMS) -firecracker $(or $(realpath $(FIRECRACKER)),$(error give FIRECRACKER=PATH, with the jailer beside it))
 
-kvm: guest ## Run the main job under QEMU and KVM (needs what demo-vm needs, and /dev/kvm)
+kvm: guest ## Run the main job under QEMU and KVM, and refresh the forks of a Debian guest (needs what demo-vm needs, and /dev/kvm)
 	$(REAL_VMS) -run ^TestQEMU $(ARGS)
 
-firecracker: firecracker-kvm ## Run the main job on FIRECRACKER=PATH (needs what kvm needs)
+firecracker: firecracker-kvm firecracker-linux ## Run the guide and the main job on FIRECRACKER=PATH, with both guests of lab/realvm (needs what kvm needs)
 
 firecracker-kvm: system-packages
 	$(ON_FIRECRACKER) -run ^TestFirecracker $(ARGS)
 
+firecracker-linux: system-packages .tools/emulated-host/host.cpio
+	$(ON_FIRECRACKER) -parallel $$((1 + $(CORES) / 8)) -run ^TestLinux $(ARGS)
+
 bench-firecracker: system-packages ## Time checkpoints of FIRECRACKER=PATH beside its own diffs (needs root, /dev/kvm and 16 GiB of memory)
 	$(ON_FIRECRACKER) -run ^TestTimes $(ARGS)
+
+.tools/emulated-host/host.cpio: $(addprefix lab/realvm/linux/,images.sh guest-init checker.c peer.c) examples/refresh/main.go | system-packages
+	@(for program in mke2fs xz zstd; do command -v $$program || exit; done) >/dev/null \
+		|| { apt-get update && apt-get install -y --no-install-recommends e2fsprogs xz-utils zstd; }
+	lab/realvm/linux/images.sh $(@D)
 
 .tools/vm/disk: $(wildcard lab/guest/image/*) | system-packages
 	@command -v mke2fs >/dev/null || { apt-get update && apt-get install -y --no-install-recommends e2fsprogs; }
@@ -281,6 +289,7 @@ promises: system-packages ## Break clusters under load, and check the record aga
 hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)
 	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future|SystemClock' ./lab/torture ./lab/torture/systemclock
 	go test -tags hardship -count=1 -v -run 'SystemClock|AbandonedReleases' ./test
+	go test -tags hardship -count=1 -v -run LongOutage ./internal/agent -duration 5m
 
 renewal: ## Grow from three nodes to five and back three times, in storms of faults; back up and restore under churn
 	go test -tags hardship -count=1 -timeout 30m -v -run 'RenewalsInStorms|RestoreAfterChurn' ./lab/torture ./test

@@ -105,6 +105,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [Where a cold resume spends its time](cold-resumes.md)
 - [Checkpointing a stock QEMU](qemu-checkpoints.md)
 - [Tracking a VM's writes, and copying ahead](tracking-writes.md)
+- [Testing real VMMs, and refreshing forks](real-vmms.md)
 - [Should the kernel cache a volume's disks?](disks-through-fuse.md)
 - [VMs must outlive the agent](surviving-the-agent.md)
 - [A volume's share of the disk](a-volumes-share-of-the-disk.md)
