@@ -111,7 +111,7 @@ type agent struct {
 }
 
 // CheckHost returns an error if an agent on this host could not tell when its disk loses a write, or could not
-// take over the volumes in its state directory. A server does not call it, because VMs that are already running must be served all the same.
+// take over the volumes in its state directory. A server checks only the latter, because it can serve running VMs without a tmpfs.
 func CheckHost(state string) error {
 	if err := volume.CheckAdoptable(volumesDir(state)); err != nil {
 		return err
@@ -129,8 +129,11 @@ func CheckHost(state string) error {
 // must then exit, which releases what the next server waits for.
 func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 	err := from.CheckState(o.State)
+	if err == nil {
+		err = volume.CheckAdoptable(volumesDir(o.State))
+	}
 	if err != nil {
-		return err // the supervisor tries again
+		return err // the supervisor tries again, and VMs wait
 	}
 	// The heap leaves room for captured pages, and for the program's code, its threads' stacks and FUSE's buffers.
 	captureBytes := (o.MemoryBytes - MinMemoryBytes) / 3

@@ -80,3 +80,25 @@ func TestAnAgentDoesNotStartOnAVolumeThatIsTooOld(t *testing.T) {
 		}
 	}
 }
+
+// The supervisor starts whatever program is at its path when a server dies, with no check.
+func TestNoServerTakesOverAVolumeThatIsTooOld(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"disk": page})
+	want := make([]byte, page)
+	w.writeAt(h.Path("vm", "disk"), want, noise(page), 0)
+	old := filepath.Join(h.State, "volumes", "volumes", "1000")
+	w.check(os.Mkdir(old, 0o700))
+	w.check(os.WriteFile(filepath.Join(old, "record"), []byte(`{"name":"old-vm","boot":"`+kvfile.BootID()+`"}`), 0o600))
+
+	server := h.Status().ServerPid
+	w.check(syscall.Kill(int(server), syscall.SIGTERM))
+	w.eventually("the next server refuses to start", func() bool {
+		log, _ := os.ReadFile(h.Agent.Log)
+		return strings.Contains(string(log), "cannot take them over: old-vm")
+	})
+	w.check(os.RemoveAll(old)) // in place of putting the earlier program back
+	h.AwaitSuccessor(server)
+	w.wantFile(h.Path("vm", "disk"), want)
+}

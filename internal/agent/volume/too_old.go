@@ -27,5 +27,5 @@ func CheckAdoptable(dir string) error {
 		return nil
 	}
 	return fmt.Errorf("an agent from before the last release has opened these volumes, and this one cannot take them over: %s; "+
-		"checkpoint and close them with the earlier agent first", strings.Join(tooOld, ", "))
+		"put the earlier program back, and checkpoint and close them first", strings.Join(tooOld, ", "))
 }
