@@ -265,6 +265,7 @@ func (a *adoption) broken(id uint64, record volumeRecord, why error) *Volume {
 func (a *adoption) keepUnknownHolds(v *Volume) {
 	closed := make(chan struct{})
 	a.unknown = append(a.unknown, closed)
+	v.unknown = true
 	v.kept = append(v.kept, func() { close(closed) })
 	for _, image := range a.m.images {
 		image.Retain()
@@ -276,12 +277,14 @@ func (a *adoption) keepUnknownHolds(v *Volume) {
 // protects its layers, and the next Manager may find that its files can be read again.
 func (a *adoption) keepHolds(v *Volume) {
 	records := []chainRecord{v.record.Base.Chain}
+	v.needs = []*chain{a.chain(v.record.Base.Chain)}
 	if v.record.Next != nil {
 		records = append(records, v.record.Next.Chain)
 		a.chain(v.record.Next.Chain).isNext.Store(true)
 	}
 	if v.record.Omitted != nil {
 		records = append(records, *v.record.Omitted)
+		v.needs = append(v.needs, a.chain(*v.record.Omitted))
 	}
 	if v.record.Extension != nil {
 		records = append(records, *v.record.Extension)

@@ -23,6 +23,9 @@ func (m *Manager) CloseJournal() { _ = m.holds.close() }
 // CheckHolds has each hold ask the catalog about itself, as it does every few minutes.
 func (m *Manager) CheckHolds() { m.checkInBackground() }
 
+// CheckForRollCall returns nil if the Manager would answer the roll call after a salvage.
+func (m *Manager) CheckForRollCall() error { return m.checkHolds(m.tasks.ctx) }
+
 // WitnessPath returns where the Manager's witness is.
 func (m *Manager) WitnessPath() string { return m.disk.witness.Path() }
 

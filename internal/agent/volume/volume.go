@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ type Volume struct {
 	overlay *overlay.Overlay // nil if it is broken
 	broken  error            // why it could not be adopted
 	kept    []func()         // each releases a chain or an image that a broken volume keeps
+	needs   []*chain         // those of them that its unsaved writes lie on
+	unknown bool             // it is broken, and nothing says which chains it needs
 	synced  atomic.Uint64    // a generation whose directory is known to outlast a power cut
 	syncing sync.Mutex       // held while synced is raised
 
@@ -183,6 +186,7 @@ func (v *Volume) Status() Status {
 	view, err := v.view()
 	if err != nil {
 		status.Err = v.explainDamage(err, status.Snapshot)
+		status.AtRisk = slices.ContainsFunc(v.needs, (*chain).atRisk)
 		return status
 	}
 	defer view.Release()

@@ -47,6 +47,9 @@ func (m *Manager) chainsInUse() []*chain {
 		chains[image.holding()] = true
 	}
 	for _, v := range m.Volumes() {
+		for _, c := range v.needs {
+			chains[c] = true
+		}
 		v.mu.Lock()
 		chains[v.base] = true
 		chains[v.omitted] = true
@@ -77,6 +80,11 @@ func (m *Manager) checkHolds(ctx context.Context) error {
 		return err
 	}
 	_, err := outlastRecovery(ctx, m.holds, func() (any, error) { return nil, m.releaseReturned(ctx) })
+	for _, v := range m.Volumes() {
+		if v.unknown {
+			return v.broken
+		}
+	}
 	return err
 }
 
