@@ -35,6 +35,7 @@ type ledger struct {
 	keyOf       map[string]string  // the key in answers of each hold and successor, and of the place that a token has taken
 	groups      map[uint32]uint64  // the latest of each shard
 	shipped     map[uint32]uint64  // how far each shard's latest group has shipped
+	confirming  map[uint32]bool    // the shards for which confirmGroup is running
 	foreign     map[string]ledgerEntry
 }
 
@@ -60,7 +61,7 @@ func newLedger(c *Client, file *kvfile.File, repository, name string) *ledger {
 	l := &ledger{
 		c: c, file: file, repository: repository, name: name,
 		tickets: map[uint32]*ticket{}, answers: map[string]*answer{}, keyOf: map[string]string{},
-		groups: map[uint32]uint64{}, shipped: map[uint32]uint64{}, foreign: map[string]ledgerEntry{},
+		groups: map[uint32]uint64{}, shipped: map[uint32]uint64{}, confirming: map[uint32]bool{}, foreign: map[string]ledgerEntry{},
 	}
 	l.life, l.stop = context.WithCancel(context.Background())
 	c.ledgers.Store(l, true)
@@ -161,22 +162,16 @@ func (l *ledger) sync() error {
 	return l.file.Sync()
 }
 
-// learn notes the groups of a reply, and how far they have shipped. It reports whether
-// the reply is from a group that has been deposed (B10). The caller must hold the lock mu.
-func (l *ledger) learn(progress []*api.Progress) (deposed bool) {
+// learn notes the groups of a reply, and how far they have shipped. The caller must hold the lock mu.
+func (l *ledger) learn(progress []*api.Progress) {
 	for _, p := range progress {
 		switch known := l.groups[p.Shard]; {
-		case p.Group < known:
-			deposed = true
 		case p.Group == known:
 			l.shipped[p.Shard] = max(l.shipped[p.Shard], p.ShippedBelow)
-		default:
-			l.groups[p.Shard] = p.Group
-			l.shipped[p.Shard] = p.ShippedBelow
-			l.write(groupsKey, ledgerEntry{Groups: l.groups})
+		case p.Group > known:
+			l.setGroup(p.Shard, p.Group, p.ShippedBelow)
 		}
 	}
-	return deposed
 }
 
 // close ends the background work, and leaves what is unfinished to the journal's next process.

@@ -22,7 +22,7 @@ func (l *ledger) acceptOpen(req grantRequest, resp granted) bool {
 	a := &answer{Token: req.GetToken(), Place: writerIn(opened, req.GetHolder()), Progress: opened.Settlement.GetProgress()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if deposed := l.learn(a.Progress); deposed {
+	if deposed := l.learnFromAnswer(a.Progress); deposed {
 		return false
 	}
 	if isRepeat := l.answers[a.key()] != nil; !isRepeat { // A repeat must not take the place of the close.

@@ -104,7 +104,7 @@ func (l *ledger) isShipped(a *answer) bool {
 func (l *ledger) accept(a *answer) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if deposed := l.learn(a.Progress); deposed {
+	if deposed := l.learnFromAnswer(a.Progress); deposed {
 		return false
 	}
 	l.record(a)

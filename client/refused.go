@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -18,16 +19,22 @@ func credentialRefused(err error) bool {
 	return reason == api.Unauthenticated || reason == api.PermissionDenied
 }
 
-// refusedRequests are the requests that would have ended a hold if the credential had been accepted.
-// Close does not wait for them, since only an operator can help. A journal keeps them for the next
-// process.
+// errOpenUndecided means that an open has taken its place, and that its base's shard will not refuse it until a doubt has ended.
+var errOpenUndecided = errors.New("the open is undecided")
+
+func mayNeedOperator(err error) bool {
+	return credentialRefused(err) || errors.Is(err, errOpenUndecided)
+}
+
+// refusedRequests are the requests that must end a hold or free a place, and may need an operator first.
+// Close does not wait for them. A journal keeps them for the next process.
 type refusedRequests struct {
 	mu      sync.Mutex
 	waiting []func(context.Context) error
 	running bool
 }
 
-// add repeats a request in the background, until the credential is accepted or the Client is closed.
+// add repeats a request in the background, until it is decided or the Client is closed.
 func (r *refusedRequests) add(request func(context.Context) error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -41,7 +48,7 @@ func (r *refusedRequests) add(request func(context.Context) error) {
 func (r *refusedRequests) run() {
 	for request := r.next(); request != nil; request = r.next() {
 		err := request(context.Background())
-		if credentialRefused(err) {
+		if mayNeedOperator(err) {
 			r.add(request)
 			time.Sleep(refusedPause)
 		}

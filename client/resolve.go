@@ -88,6 +88,9 @@ func abandon[Req any, Resp granted](ctx context.Context, c *Client, n *note, sen
 	if err == nil || grantedNothing(err) {
 		n.end()
 	}
+	if pin, _ := any(req).(*api.PinRequest); pin.GetSandbox() != "" && api.HoldInDoubt.In(err) {
+		return errOpenUndecided
+	}
 	return err
 }
 
@@ -103,10 +106,10 @@ func asUnwanted[Req any](req *Req) *Req {
 	return any(marked).(*Req)
 }
 
-// untilAccepted makes a request that ends a hold. If the credential is refused, it is repeated later.
+// untilAccepted makes a request that ends a hold. If that may need an operator, it is repeated later.
 func (c *Client) untilAccepted(ctx context.Context, request func(context.Context) error) {
 	err := request(ctx)
-	if credentialRefused(err) {
+	if mayNeedOperator(err) {
 		c.refused.add(request)
 	}
 }

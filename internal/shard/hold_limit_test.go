@@ -70,3 +70,9 @@ func TestACountDoesNotMissTheRequestsThatAreUnderWay(t *testing.T) {
 		t.Errorf("with %d requests under way, one more got %v", most, err)
 	}
 }
+
+// AllowNoHolds puts every host at its limit.
+func (s *Shard) AllowNoHolds() {
+	s.Admission = NewAdmission(nil)
+	s.Admission.holds = newHoldLimit(0)
+}

@@ -119,7 +119,13 @@ func (s *Shard) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinR
 	decided := s.limitHolds(req.Request.Caller, &open.Request)
 	defer decided()
 	hold, err := decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) {
-		return sandbox.PinBase(tx, open.Request, layer, string(req.WrappedKey))
+		pin := open.Request
+		// This may be the repeat of an open whose hold is lost, and whose grant has lapsed since. A refusal would close the sandbox.
+		deniedForGood := pin.Denied != nil && !api.ReasonOf(pin.Denied).Retryable()
+		if deniedForGood && tx.State.InDoubt() {
+			pin.Denied = catalog.ErrHoldInDoubt
+		}
+		return sandbox.PinBase(tx, pin, layer, string(req.WrappedKey))
 	}))
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/lab/knownbug"
@@ -87,5 +88,18 @@ func TestALostOpenThatWasNeverAnsweredLeavesNoHold(t *testing.T) {
 	p.collect()
 	if !must(p.shards[0].GetHold(ctx, &api.GetHoldRequest{Hold: unheard.Id})).Hold.Released {
 		bug.Errorf("an open that was refused has the hold %s", unheard.Id)
+	}
+}
+
+// The SDK retries the one, and gives up at once on the other.
+func TestAnOpenAtTheLimitOfHoldsIsOverloadedAndNotInDoubt(t *testing.T) {
+	p := newPair(t)
+	open := p.opening(p.sandbox(), p.holder)
+	open.Caller = &api.Caller{Role: string(certs.Host), Name: "h"}
+	base := p.parent()
+	p.oldDisks(0)()
+	p.shards[0].AllowNoHolds()
+	if _, err := p.PinBase(t.Context(), &api.PinBaseRequest{Request: open, Layer: base}); api.ReasonOf(err) != api.Overloaded {
+		t.Errorf("the base's shard answers %v", err)
 	}
 }

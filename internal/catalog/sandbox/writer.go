@@ -114,10 +114,6 @@ func holdHead(tx *catalog.Tx, req catalog.Request, box schema.Sandbox) (rec sche
 
 // PinBase grants the hold of an open that another shard has decided.
 func PinBase(tx *catalog.Tx, req catalog.Request, layer ids.Layer, wrappedKey string) (schema.Hold, error) {
-	// This may be the repeat of an open whose hold is lost, and whose grant has lapsed since. A refusal would close the sandbox.
-	if req.Denied != nil && tx.State.InDoubt() {
-		req.Denied = catalog.ErrHoldInDoubt
-	}
 	rec, err := tx.DecideOnce(req, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
 			return schema.TokenRecord{}, err
