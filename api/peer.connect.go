@@ -93,6 +93,9 @@ const (
 	PeerServiceDropDependentsProcedure = "/tidemark.v1.PeerService/DropDependents"
 	// PeerServiceCountLossesProcedure is the fully-qualified name of the PeerService's CountLosses RPC.
 	PeerServiceCountLossesProcedure = "/tidemark.v1.PeerService/CountLosses"
+	// PeerServiceRepeatRequestsProcedure is the fully-qualified name of the PeerService's
+	// RepeatRequests RPC.
+	PeerServiceRepeatRequestsProcedure = "/tidemark.v1.PeerService/RepeatRequests"
 	// PeerServiceRecallHolderProcedure is the fully-qualified name of the PeerService's RecallHolder
 	// RPC.
 	PeerServiceRecallHolderProcedure = "/tidemark.v1.PeerService/RecallHolder"
@@ -197,6 +200,7 @@ type PeerServiceClient interface {
 	WriteFinalRecord(context.Context, *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error)
 	DropDependents(context.Context, *DropDependentsRequest) (*DropDependentsResponse, error)
 	CountLosses(context.Context, *CountLossesRequest) (*CountLossesResponse, error)
+	RepeatRequests(context.Context, *RepeatRequestsRequest) (*RepeatRequestsResponse, error)
 	RecallHolder(context.Context, *RecallHolderRequest) (*RecallHolderResponse, error)
 	AnswerProbe(context.Context, *AnswerProbeRequest) (*AnswerProbeResponse, error)
 	Witness(context.Context, *WitnessRequest) (*WitnessResponse, error)
@@ -376,6 +380,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceCountLossesProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("CountLosses")),
+			connect.WithClientOptions(opts...),
+		),
+		repeatRequests: connect.NewClient[RepeatRequestsRequest, RepeatRequestsResponse](
+			httpClient,
+			baseURL+PeerServiceRepeatRequestsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("RepeatRequests")),
 			connect.WithClientOptions(opts...),
 		),
 		recallHolder: connect.NewClient[RecallHolderRequest, RecallHolderResponse](
@@ -586,6 +596,7 @@ type peerServiceClient struct {
 	writeFinalRecord      *connect.Client[WriteFinalRecordRequest, WriteFinalRecordResponse]
 	dropDependents        *connect.Client[DropDependentsRequest, DropDependentsResponse]
 	countLosses           *connect.Client[CountLossesRequest, CountLossesResponse]
+	repeatRequests        *connect.Client[RepeatRequestsRequest, RepeatRequestsResponse]
 	recallHolder          *connect.Client[RecallHolderRequest, RecallHolderResponse]
 	answerProbe           *connect.Client[AnswerProbeRequest, AnswerProbeResponse]
 	witness               *connect.Client[WitnessRequest, WitnessResponse]
@@ -819,6 +830,15 @@ func (c *peerServiceClient) DropDependents(ctx context.Context, req *DropDepende
 // CountLosses calls tidemark.v1.PeerService.CountLosses.
 func (c *peerServiceClient) CountLosses(ctx context.Context, req *CountLossesRequest) (*CountLossesResponse, error) {
 	response, err := c.countLosses.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RepeatRequests calls tidemark.v1.PeerService.RepeatRequests.
+func (c *peerServiceClient) RepeatRequests(ctx context.Context, req *RepeatRequestsRequest) (*RepeatRequestsResponse, error) {
+	response, err := c.repeatRequests.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1120,6 +1140,7 @@ type PeerServiceHandler interface {
 	WriteFinalRecord(context.Context, *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error)
 	DropDependents(context.Context, *DropDependentsRequest) (*DropDependentsResponse, error)
 	CountLosses(context.Context, *CountLossesRequest) (*CountLossesResponse, error)
+	RepeatRequests(context.Context, *RepeatRequestsRequest) (*RepeatRequestsResponse, error)
 	RecallHolder(context.Context, *RecallHolderRequest) (*RecallHolderResponse, error)
 	AnswerProbe(context.Context, *AnswerProbeRequest) (*AnswerProbeResponse, error)
 	Witness(context.Context, *WitnessRequest) (*WitnessResponse, error)
@@ -1295,6 +1316,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceCountLossesProcedure,
 		svc.CountLosses,
 		connect.WithSchema(peerServiceMethods.ByName("CountLosses")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceRepeatRequestsHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceRepeatRequestsProcedure,
+		svc.RepeatRequests,
+		connect.WithSchema(peerServiceMethods.ByName("RepeatRequests")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceRecallHolderHandler := connect.NewUnaryHandlerSimple(
@@ -1525,6 +1552,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceDropDependentsHandler.ServeHTTP(w, r)
 		case PeerServiceCountLossesProcedure:
 			peerServiceCountLossesHandler.ServeHTTP(w, r)
+		case PeerServiceRepeatRequestsProcedure:
+			peerServiceRepeatRequestsHandler.ServeHTTP(w, r)
 		case PeerServiceRecallHolderProcedure:
 			peerServiceRecallHolderHandler.ServeHTTP(w, r)
 		case PeerServiceAnswerProbeProcedure:
@@ -1684,6 +1713,10 @@ func (UnimplementedPeerServiceHandler) DropDependents(context.Context, *DropDepe
 
 func (UnimplementedPeerServiceHandler) CountLosses(context.Context, *CountLossesRequest) (*CountLossesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.CountLosses is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) RepeatRequests(context.Context, *RepeatRequestsRequest) (*RepeatRequestsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.RepeatRequests is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) RecallHolder(context.Context, *RecallHolderRequest) (*RecallHolderResponse, error) {

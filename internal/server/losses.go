@@ -32,6 +32,10 @@ func (c calls) DropDependents(ctx context.Context, req *api.DropDependentsReques
 	return via((*Local).DropDependents, (*peer).DropDependents).on(ctx, c, req.Shard, req)
 }
 
+func (c calls) RepeatRequests(ctx context.Context, req *api.RepeatRequestsRequest) (*api.RepeatRequestsResponse, error) {
+	return via((*Local).RepeatRequests, (*peer).RepeatRequests).on(ctx, c, req.Shard, req)
+}
+
 func (c calls) RecallHolder(ctx context.Context, req *api.RecallHolderRequest) (*api.RecallHolderResponse, error) {
 	return via((*Local).RecallHolder, (*peer).RecallHolder).on(ctx, c, 0, req)
 }

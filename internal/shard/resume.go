@@ -38,6 +38,9 @@ func (s *Shard) vouchForStop(ctx context.Context, req *api.ResumeCollectorReques
 		if err := s.allWhole(ctx); err != nil {
 			return err
 		}
+		if err := s.allAgree(ctx, before); err != nil {
+			return err
+		}
 	}
 	_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) {
 		needed := tx.State.Doubt.NeedsOperator || tx.State.Pauses.Has(schema.PausedByEarlierVersion)
@@ -56,6 +59,9 @@ var errStoppedAnew = api.Errorf(api.InvalidArgument, "pause_version: deletion ha
 func (s *Shard) resume(ctx context.Context, req *api.ResumeCollectorRequest, before schema.State) error {
 	if before.MayLackHolds() {
 		if err := s.allWhole(ctx); err != nil {
+			return err
+		}
+		if err := s.allAgree(ctx, before); err != nil {
 			return err
 		}
 	}

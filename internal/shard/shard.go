@@ -87,6 +87,7 @@ type Shard struct {
 	// recentParents has the serials of layers that were lately given a child.
 	recentParents [1 << 13]atomic.Uint64
 	keyScan       keyScan
+	agreement     agreement
 	replacements  replacements
 	// hasForeignLosses is false only if TableForeignLoss is empty, as it nearly always is.
 	hasForeignLosses atomic.Bool
