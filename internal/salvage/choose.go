@@ -93,6 +93,9 @@ func (p *Plan) choose(ctx context.Context, s *shard) (err error) {
 	case slices.Contains(p.GiveUp, s.id):
 		s.say(" starts EMPTY, because nothing of it can be read")
 	default:
+		if len(p.backups) > 0 && p.To.IsZero() {
+			err = fmt.Errorf("%w; an earlier version's latest backup is used with --to %s", err, slices.Max(p.backups))
+		}
 		return errors.Join(err, errors.Join(p.diskDamage[s.id]...))
 	}
 	return nil

@@ -125,7 +125,7 @@ func (p *Plan) offer(ctx context.Context, shard ids.Shard, at engine.Position, o
 		_, err = schema.Load(v.Rows)
 	}
 	superseded := found && !replica{v, origin}.outranks(best)
-	if err != nil || superseded || !v.state().Ready {
+	if err != nil || superseded || isBlank(shard, v) {
 		v.Rows.Clear()
 		return err
 	}
@@ -134,6 +134,14 @@ func (p *Plan) offer(ctx context.Context, shard ids.Shard, at engine.Position, o
 	}
 	p.replicas[shard] = replica{v, origin}
 	return nil
+}
+
+// isBlank reports whether a replica has nothing of the repository. Shard 0 makes its first rows before it has read the
+// bucket, so empty disks that were started by mistake have a catalog with nothing in it.
+func isBlank(shard ids.Shard, v *Version) bool {
+	state := v.state()
+	neverServed := !state.Ownership.Founded && state.Serials.Block() == 0
+	return !state.Ready || shard == 0 && neverServed
 }
 
 // ofOneCluster reports whether no salvage lies between two versions. Each salvage changes the secret.
