@@ -57,6 +57,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [No more reserves](no-more-reserves.md)
 - [An idle shard writes nothing](idle-shards.md)
 - [Trying to break the log, once the rounds had gone](breaking-the-log.md)
+- [Eight suspicions that had no test](loose-ends.md)
 - [Keeping the replicas that a recovery displaces](given-up-replicas.md)
 - [Restarting beside a dead node](restart-marks.md)
 - [What a review and real power cuts found in the new log](lost-write-ahead-log.md)

@@ -34,6 +34,6 @@ What is left needs a squash during the upgrade, which the changelog advises agai
 - `gc resume` has no token. A copy of that request which arrives after a second unclean stop vouches for that one too, as it did before. Only callers with no ticket depend on that word.
   It was closed afterwards. Each pause, alarm and unclean stop now takes a serial, and a resume must name the last. A count of resumes would not stop a first copy that comes late.
 - A journal never lowers a group that it has seen. If the whole bucket is rolled back and a shard's next group is lower, that holder's grants wait for the bucket until it hands its ticket back.
-  The SDKs' routers do accept the lower group. A salvage's group is higher, and a repository that is founded again has another ID.
+  The SDKs' routers do accept the lower group. A salvage's group is higher, and a repository that is founded again has another ID. It was [closed afterwards](loose-ends.md).
 
 It found nothing in the modes, the drop after `gc accept-loss`, names, fences, forwards, the read that replaces a write, or the claim with an unshipped voter.

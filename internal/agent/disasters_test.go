@@ -241,8 +241,8 @@ func TestARestartThatCouldLoseAHoldWaits(t *testing.T) {
 	f.finish()
 }
 
-// The old nodes reach neither the bucket nor their successors, so they go on granting. No agent hears of the recovery meanwhile.
-func TestAFleetOutlastsARecoveryBesideARunningMajority(t *testing.T) {
+// startCuttingTap returns a way to the bucket, and a switch that closes it to nodes but not to hosts.
+func startCuttingTap(t *testing.T) (*storetap.Tap, *atomic.Bool) {
 	var cutOff atomic.Bool
 	tap := &storetap.Tap{Request: func(out http.ResponseWriter, r *http.Request, store http.Handler) {
 		if cutOff.Load() && !storetap.Presigned(r) {
@@ -252,6 +252,12 @@ func TestAFleetOutlastsARecoveryBesideARunningMajority(t *testing.T) {
 		store.ServeHTTP(out, r)
 	}}
 	t.Cleanup(tap.Close)
+	return tap, &cutOff
+}
+
+// The old nodes reach neither the bucket nor their successors, so they go on granting. No agent hears of the recovery meanwhile.
+func TestAFleetOutlastsARecoveryBesideARunningMajority(t *testing.T) {
+	tap, cutOff := startCuttingTap(t)
 	network := proxy.New(1, nil)
 	t.Cleanup(network.Close)
 	var names []string

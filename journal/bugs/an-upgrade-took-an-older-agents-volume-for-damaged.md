@@ -12,4 +12,4 @@ By reading. A volume that an agent from before the last release had opened has n
 ## The fix
 
 The check before a start or a `SIGHUP` refuses while this boot has such a volume, so the earlier agent can save it. The test writes such a record by hand.
-A server is not checked, since it must serve the other VMs. So if the program is replaced and the old server then crashes, the loss remains.
+At first a server was not checked, so the loss remained if the program was replaced and the old server then crashed. [It now refuses too](../loose-ends.md).
