@@ -1564,6 +1564,119 @@ func (x *CountLossesResponse) GetDropped() *Dropped {
 	return nil
 }
 
+// Has a shard repeat a page of its links, names and fences to one that an earlier version may have left with old disks.
+type RepeatRequestsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	To            uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	From          []byte                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"` // the `next` of the last reply
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepeatRequestsRequest) Reset() {
+	*x = RepeatRequestsRequest{}
+	mi := &file_peer_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepeatRequestsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepeatRequestsRequest) ProtoMessage() {}
+
+func (x *RepeatRequestsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepeatRequestsRequest.ProtoReflect.Descriptor instead.
+func (*RepeatRequestsRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RepeatRequestsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RepeatRequestsRequest) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *RepeatRequestsRequest) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+type RepeatRequestsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          []byte                 `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"` // empty at the end
+	Lost          string                 `protobuf:"bytes,2,opt,name=lost,proto3" json:"lost,omitempty"` // something that the other shard lacks, and cannot get again
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepeatRequestsResponse) Reset() {
+	*x = RepeatRequestsResponse{}
+	mi := &file_peer_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepeatRequestsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepeatRequestsResponse) ProtoMessage() {}
+
+func (x *RepeatRequestsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepeatRequestsResponse.ProtoReflect.Descriptor instead.
+func (*RepeatRequestsResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RepeatRequestsResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *RepeatRequestsResponse) GetLost() string {
+	if x != nil {
+		return x.Lost
+	}
+	return ""
+}
+
 // Reminds shard 0 of a holder that it has lost.
 type RecallHolderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1574,7 +1687,7 @@ type RecallHolderRequest struct {
 
 func (x *RecallHolderRequest) Reset() {
 	*x = RecallHolderRequest{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1699,7 @@ func (x *RecallHolderRequest) String() string {
 func (*RecallHolderRequest) ProtoMessage() {}
 
 func (x *RecallHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1712,7 @@ func (x *RecallHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallHolderRequest.ProtoReflect.Descriptor instead.
 func (*RecallHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecallHolderRequest) GetHolder() string {
@@ -1617,7 +1730,7 @@ type RecallHolderResponse struct {
 
 func (x *RecallHolderResponse) Reset() {
 	*x = RecallHolderResponse{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1742,7 @@ func (x *RecallHolderResponse) String() string {
 func (*RecallHolderResponse) ProtoMessage() {}
 
 func (x *RecallHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1755,7 @@ func (x *RecallHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallHolderResponse.ProtoReflect.Descriptor instead.
 func (*RecallHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 // The node that gets this call answers for itself.
@@ -1654,7 +1767,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1779,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1792,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 // The caller has created a probe in each of its buckets. The node that gets this call overwrites it
@@ -1693,7 +1806,7 @@ type AnswerProbeRequest struct {
 
 func (x *AnswerProbeRequest) Reset() {
 	*x = AnswerProbeRequest{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1818,7 @@ func (x *AnswerProbeRequest) String() string {
 func (*AnswerProbeRequest) ProtoMessage() {}
 
 func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1831,7 @@ func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeRequest.ProtoReflect.Descriptor instead.
 func (*AnswerProbeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AnswerProbeRequest) GetProbe() string {
@@ -1742,7 +1855,7 @@ type AnswerProbeResponse struct {
 
 func (x *AnswerProbeResponse) Reset() {
 	*x = AnswerProbeResponse{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1867,7 @@ func (x *AnswerProbeResponse) String() string {
 func (*AnswerProbeResponse) ProtoMessage() {}
 
 func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1880,7 @@ func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeResponse.ProtoReflect.Descriptor instead.
 func (*AnswerProbeResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AnswerProbeResponse) GetValue() string {
@@ -1806,7 +1919,7 @@ type WitnessRequest struct {
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1931,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1944,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WitnessRequest) GetKeys() []string {
@@ -1864,7 +1977,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1989,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2002,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WitnessResponse) GetFound() bool {
@@ -1911,7 +2024,7 @@ type ReadReferencesRequest struct {
 
 func (x *ReadReferencesRequest) Reset() {
 	*x = ReadReferencesRequest{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2036,7 @@ func (x *ReadReferencesRequest) String() string {
 func (*ReadReferencesRequest) ProtoMessage() {}
 
 func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2049,7 @@ func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ReadReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadReferencesRequest) GetShard() uint32 {
@@ -1962,7 +2075,7 @@ type ReadReferencesResponse struct {
 
 func (x *ReadReferencesResponse) Reset() {
 	*x = ReadReferencesResponse{}
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2087,7 @@ func (x *ReadReferencesResponse) String() string {
 func (*ReadReferencesResponse) ProtoMessage() {}
 
 func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2100,7 @@ func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ReadReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{34}
+	return file_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadReferencesResponse) GetReferences() []*References {
@@ -2009,7 +2122,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2134,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2147,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{35}
+	return file_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *References) GetRelative() *Relative {
@@ -2075,7 +2188,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2200,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2213,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{36}
+	return file_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -2126,7 +2239,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2251,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2264,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{37}
+	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -2171,7 +2284,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2296,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2309,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{38}
+	return file_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -2223,7 +2336,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2348,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2361,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{39}
+	return file_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -2277,7 +2390,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2402,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2415,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{40}
+	return file_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -2332,7 +2445,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2457,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2470,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{41}
+	return file_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Intent) GetSnapshot() string {
@@ -2389,7 +2502,7 @@ type IntentResponse struct {
 
 func (x *IntentResponse) Reset() {
 	*x = IntentResponse{}
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2514,7 @@ func (x *IntentResponse) String() string {
 func (*IntentResponse) ProtoMessage() {}
 
 func (x *IntentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2527,7 @@ func (x *IntentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentResponse.ProtoReflect.Descriptor instead.
 func (*IntentResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{42}
+	return file_peer_proto_rawDescGZIP(), []int{44}
 }
 
 // Asks shard 0 whether a holder still sends heartbeats. Repeat it until the answer is specified.
@@ -2427,7 +2540,7 @@ type ReadLivenessRequest struct {
 
 func (x *ReadLivenessRequest) Reset() {
 	*x = ReadLivenessRequest{}
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2552,7 @@ func (x *ReadLivenessRequest) String() string {
 func (*ReadLivenessRequest) ProtoMessage() {}
 
 func (x *ReadLivenessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2565,7 @@ func (x *ReadLivenessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLivenessRequest.ProtoReflect.Descriptor instead.
 func (*ReadLivenessRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{43}
+	return file_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReadLivenessRequest) GetHolder() uint32 {
@@ -2471,7 +2584,7 @@ type ReadLivenessResponse struct {
 
 func (x *ReadLivenessResponse) Reset() {
 	*x = ReadLivenessResponse{}
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2596,7 @@ func (x *ReadLivenessResponse) String() string {
 func (*ReadLivenessResponse) ProtoMessage() {}
 
 func (x *ReadLivenessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2609,7 @@ func (x *ReadLivenessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLivenessResponse.ProtoReflect.Descriptor instead.
 func (*ReadLivenessResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{44}
+	return file_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReadLivenessResponse) GetLiveness() Liveness {
@@ -2517,7 +2630,7 @@ type DeleteUnnamedSnapshotRequest struct {
 
 func (x *DeleteUnnamedSnapshotRequest) Reset() {
 	*x = DeleteUnnamedSnapshotRequest{}
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2642,7 @@ func (x *DeleteUnnamedSnapshotRequest) String() string {
 func (*DeleteUnnamedSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteUnnamedSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2655,7 @@ func (x *DeleteUnnamedSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteUnnamedSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteUnnamedSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{45}
+	return file_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DeleteUnnamedSnapshotRequest) GetRequest() *DeleteSnapshotRequest {
@@ -2571,7 +2684,7 @@ type MakeRoomRequest struct {
 
 func (x *MakeRoomRequest) Reset() {
 	*x = MakeRoomRequest{}
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2696,7 @@ func (x *MakeRoomRequest) String() string {
 func (*MakeRoomRequest) ProtoMessage() {}
 
 func (x *MakeRoomRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2709,7 @@ func (x *MakeRoomRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeRoomRequest.ProtoReflect.Descriptor instead.
 func (*MakeRoomRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{46}
+	return file_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MakeRoomRequest) GetShard() uint32 {
@@ -2629,7 +2742,7 @@ type MakeRoomResponse struct {
 
 func (x *MakeRoomResponse) Reset() {
 	*x = MakeRoomResponse{}
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2754,7 @@ func (x *MakeRoomResponse) String() string {
 func (*MakeRoomResponse) ProtoMessage() {}
 
 func (x *MakeRoomResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2767,7 @@ func (x *MakeRoomResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeRoomResponse.ProtoReflect.Descriptor instead.
 func (*MakeRoomResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{47}
+	return file_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MakeRoomResponse) GetRoomMayCome() bool {
@@ -2680,7 +2793,7 @@ type UsageReport struct {
 
 func (x *UsageReport) Reset() {
 	*x = UsageReport{}
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2805,7 @@ func (x *UsageReport) String() string {
 func (*UsageReport) ProtoMessage() {}
 
 func (x *UsageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2818,7 @@ func (x *UsageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
 func (*UsageReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{48}
+	return file_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UsageReport) GetShard() uint32 {
@@ -2761,7 +2874,7 @@ type AccountReport struct {
 
 func (x *AccountReport) Reset() {
 	*x = AccountReport{}
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2886,7 @@ func (x *AccountReport) String() string {
 func (*AccountReport) ProtoMessage() {}
 
 func (x *AccountReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2899,7 @@ func (x *AccountReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReport.ProtoReflect.Descriptor instead.
 func (*AccountReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{49}
+	return file_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AccountReport) GetAccount() string {
@@ -2820,7 +2933,7 @@ type UsageWant struct {
 
 func (x *UsageWant) Reset() {
 	*x = UsageWant{}
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +2945,7 @@ func (x *UsageWant) String() string {
 func (*UsageWant) ProtoMessage() {}
 
 func (x *UsageWant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +2958,7 @@ func (x *UsageWant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageWant.ProtoReflect.Descriptor instead.
 func (*UsageWant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{50}
+	return file_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UsageWant) GetAmounts() []int64 {
@@ -2877,7 +2990,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +3002,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3015,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{51}
+	return file_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *UsageReply) GetColdStart() uint64 {
@@ -2958,7 +3071,7 @@ type AccountReply struct {
 
 func (x *AccountReply) Reset() {
 	*x = AccountReply{}
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3083,7 @@ func (x *AccountReply) String() string {
 func (*AccountReply) ProtoMessage() {}
 
 func (x *AccountReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3096,7 @@ func (x *AccountReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
 func (*AccountReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{52}
+	return file_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AccountReply) GetCounted() []int64 {
@@ -3018,7 +3131,7 @@ type WantAnswer struct {
 
 func (x *WantAnswer) Reset() {
 	*x = WantAnswer{}
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3143,7 @@ func (x *WantAnswer) String() string {
 func (*WantAnswer) ProtoMessage() {}
 
 func (x *WantAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3156,7 @@ func (x *WantAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantAnswer.ProtoReflect.Descriptor instead.
 func (*WantAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
+	return file_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WantAnswer) GetGranted() bool {
@@ -3081,7 +3194,7 @@ type AccountPolicy struct {
 
 func (x *AccountPolicy) Reset() {
 	*x = AccountPolicy{}
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3206,7 @@ func (x *AccountPolicy) String() string {
 func (*AccountPolicy) ProtoMessage() {}
 
 func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3219,7 @@ func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPolicy.ProtoReflect.Descriptor instead.
 func (*AccountPolicy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AccountPolicy) GetAccount() string {
@@ -3161,7 +3274,7 @@ type SyncUsageRequest struct {
 
 func (x *SyncUsageRequest) Reset() {
 	*x = SyncUsageRequest{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3286,7 @@ func (x *SyncUsageRequest) String() string {
 func (*SyncUsageRequest) ProtoMessage() {}
 
 func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3299,7 @@ func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageRequest.ProtoReflect.Descriptor instead.
 func (*SyncUsageRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SyncUsageRequest) GetShard() uint32 {
@@ -3204,7 +3317,7 @@ type SyncUsageResponse struct {
 
 func (x *SyncUsageResponse) Reset() {
 	*x = SyncUsageResponse{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3329,7 @@ func (x *SyncUsageResponse) String() string {
 func (*SyncUsageResponse) ProtoMessage() {}
 
 func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3342,7 @@ func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageResponse.ProtoReflect.Descriptor instead.
 func (*SyncUsageResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 type ReadRetentionRequest struct {
@@ -3242,7 +3355,7 @@ type ReadRetentionRequest struct {
 
 func (x *ReadRetentionRequest) Reset() {
 	*x = ReadRetentionRequest{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3367,7 @@ func (x *ReadRetentionRequest) String() string {
 func (*ReadRetentionRequest) ProtoMessage() {}
 
 func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3380,7 @@ func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ReadRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReadRetentionRequest) GetNamespace() string {
@@ -3299,7 +3412,7 @@ type ReadRetentionResponse struct {
 
 func (x *ReadRetentionResponse) Reset() {
 	*x = ReadRetentionResponse{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3424,7 @@ func (x *ReadRetentionResponse) String() string {
 func (*ReadRetentionResponse) ProtoMessage() {}
 
 func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3437,7 @@ func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ReadRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadRetentionResponse) GetNamespace() string {
@@ -3385,7 +3498,7 @@ type ReadClockRequest struct {
 
 func (x *ReadClockRequest) Reset() {
 	*x = ReadClockRequest{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3510,7 @@ func (x *ReadClockRequest) String() string {
 func (*ReadClockRequest) ProtoMessage() {}
 
 func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3523,7 @@ func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
 func (*ReadClockRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 type ReadClockResponse struct {
@@ -3422,7 +3535,7 @@ type ReadClockResponse struct {
 
 func (x *ReadClockResponse) Reset() {
 	*x = ReadClockResponse{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3547,7 @@ func (x *ReadClockResponse) String() string {
 func (*ReadClockResponse) ProtoMessage() {}
 
 func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3560,7 @@ func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockResponse.ProtoReflect.Descriptor instead.
 func (*ReadClockResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReadClockResponse) GetNowUnixMs() int64 {
@@ -3471,7 +3584,7 @@ type CheckKeptRequest struct {
 
 func (x *CheckKeptRequest) Reset() {
 	*x = CheckKeptRequest{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3596,7 @@ func (x *CheckKeptRequest) String() string {
 func (*CheckKeptRequest) ProtoMessage() {}
 
 func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3609,7 @@ func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CheckKeptRequest) GetShard() uint32 {
@@ -3531,7 +3644,7 @@ type CheckKeptResponse struct {
 
 func (x *CheckKeptResponse) Reset() {
 	*x = CheckKeptResponse{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3656,7 @@ func (x *CheckKeptResponse) String() string {
 func (*CheckKeptResponse) ProtoMessage() {}
 
 func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3669,7 @@ func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptResponse.ProtoReflect.Descriptor instead.
 func (*CheckKeptResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CheckKeptResponse) GetKept() []string {
@@ -3592,7 +3705,7 @@ type ReportLossesRequest struct {
 
 func (x *ReportLossesRequest) Reset() {
 	*x = ReportLossesRequest{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3717,7 @@ func (x *ReportLossesRequest) String() string {
 func (*ReportLossesRequest) ProtoMessage() {}
 
 func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3730,7 @@ func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesRequest.ProtoReflect.Descriptor instead.
 func (*ReportLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReportLossesRequest) GetShard() uint32 {
@@ -3649,7 +3762,7 @@ type ReportLossesResponse struct {
 
 func (x *ReportLossesResponse) Reset() {
 	*x = ReportLossesResponse{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3774,7 @@ func (x *ReportLossesResponse) String() string {
 func (*ReportLossesResponse) ProtoMessage() {}
 
 func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3787,7 @@ func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesResponse.ProtoReflect.Descriptor instead.
 func (*ReportLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 // Asks which of a shard's own layers are still missing or damaged.
@@ -3688,7 +3801,7 @@ type ConfirmLossesRequest struct {
 
 func (x *ConfirmLossesRequest) Reset() {
 	*x = ConfirmLossesRequest{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3813,7 @@ func (x *ConfirmLossesRequest) String() string {
 func (*ConfirmLossesRequest) ProtoMessage() {}
 
 func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +3826,7 @@ func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ConfirmLossesRequest) GetShard() uint32 {
@@ -3739,7 +3852,7 @@ type ConfirmLossesResponse struct {
 
 func (x *ConfirmLossesResponse) Reset() {
 	*x = ConfirmLossesResponse{}
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3864,7 @@ func (x *ConfirmLossesResponse) String() string {
 func (*ConfirmLossesResponse) ProtoMessage() {}
 
 func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3877,7 @@ func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{66}
+	return file_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ConfirmLossesResponse) GetLayers() []string {
@@ -3785,7 +3898,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +3910,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +3923,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{67}
+	return file_peer_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -3837,7 +3950,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +3962,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +3975,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{68}
+	return file_peer_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -3895,7 +4008,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +4020,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4033,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{69}
+	return file_peer_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -3983,7 +4096,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3995,7 +4108,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4008,7 +4121,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{70}
+	return file_peer_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -4034,7 +4147,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4046,7 +4159,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4059,7 +4172,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{71}
+	return file_peer_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4078,7 +4191,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4090,7 +4203,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4103,7 +4216,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{72}
+	return file_peer_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -4123,7 +4236,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4248,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4261,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{73}
+	return file_peer_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -4176,7 +4289,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4301,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4314,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{74}
+	return file_peer_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -4230,7 +4343,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4242,7 +4355,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4255,7 +4368,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{75}
+	return file_peer_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -4292,7 +4405,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4417,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4430,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{76}
+	return file_peer_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -4445,7 +4558,14 @@ const file_peer_proto_rawDesc = "" +
 	"\amissing\x18\x01 \x01(\x03R\amissing\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
 	"\x0emay_lack_holds\x18\x03 \x01(\bR\fmayLackHolds\x12.\n" +
-	"\adropped\x18\x04 \x01(\v2\x14.tidemark.v1.DroppedR\adropped\"-\n" +
+	"\adropped\x18\x04 \x01(\v2\x14.tidemark.v1.DroppedR\adropped\"Q\n" +
+	"\x15RepeatRequestsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\"@\n" +
+	"\x16RepeatRequestsResponse\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\fR\x04next\x12\x12\n" +
+	"\x04lost\x18\x02 \x01(\tR\x04lost\"-\n" +
 	"\x13RecallHolderRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\"\x16\n" +
 	"\x14RecallHolderResponse\"\x15\n" +
@@ -4631,7 +4751,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
-	"\x0fLIVENESS_SILENT\x10\x022\xfa!\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\xd5\"\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -4656,7 +4776,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fGetOwnership\x12 .tidemark.v1.GetOwnershipRequest\x1a\x16.tidemark.v1.Ownership\x12_\n" +
 	"\x10WriteFinalRecord\x12$.tidemark.v1.WriteFinalRecordRequest\x1a%.tidemark.v1.WriteFinalRecordResponse\x12Y\n" +
 	"\x0eDropDependents\x12\".tidemark.v1.DropDependentsRequest\x1a#.tidemark.v1.DropDependentsResponse\x12P\n" +
-	"\vCountLosses\x12\x1f.tidemark.v1.CountLossesRequest\x1a .tidemark.v1.CountLossesResponse\x12S\n" +
+	"\vCountLosses\x12\x1f.tidemark.v1.CountLossesRequest\x1a .tidemark.v1.CountLossesResponse\x12Y\n" +
+	"\x0eRepeatRequests\x12\".tidemark.v1.RepeatRequestsRequest\x1a#.tidemark.v1.RepeatRequestsResponse\x12S\n" +
 	"\fRecallHolder\x12 .tidemark.v1.RecallHolderRequest\x1a!.tidemark.v1.RecallHolderResponse\x12P\n" +
 	"\vAnswerProbe\x12\x1f.tidemark.v1.AnswerProbeRequest\x1a .tidemark.v1.AnswerProbeResponse\x12D\n" +
 	"\aWitness\x12\x1b.tidemark.v1.WitnessRequest\x1a\x1c.tidemark.v1.WitnessResponse\x12I\n" +
@@ -4702,7 +4823,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -4731,235 +4852,239 @@ var file_peer_proto_goTypes = []any{
 	(*DropDependentsResponse)(nil),       // 24: tidemark.v1.DropDependentsResponse
 	(*CountLossesRequest)(nil),           // 25: tidemark.v1.CountLossesRequest
 	(*CountLossesResponse)(nil),          // 26: tidemark.v1.CountLossesResponse
-	(*RecallHolderRequest)(nil),          // 27: tidemark.v1.RecallHolderRequest
-	(*RecallHolderResponse)(nil),         // 28: tidemark.v1.RecallHolderResponse
-	(*DescribeNodeRequest)(nil),          // 29: tidemark.v1.DescribeNodeRequest
-	(*AnswerProbeRequest)(nil),           // 30: tidemark.v1.AnswerProbeRequest
-	(*AnswerProbeResponse)(nil),          // 31: tidemark.v1.AnswerProbeResponse
-	(*WitnessRequest)(nil),               // 32: tidemark.v1.WitnessRequest
-	(*WitnessResponse)(nil),              // 33: tidemark.v1.WitnessResponse
-	(*ReadReferencesRequest)(nil),        // 34: tidemark.v1.ReadReferencesRequest
-	(*ReadReferencesResponse)(nil),       // 35: tidemark.v1.ReadReferencesResponse
-	(*References)(nil),                   // 36: tidemark.v1.References
-	(*FindHoldsRequest)(nil),             // 37: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),            // 38: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),           // 39: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),          // 40: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),          // 41: tidemark.v1.WeighHoldersRequest
-	(*Intent)(nil),                       // 42: tidemark.v1.Intent
-	(*IntentResponse)(nil),               // 43: tidemark.v1.IntentResponse
-	(*ReadLivenessRequest)(nil),          // 44: tidemark.v1.ReadLivenessRequest
-	(*ReadLivenessResponse)(nil),         // 45: tidemark.v1.ReadLivenessResponse
-	(*DeleteUnnamedSnapshotRequest)(nil), // 46: tidemark.v1.DeleteUnnamedSnapshotRequest
-	(*MakeRoomRequest)(nil),              // 47: tidemark.v1.MakeRoomRequest
-	(*MakeRoomResponse)(nil),             // 48: tidemark.v1.MakeRoomResponse
-	(*UsageReport)(nil),                  // 49: tidemark.v1.UsageReport
-	(*AccountReport)(nil),                // 50: tidemark.v1.AccountReport
-	(*UsageWant)(nil),                    // 51: tidemark.v1.UsageWant
-	(*UsageReply)(nil),                   // 52: tidemark.v1.UsageReply
-	(*AccountReply)(nil),                 // 53: tidemark.v1.AccountReply
-	(*WantAnswer)(nil),                   // 54: tidemark.v1.WantAnswer
-	(*AccountPolicy)(nil),                // 55: tidemark.v1.AccountPolicy
-	(*SyncUsageRequest)(nil),             // 56: tidemark.v1.SyncUsageRequest
-	(*SyncUsageResponse)(nil),            // 57: tidemark.v1.SyncUsageResponse
-	(*ReadRetentionRequest)(nil),         // 58: tidemark.v1.ReadRetentionRequest
-	(*ReadRetentionResponse)(nil),        // 59: tidemark.v1.ReadRetentionResponse
-	(*ReadClockRequest)(nil),             // 60: tidemark.v1.ReadClockRequest
-	(*ReadClockResponse)(nil),            // 61: tidemark.v1.ReadClockResponse
-	(*CheckKeptRequest)(nil),             // 62: tidemark.v1.CheckKeptRequest
-	(*CheckKeptResponse)(nil),            // 63: tidemark.v1.CheckKeptResponse
-	(*ReportLossesRequest)(nil),          // 64: tidemark.v1.ReportLossesRequest
-	(*ReportLossesResponse)(nil),         // 65: tidemark.v1.ReportLossesResponse
-	(*ConfirmLossesRequest)(nil),         // 66: tidemark.v1.ConfirmLossesRequest
-	(*ConfirmLossesResponse)(nil),        // 67: tidemark.v1.ConfirmLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),     // 68: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),    // 69: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),             // 70: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                   // 71: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),            // 72: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),        // 73: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),       // 74: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),        // 75: tidemark.v1.ListShardHoldsRequest
-	(*ListShardNamespacesRequest)(nil),   // 76: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),    // 77: tidemark.v1.ListShardSnapshotsRequest
-	nil,                                  // 78: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),             // 79: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 80: tidemark.v1.Terms
-	(*Dropped)(nil),                      // 81: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 82: tidemark.v1.Relative
-	(*Hold)(nil),                         // 83: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 84: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 85: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 86: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 87: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 88: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),        // 89: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 90: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 91: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 92: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 93: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 94: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 95: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 96: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 97: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 98: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 99: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 100: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 101: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 102: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 103: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 104: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 105: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 106: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 107: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 108: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 109: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 110: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 111: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 112: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 113: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 114: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 115: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 116: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 117: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 118: tidemark.v1.ListNamespacesResponse
+	(*RepeatRequestsRequest)(nil),        // 27: tidemark.v1.RepeatRequestsRequest
+	(*RepeatRequestsResponse)(nil),       // 28: tidemark.v1.RepeatRequestsResponse
+	(*RecallHolderRequest)(nil),          // 29: tidemark.v1.RecallHolderRequest
+	(*RecallHolderResponse)(nil),         // 30: tidemark.v1.RecallHolderResponse
+	(*DescribeNodeRequest)(nil),          // 31: tidemark.v1.DescribeNodeRequest
+	(*AnswerProbeRequest)(nil),           // 32: tidemark.v1.AnswerProbeRequest
+	(*AnswerProbeResponse)(nil),          // 33: tidemark.v1.AnswerProbeResponse
+	(*WitnessRequest)(nil),               // 34: tidemark.v1.WitnessRequest
+	(*WitnessResponse)(nil),              // 35: tidemark.v1.WitnessResponse
+	(*ReadReferencesRequest)(nil),        // 36: tidemark.v1.ReadReferencesRequest
+	(*ReadReferencesResponse)(nil),       // 37: tidemark.v1.ReadReferencesResponse
+	(*References)(nil),                   // 38: tidemark.v1.References
+	(*FindHoldsRequest)(nil),             // 39: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),            // 40: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),           // 41: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),          // 42: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),          // 43: tidemark.v1.WeighHoldersRequest
+	(*Intent)(nil),                       // 44: tidemark.v1.Intent
+	(*IntentResponse)(nil),               // 45: tidemark.v1.IntentResponse
+	(*ReadLivenessRequest)(nil),          // 46: tidemark.v1.ReadLivenessRequest
+	(*ReadLivenessResponse)(nil),         // 47: tidemark.v1.ReadLivenessResponse
+	(*DeleteUnnamedSnapshotRequest)(nil), // 48: tidemark.v1.DeleteUnnamedSnapshotRequest
+	(*MakeRoomRequest)(nil),              // 49: tidemark.v1.MakeRoomRequest
+	(*MakeRoomResponse)(nil),             // 50: tidemark.v1.MakeRoomResponse
+	(*UsageReport)(nil),                  // 51: tidemark.v1.UsageReport
+	(*AccountReport)(nil),                // 52: tidemark.v1.AccountReport
+	(*UsageWant)(nil),                    // 53: tidemark.v1.UsageWant
+	(*UsageReply)(nil),                   // 54: tidemark.v1.UsageReply
+	(*AccountReply)(nil),                 // 55: tidemark.v1.AccountReply
+	(*WantAnswer)(nil),                   // 56: tidemark.v1.WantAnswer
+	(*AccountPolicy)(nil),                // 57: tidemark.v1.AccountPolicy
+	(*SyncUsageRequest)(nil),             // 58: tidemark.v1.SyncUsageRequest
+	(*SyncUsageResponse)(nil),            // 59: tidemark.v1.SyncUsageResponse
+	(*ReadRetentionRequest)(nil),         // 60: tidemark.v1.ReadRetentionRequest
+	(*ReadRetentionResponse)(nil),        // 61: tidemark.v1.ReadRetentionResponse
+	(*ReadClockRequest)(nil),             // 62: tidemark.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),            // 63: tidemark.v1.ReadClockResponse
+	(*CheckKeptRequest)(nil),             // 64: tidemark.v1.CheckKeptRequest
+	(*CheckKeptResponse)(nil),            // 65: tidemark.v1.CheckKeptResponse
+	(*ReportLossesRequest)(nil),          // 66: tidemark.v1.ReportLossesRequest
+	(*ReportLossesResponse)(nil),         // 67: tidemark.v1.ReportLossesResponse
+	(*ConfirmLossesRequest)(nil),         // 68: tidemark.v1.ConfirmLossesRequest
+	(*ConfirmLossesResponse)(nil),        // 69: tidemark.v1.ConfirmLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),     // 70: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),    // 71: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),             // 72: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                   // 73: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),            // 74: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),        // 75: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),       // 76: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),        // 77: tidemark.v1.ListShardHoldsRequest
+	(*ListShardNamespacesRequest)(nil),   // 78: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),    // 79: tidemark.v1.ListShardSnapshotsRequest
+	nil,                                  // 80: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),             // 81: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 82: tidemark.v1.Terms
+	(*Dropped)(nil),                      // 83: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 84: tidemark.v1.Relative
+	(*Hold)(nil),                         // 85: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 86: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 87: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 88: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 89: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 90: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),        // 91: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 92: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 93: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 94: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 95: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 96: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 97: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 98: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 99: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 100: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 101: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 102: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 103: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 104: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 105: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 106: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 107: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 108: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 109: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 110: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 111: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 112: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 113: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 114: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 115: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 116: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 117: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 118: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 119: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 120: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	79,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	80,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	80,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	81,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	82,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	82,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	15,  // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	81,  // 4: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
-	36,  // 5: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	82,  // 6: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	83,  // 7: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	78,  // 8: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	83,  // 4: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	38,  // 5: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	84,  // 6: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	85,  // 7: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	80,  // 8: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	0,   // 9: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	84,  // 10: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
-	50,  // 11: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	51,  // 12: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	53,  // 13: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	55,  // 14: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	54,  // 15: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	55,  // 16: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	85,  // 17: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	86,  // 18: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	71,  // 19: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	87,  // 20: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	71,  // 21: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	42,  // 22: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	88,  // 23: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	89,  // 24: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	90,  // 25: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	91,  // 26: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	86,  // 10: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	52,  // 11: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	53,  // 12: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	55,  // 13: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	57,  // 14: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	56,  // 15: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	57,  // 16: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	87,  // 17: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	88,  // 18: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	73,  // 19: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	89,  // 20: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	73,  // 21: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	44,  // 22: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	90,  // 23: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	91,  // 24: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	92,  // 25: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	93,  // 26: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
 	1,   // 27: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
 	6,   // 28: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
 	8,   // 29: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
 	9,   // 30: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	92,  // 31: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	93,  // 32: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	94,  // 33: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	95,  // 34: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	96,  // 35: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	97,  // 36: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	98,  // 37: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	94,  // 31: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	95,  // 32: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	96,  // 33: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	97,  // 34: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	98,  // 35: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	99,  // 36: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	100, // 37: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
 	13,  // 38: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
 	15,  // 39: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
 	17,  // 40: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
 	19,  // 41: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
 	21,  // 42: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	44,  // 43: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	99,  // 44: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	100, // 45: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	46,  // 43: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	101, // 44: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	102, // 45: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
 	10,  // 46: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
 	11,  // 47: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
 	23,  // 48: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
 	25,  // 49: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	27,  // 50: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	30,  // 51: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	32,  // 52: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	29,  // 53: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	34,  // 54: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	37,  // 55: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	39,  // 56: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	41,  // 57: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 58: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 59: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 60: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	42,  // 61: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	42,  // 62: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	84,  // 63: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	46,  // 64: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	101, // 65: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	47,  // 66: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	49,  // 67: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	56,  // 68: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	58,  // 69: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	60,  // 70: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	62,  // 71: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	68,  // 72: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	64,  // 73: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	66,  // 74: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	70,  // 75: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	73,  // 76: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	75,  // 77: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	77,  // 78: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	76,  // 79: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	102, // 80: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 81: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	103, // 82: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	104, // 83: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 84: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	105, // 85: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	105, // 86: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	106, // 87: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	107, // 88: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	108, // 89: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	103, // 90: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 91: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	16,  // 92: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	18,  // 93: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	20,  // 94: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	22,  // 95: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	45,  // 96: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	109, // 97: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	110, // 98: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	111, // 99: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 100: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	24,  // 101: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	26,  // 102: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	28,  // 103: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	31,  // 104: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	33,  // 105: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	112, // 106: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	35,  // 107: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	38,  // 108: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	40,  // 109: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	113, // 110: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	87,  // 111: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	87,  // 112: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 113: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	43,  // 114: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	43,  // 115: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	114, // 116: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	114, // 117: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	115, // 118: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	48,  // 119: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	52,  // 120: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	57,  // 121: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	59,  // 122: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	61,  // 123: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	63,  // 124: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	69,  // 125: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	65,  // 126: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	67,  // 127: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	72,  // 128: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	74,  // 129: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	116, // 130: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	117, // 131: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	118, // 132: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	80,  // [80:133] is the sub-list for method output_type
-	27,  // [27:80] is the sub-list for method input_type
+	27,  // 50: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	29,  // 51: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	32,  // 52: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	34,  // 53: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	31,  // 54: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	36,  // 55: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	39,  // 56: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	41,  // 57: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	43,  // 58: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 59: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 60: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 61: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	44,  // 62: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	44,  // 63: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	86,  // 64: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	48,  // 65: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	103, // 66: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	49,  // 67: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	51,  // 68: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	58,  // 69: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	60,  // 70: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	62,  // 71: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	64,  // 72: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	70,  // 73: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	66,  // 74: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	68,  // 75: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	72,  // 76: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	75,  // 77: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	77,  // 78: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	79,  // 79: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	78,  // 80: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	104, // 81: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 82: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	105, // 83: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	106, // 84: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 85: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	107, // 86: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	107, // 87: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	108, // 88: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	109, // 89: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	110, // 90: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	105, // 91: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 92: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	16,  // 93: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	18,  // 94: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	20,  // 95: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	22,  // 96: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	47,  // 97: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	111, // 98: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	112, // 99: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	113, // 100: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 101: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	24,  // 102: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	26,  // 103: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	28,  // 104: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	30,  // 105: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	33,  // 106: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	35,  // 107: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	114, // 108: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	37,  // 109: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	40,  // 110: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	42,  // 111: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	115, // 112: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	89,  // 113: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	89,  // 114: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 115: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	45,  // 116: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	45,  // 117: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	116, // 118: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	116, // 119: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	117, // 120: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	50,  // 121: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	54,  // 122: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	59,  // 123: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	61,  // 124: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	63,  // 125: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	65,  // 126: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	71,  // 127: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	67,  // 128: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	69,  // 129: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	74,  // 130: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	76,  // 131: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	118, // 132: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	119, // 133: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	120, // 134: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	81,  // [81:135] is the sub-list for method output_type
+	27,  // [27:81] is the sub-list for method input_type
 	27,  // [27:27] is the sub-list for extension type_name
 	27,  // [27:27] is the sub-list for extension extendee
 	0,   // [0:27] is the sub-list for field type_name
@@ -4977,14 +5102,14 @@ func file_peer_proto_init() {
 	file_sandbox_peer_proto_init()
 	file_tenants_proto_init()
 	file_ticket_peer_proto_init()
-	file_peer_proto_msgTypes[48].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   78,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
