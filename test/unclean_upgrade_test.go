@@ -151,7 +151,7 @@ func TestUncleanUpgradeBeforeARestoreIsLoaded(t *testing.T) {
 	backup := u.orderRestore()
 	u.crashAndUpgrade()
 	u.awaitAdvice("run tidemark recover")
-	u.wantText(u.cli(1, "recover", "--yes"), "tidemark salvage --disk")
+	u.wantText(u.cli(1, "recover", "--yes", "--timeout", "5s"), "tidemark salvage --disk")
 	u.killAll()
 	refusal := u.cli(1, u.salvageArgs(u.cluster.Nodes()[0].Config, append(u.diskFlags(), "--yes", "--give-up-shard", "1,2")...)...)
 	u.wantText(refusal, "--to "+backup) // The disks have only an empty shard 0.
