@@ -277,7 +277,7 @@ volumes: ## Compare volumes with byte arrays through 40 long random runs, with d
 	unshare -rm sh -c 'mount -t tmpfs -o size=48m tmpfs /mnt && go test -count=1 -v -run RealDisk ./internal/agent/volume -small-disk /mnt -moves 20000'
 
 .PHONY: audit
-audit: ## Break clusters under users of every kind for half an hour, and check their record; see docs/evidence/audit.md
+audit: ## Break clusters under users of every kind for half an hour, and check their record; see lab/audit/README.md
 	go test -count=1 -timeout 0 -v ./lab/audit $(AUDIT)
 
 .PHONY: promises
@@ -313,7 +313,7 @@ dashboard: ## Test the queries of the Grafana dashboard on Debian's Prometheus, 
 	@command -v prometheus >/dev/null || { apt-get update && apt-get install -y --no-install-recommends prometheus; }
 	go test -tags browser -count=1 -run Dashboard ./test
 
-mutants: ## Plant each known bug, require a test to catch it, and update docs/evidence/mutants.md
+mutants: ## Plant each known bug, require a test to catch it, and update lab/mutants/README.md
 	go test -v -count=1 -timeout 0 -parallel 4 ./lab/mutants -plant
 
 generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT) $(PROTOC_GEN_DOC)) ## Make the Go, Python and TypeScript code of api/*.proto, and docs/reference/calls.md

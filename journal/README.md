@@ -5,7 +5,7 @@ Entries describe the system as it was when they were written. For what is true n
 
 **Older entries use older names.** Packages have moved since, and many words have been replaced. [The table at the end](#older-names) translates them.
 
-Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evidence/bugs.md) lists them all.
+Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README.md) lists them all.
 
 ## Deleting safely
 
@@ -154,6 +154,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [The torture test](torture.md)
 - [Earlier runs of the torture test](torture-runs.md)
 - [Earlier runs of the audit](earlier-audits.md)
+- The former pages of evidence: [the torture test](evidence/torture.md), [the audit](evidence/audit.md) and [the planted bugs](evidence/mutants.md)
 - [The grid of faults on one machine](grid-of-faults.md)
 - [How the benchmark measures](benchmark-method.md)
 - [A benchmark that can show ten times the capacity](cheap-benchmark.md)

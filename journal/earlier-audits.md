@@ -1,6 +1,6 @@
 # Earlier runs of the audit
 
-These are the runs of [the outside audit](../docs/evidence/audit.md) before its latest, the failed ones included.
+These are the runs of [the outside audit](evidence/audit.md) before its latest, the failed ones included.
 
 ## When the agent, the tenants and Ceph were added
 
@@ -18,7 +18,7 @@ Each run was made once, with seed 1, on one machine of 32 cores that other work 
 | 2dfa63d* | `MainJob`, at 100 jobs/s | Ceph | Memory | 3 min | 126,634 | 0 |
 | 2dfa63d* | `MainJob`, at 200 jobs/s, with `-calm 30s` | Local | Memory | 3 min | 293,481 | 0. p99 was 11 ms for `Pin` and 13 ms for `AddLayers`. |
 | 2dfa63d* | `Attach`, `RestoredBackup`, `Reshaping`, `Status`, `StuckKeys`, both `Trespass`, and `…LosesASilentHost` | Local | Memory | 30 s or less | 49,498 | 0 |
-| 2dfa63d* | The seven other tests of forced starts | Local | Memory | | 247,064 | 11, [the audit's own](../docs/evidence/audit.md#corrections-to-the-audit) |
+| 2dfa63d* | The seven other tests of forced starts | Local | Memory | | 247,064 | 11, [the audit's own](evidence/audit.md#corrections-to-the-audit) |
 | f866af6 | All eight, corrected | Local | Memory | | 227,903 | 0 |
 | f866af6 | `Tenants` | Local | Memory | 3 min | 31,893 | 0 |
 | f866af6 | `MainJob`, at 100 jobs/s, on PostgreSQL | Local | Memory | 2 min | 87,262 | 0 |
@@ -49,7 +49,7 @@ a lossy link, and a machine destroyed. It checked 2,441,295 events against 32 ru
 
 | Commit | Load | Nodes | Faults | Checked | Violations |
 |---|---|---|---|--:|---|
-| d952e31 | `MainJob`, 8 min at 600 jobs/s, with `rebuild_kib = 1024`, so 24 rebuilds or more | 5, and 2 spares | 11 power cuts (one of five nodes at once), 4 partitions, 2 machines destroyed, an emptied disk, 2 slow disks, a freeze, a lossy link | 2,209,317 events | 2 of P5. 267 of `nothing else fails`, [the client's own](../docs/evidence/audit.md#corrections-to-the-audit) |
+| d952e31 | `MainJob`, 8 min at 600 jobs/s, with `rebuild_kib = 1024`, so 24 rebuilds or more | 5, and 2 spares | 11 power cuts (one of five nodes at once), 4 partitions, 2 machines destroyed, an emptied disk, 2 slow disks, a freeze, a lossy link | 2,209,317 events | 2 of P5. 267 of `nothing else fails`, [the client's own](evidence/audit.md#corrections-to-the-audit) |
 | 93f037f | `MainJob`, 5 min at 600 jobs/s | 5, and a spare | 8 power cuts (one of four nodes at once), 3 partitions, a machine destroyed, an emptied disk, a slow disk, a freeze, a lossy link | 1,664,152 events | 2 of P5 |
 | 93f037f | `tidemark-lab bench`, with its own checks: 3 min at 1,500/s on 3 million rows | 4, and a spare | 5 power cuts, a partition, a machine destroyed, an emptied disk, a freeze | 633,895 requests | 0 |
 
@@ -131,7 +131,7 @@ References are acknowledged pins, publishes and `AddLayers`. The storms leave fe
 | 0aa3fe8 | `Audit` | Raft | 1 | 5 min | 99 | | 270,624 | 0 |
 | 0aa3fe8 | `Attach`, `Reshaping`, `RestoredBackup`, `Status`, `Trespass` | Raft | 1 | as long as each allows | 58 | 17,159 | 109,387 | 0 |
 | 0aa3fe8 | `ForcedStart` | Raft | 1 | 1 min | 12 | | 63,061 | 0 |
-| 0aa3fe8 | `…OfAParentsShard`, `…LosesASeal`, `…LosesAHost` | Raft | | | | | 192 | 3, [the tests' own](../docs/evidence/audit.md#corrections-to-the-audit) |
+| 0aa3fe8 | `…OfAParentsShard`, `…LosesASeal`, `…LosesAHost` | Raft | | | | | 192 | 3, [the tests' own](evidence/audit.md#corrections-to-the-audit) |
 | 0aa3fe8 | The same three, corrected | Raft | | | | | 172 | 0 |
 | 0aa3fe8 | `ForcedStartThatLosesASilentHost` | Raft | | | | | | **Fails** |
 | 001997c | `MainJob`, twice | Raft | 1 | 2 min each | 77 | 46,577 | 297,997 | 0 |
@@ -156,7 +156,7 @@ References are acknowledged pins, publishes and `AddLayers`. The storms leave fe
 
 At 7aed4f9 each test ran once, with the options of `make audit`, from binaries that were built once. They shared 24 cores with torture and the simulation, at a load average of up to 230.
 Only the run with `-calm` came before that, as was decided beforehand. **P5 held in it:** at 200 jobs a second, p99 was 3.5 ms for `Pin`, 5.1 ms for `AddLayers`, and 0.2 s until a chain of 60 was gone.
-A light test of somebody else's ran on other cores meanwhile. `TestEveryRuleCanFail` passed too. `…Elsewhere` needs a cluster, and was skipped. [guarantees.md](../docs/evidence/torture.md#results) has the other runs.
+A light test of somebody else's ran on other cores meanwhile. `TestEveryRuleCanFail` passed too. `…Elsewhere` needs a cluster, and was skipped. [guarantees.md](evidence/torture.md#results) has the other runs.
 
 At 001997c the tests ran in groups, side by side, and P5 was not asserted. One group had too little time for all its tests, and reached its 8-minute limit when `Status` had run for 28 s, with no verdict on it. `Status` (33 s) and `Trespass` had been started apart for that reason, and so had a second `MainJob` and `Reshaping`. Both runs of `Reshaping` passed; the table has the first.
 

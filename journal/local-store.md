@@ -167,7 +167,7 @@ So they stay. If versitygw ever puts them behind build tags, use those. The seco
 mutants: no sync of the file, no lock for readers, no sync on first use, and no sync of parent directories.
 
 `log_test.go` runs random steps on that model, and cuts the power of a copy before every sync. `make mutants` plants
-[18 bugs](../docs/evidence/mutants.md#the-local-store) in the store, and each is caught.
+[18 bugs](evidence/mutants.md#the-local-store) in the store, and each is caught.
 
 `make power-cut` kills a loaded store on a loop device, and checks a copy of the device after `e2fsck`, with and
 without a journal. Before the log, none of 11,831 objects that a PUT, HEAD or 412 had vouched for was lost, and no other was torn.

@@ -39,7 +39,7 @@ reach each rare path showed that links were hardly raced:
 
 The test now fails if any path is never reached.
 
-The [mutants](../docs/evidence/mutants.md) of the core, link and join models were all caught at once. Five of our
+The [mutants](evidence/mutants.md) of the core, link and join models were all caught at once. Five of our
 own survived, and each showed a promise that the oracle did not know:
 
 - `pauseIgnored`: nothing checked that a pause stops anything.
@@ -128,7 +128,7 @@ Of 10,000 schedules, 1,857 failed, and among them were the gaps that were known:
 **Chance was not enough.** With starts forced at random times, 6 of 23 planted bugs survived 2,000 seeds. Most need one message to outlast both the
 loss and the settling. Holding up a call and forcing a start at one end hardly helped either. What did was to lure the call with a short script, keep other faults
 away, and undo the very commit that the message rests on (`trap.go`). Two of the six break no promise that we can find, and were left out. The other 21
-[are caught](../docs/evidence/mutants.md#forced-starts), with one more, but the rarest in only 1 of 2,000 seeds. A schedule has about 14,000 steps.
+[are caught](evidence/mutants.md#forced-starts), with one more, but the rarest in only 1 of 2,000 seeds. A schedule has about 14,000 steps.
 
 | Seed | Where | What |
 |---|---|---|
@@ -137,7 +137,7 @@ away, and undo the very commit that the message rests on (`trap.go`). Two of the
 | 37536, at 7eb7e6e | The first walk | A sealed layer was deleted, a late PUT stored wrong bytes of the right size, and a forced start brought its snapshot back. The walk compared only the sizes in a listing, so it was settled as whole. It takes an upload that is not bound to the declared checksum (I4). Now the walk asks the store about each object that is newer than the horizon (`sizesTrusted`). The simulated store has a right clock. |
 
 Seed 37536 was the only failure in the first 100,000 at 7eb7e6e. With its fix (da45f5d) it passes, and so do the 70,000 from 100,001 on.
-Once a start was forced, nothing checks that a refusal has a cause, or that deletion goes leaves first; [the audit](../docs/evidence/audit.md#corrections-to-the-audit) lists more. Restores, heartbeats and the listing of forgotten holders are not simulated.
+Once a start was forced, nothing checks that a refusal has a cause, or that deletion goes leaves first; [the audit](evidence/audit.md#corrections-to-the-audit) lists more. Restores, heartbeats and the listing of forgotten holders are not simulated.
 
 ## Several histories
 
@@ -168,7 +168,7 @@ In the end one cluster is kept and forced to start, and then exactly the chains 
 | A record was taken over while another history ran | 330 |
 | An object was deleted on an operator's word | 625 |
 
-The seeds below are those of the drafts that found the bugs. Each bug is now [planted](../docs/evidence/mutants.md), unless no name is given.
+The seeds below are those of the drafts that found the bugs. Each bug is now [planted](evidence/mutants.md), unless no name is given.
 
 | Seed | Where | What |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Earlier runs of the torture test
 
-[The evidence](../docs/evidence/torture.md) has the latest runs, and [torture.md](torture.md) has what the first ones found. These came in between.
+[The evidence](evidence/torture.md) has the latest runs, and [torture.md](torture.md) has what the first ones found. These came in between.
 
 The runs below were all on 2027-01-04. The latest of them were made by a reviewer who wrote none of the system, side by side on one machine, with the disks in memory. Only a setting of the C allocator differs between cc98723 and ba31c75.
 
@@ -26,7 +26,7 @@ The runs below were all on 2027-01-04. The latest of them were made by a reviewe
 
 None of those runs at 7aed4f9 failed, and none was repeated. `make hardship`, `make power-cut` and the fuzzers were not among them.
 **[On separate machines](earlier-audits.md#on-separate-machines), one of the audit's two runs at 7aed4f9 failed: it missed P5,** with a p99 of 353 ms for `Pin`. No other rule broke in their 626,444 events.
-[The audit](earlier-audits.md#on-one-machine-up-to-7aed4f9) was repeated at all seven commits. **Earlier, it found three ways for P1 and P2 to break [after a forced start](../docs/evidence/audit.md#the-findings),** a leak, and a fault that stopped the fence agent. They are fixed and that path is redesigned, but there may be more. These earlier runs, at d8288f5, had machines of their own:
+[The audit](earlier-audits.md#on-one-machine-up-to-7aed4f9) was repeated at all seven commits. **Earlier, it found three ways for P1 and P2 to break [after a forced start](evidence/audit.md#the-findings),** a leak, and a fault that stopped the fence agent. They are fixed and that path is redesigned, but there may be more. These earlier runs, at d8288f5, had machines of their own:
 
 | Run | Faults | Acknowledged calls | Violations or leaks |
 |---|--:|--:|--:|
@@ -34,4 +34,4 @@ None of those runs at 7aed4f9 failed, and none was repeated. `make hardship`, `m
 | `torture --cluster` for 9 minutes: five nodes, a store and a client on separate machines | 25 | 591,141 | 0 |
 | `make simulate`: a million schedules | | | 0 |
 
-The separate machines had 13 power cuts that dropped unsynced writes (of single nodes, of all nodes, of the store, and of everything), five partitions, three slow disks, two freezes, a lossy link, and a node destroyed for good. Earlier rounds and what they found are in [journal/torture.md](torture.md); [mutants.md](../docs/evidence/mutants.md) shows that the checks can fail, and [audit.md](../docs/evidence/audit.md) is a second, independent check.
+The separate machines had 13 power cuts that dropped unsynced writes (of single nodes, of all nodes, of the store, and of everything), five partitions, three slow disks, two freezes, a lossy link, and a node destroyed for good. Earlier rounds and what they found are in [journal/torture.md](torture.md); [mutants.md](evidence/mutants.md) shows that the checks can fail, and [audit.md](evidence/audit.md) is a second, independent check.

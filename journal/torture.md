@@ -79,7 +79,7 @@ By reading: an error that quoted a large request ended the trunk for all its cal
 
 ## The second review
 
-By the auditor ([docs/evidence/audit.md](../docs/evidence/audit.md)), who wrote neither these tests nor the changes, on 503ccc3.
+By the auditor ([docs/evidence/audit.md](evidence/audit.md)), who wrote neither these tests nor the changes, on 503ccc3.
 
 | Change | Verdict |
 |---|---|

@@ -9,7 +9,7 @@ for minutes at a time, so most faults met a cluster in which another machine was
 
 ## What the fixes cost
 
-The other sections are from before [the fixes of the bugs](../../docs/evidence/bugs.md) that were found in 1d1ce3a. Here, that commit and a later one ran alternately, three times each, on an otherwise idle 32-core virtual machine on a shared host.
+The other sections are from before [the fixes of the bugs](../bugs/README.md) that were found in 1d1ce3a. Here, that commit and a later one ran alternately, three times each, on an otherwise idle 32-core virtual machine on a shared host.
 The later commit was f726720 for the catalog, and ecb1c2d for the VM. Each figure is the median of the runs, with their range. Nothing was tuned, and no run of the catalog reported a wrong answer.
 
 | | 1d1ce3a | With the fixes |

@@ -9,7 +9,7 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// A rule returns the events that break a promise. docs/evidence/audit.md cites the names.
+// A rule returns the events that break a promise.
 var rules = []struct {
 	name  string
 	check func(record) record

@@ -9,7 +9,8 @@
 //		bug.Fatalf("the snapshot has other bytes")
 //	}
 //
-// To fix the bug, replace bug.Fatalf with t.Fatalf. docs/evidence/bugs.md lists the IDs.
+// The bug also needs a line among the README's known issues, which ends with its ID, as in <!-- K10 -->.
+// Once it is fixed, remove that line, and replace bug.Fatalf with t.Fatalf.
 package knownbug
 
 import (

@@ -26,11 +26,11 @@ import (
 	"time"
 )
 
-var plant = flag.Bool("plant", false, "run each mutant's test, and rewrite docs/evidence/mutants.md if all are caught")
+var plant = flag.Bool("plant", false, "run each mutant's test, and rewrite the table in README.md if all are caught")
 
 const (
 	root  = "../.."
-	table = root + "/docs/evidence/mutants.md"
+	table = "README.md"
 
 	// A panic, or a schedule that spins, does not match: the oracle must object.
 	violation = `(seed \d+: [a-zA-Z ,]+?): .*\n +\d+\.\d{3} `

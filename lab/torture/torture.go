@@ -1,6 +1,6 @@
 // Package torture tests the promises of docs/reference/guarantees.md on real processes. It puts a
 // cluster under load, injects faults, records everything that the clients see, and then checks that
-// record. docs/evidence/torture.md has the results. These are its parts:
+// record. README.md describes the faults. These are its parts:
 //
 //   - workload plays the hosts and the users.
 //   - faults decides what breaks, and when.

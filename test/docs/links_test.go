@@ -64,8 +64,8 @@ func TestTheIndexesListEveryPage(t *testing.T) {
 }
 
 func TestTheTableOfBugsListsEveryBug(t *testing.T) {
-	const table = "docs/evidence/bugs.md"
-	listed := map[string]bool{}
+	const table = "journal/bugs/README.md"
+	listed := map[string]bool{table: true}
 	for _, target := range links(read(t, table)) {
 		listed[path.Join(path.Dir(table), target)] = true
 	}

@@ -20,7 +20,7 @@ import (
 // A Rule is one thing that the checker requires. Its text begins with the number of its promise.
 type Rule string
 
-// These are the rules. docs/evidence/torture.md explains the last four.
+// These are the rules. ../README.md explains the last four.
 const (
 	Saved        Rule = "P1 saved"                // no layer of an acknowledged snapshot goes before its deletion is sent
 	WholeChain   Rule = "P1 whole chain"          // a reply has the whole chain, root first and sealed

@@ -1,7 +1,7 @@
 # The torture test
 
 The torture test runs real nodes under load, breaks them in many ways at once, and records every call and answer. A checker then compares that record with
-[the guarantees](../reference/guarantees.md). [The outside audit](audit.md) is a second, independent check, and [the planted bugs](mutants.md) show that the checks can fail.
+[the guarantees](../../docs/reference/guarantees.md). [The outside audit](audit.md) is a second, independent check, and [the planted bugs](mutants.md) show that the checks can fail.
 
 ## Results
 
@@ -99,7 +99,7 @@ Another fails every sync of every node, and no pin may be confirmed meanwhile (`
 
 **A copy of the cluster.** The fault `clone` copies every node's disk, while the nodes are frozen or after all have been killed or stopped. It runs the copy against the same buckets while the original works, and tries to delete every snapshot and fence every host there. Two times in three the copy is shown the ownership records as they were, so that it grants and condemns. It may never send the DELETE of a layer (`P1 a copy deletes nothing`), and the original must need no operator. The copy runs in a network namespace, so this fault needs root, and is left out without it. It happens between storms, and not on PostgreSQL.
 
-**The loss of a majority.** With `--lose-majority`, after a third of the storms a bare majority works alone for some seconds, and its disks are then emptied. The test follows [the runbook](../how-to/operations.md#a-majority-is-lost) with the real commands. With an even seed it recovers without the lost nodes, and with an odd one they first come back empty. A new workload starts once the shards have recovered. The second third of the storms comes before the resume, and the last after it. The calls before and after the loss are judged apart, each by all the rules, and three rules span it:
+**The loss of a majority.** With `--lose-majority`, after a third of the storms a bare majority works alone for some seconds, and its disks are then emptied. The test follows [the runbook](../../docs/how-to/operations.md#a-majority-is-lost) with the real commands. With an even seed it recovers without the lost nodes, and with an odd one they first come back empty. A new workload starts once the shards have recovered. The second third of the storms comes before the resume, and the last after it. The calls before and after the loss are judged apart, each by all the rules, and three rules span it:
 
 - `P1 survives a recovery`: each snapshot, and each hold that was shipped, is listed, and keeps its bytes, after the resume too. No registration, deletion, fence or shipped release is undone.
 - `P2 stays until the resume`: no byte of any other snapshot or hold goes before the resume.

@@ -73,14 +73,14 @@ Where a second engineer broke a fix and mended it, that is told in the same jour
 | older-report-withdrawn | An older command withdraws an older agent's report of a volume at risk. | Fixed | `TestASalvageWaitsForAnAgentThatTakesNoTicket` in `internal/hosts` | After a salvage, `gc resume` waits for an agent that is not upgraded or has lost its state directory, until it is fenced or `--abandon-volumes` is given. | [Journal](../../journal/bugs/an-older-command-withdraws-an-older-agents-report.md) |
 | image-with-no-witness | An unreadable record ends a mapped image on a host with no witness. | Fixed | `TestAnImageOutlivesItsRecordWithNoWitness` in `volume` | Lost data: a running VM's reads of its memory fail, and its layers are collected if no snapshot or other hold keeps them. | [Journal](../../journal/bugs/an-unreadable-record-ends-an-image-with-no-witness.md) |
 | unknown-silent-agent | gc resume cannot wait for an agent that it does not know. | Fixed | `TestDeletionWaitsForASilentAgentThatIsYoungerThanTheBackup` in `internal/agent` | If shard 0's log and disks have lost its newest rows too, the hosts that only those knew are not waited for. `salvage` says so. | [Journal](../../journal/bugs/gc-resume-cannot-wait-for-an-agent-that-it-does-not-know.md) |
-| redirected-bucket | The addresses of most nodes come to lead to a copy of the bucket. | An assumption | `TestWitnesses` in `internal/store` | No design tells it from a move. [The guarantees](../reference/guarantees.md#what-it-assumes) have the argument. | [Journal](../../journal/bugs/most-addresses-come-to-lead-to-a-copy-of-the-bucket.md) |
+| redirected-bucket | The addresses of most nodes come to lead to a copy of the bucket. | An assumption | `TestWitnesses` in `internal/store` | No design tells it from a move. [The guarantees](../../docs/reference/guarantees.md#what-it-assumes) have the argument. | [Journal](../../journal/bugs/most-addresses-come-to-lead-to-a-copy-of-the-bucket.md) |
 | superseded-on-old-disks | Old disks lose a snapshot together with its successor. | Fixed | `TestARecoveryFromOldDisksKeepsASnapshotsSuccessor` in `test` | None. | [Journal](../../journal/bugs/old-disks-lose-a-snapshot-with-its-successor.md) |
 | no-stored-list | Old disks start a second history if a move has left no trace in the bucket. | Fixed | `TestOldDisksStartNoSecondHistoryWithoutAStoredList` in `internal/engine/raft`, `TestOldDisksOfAShardThatMovedBeforeTheUpgradeWait` in `test` | A replicated cluster of format 8 or 9 must be stopped cleanly before its upgrade. | [Journal](../../journal/bugs/old-disks-start-before-a-member-list-is-stored.md) |
 | lost-release-keeps-hold | A lost release keeps a memory file's hold. | Fixed | `TestAMemoryFileThatIsClosedDuringAKillLeavesNoHold`, `TestTheSearchForLostHandlesSparesAMappedMemoryFile` in `internal/agent` | Less than a loss: before Linux 6.9, a snapshot's layers can stay in the bucket until the agent's mount ends. | [Journal](../../journal/bugs/a-lost-release-keeps-a-memory-files-hold.md) |
 | refused-rm-over-quota | A refused deletion loses a name over its quota. | Fixed | `TestADeletionThatIsRefusedAtTheLastMomentLeavesTheNames` in `test`, `TestTrash` in `lab/sim` | While a snapshot's shard is down, a deletion that has begun keeps its names away. | [Journal](../../journal/bugs/a-refused-rm-loses-a-name-over-its-quota.md) |
 | reserve-outlives-tombstone | A reserve outlived its copy's tombstone. | Fixed | `TestWhatIsSupersededGoesWhileANodeIsDownAndNothingIsLost` in `test`, `TestTheMigrationEndsReservesOnceEveryShardHasABase` in `internal/shard` | After an upgrade, nothing is condemned until every shard has a base. | [Journal](../../journal/bugs/a-reserve-outlived-its-copys-tombstone.md) |
 | no-vm-memory | A snapshot without the VM keeps its memory. | Fixed | `TestACheckpointWithoutTheVMHasNoneOfItsMemory` in `internal/agent`, `TestAnOmittedFileIsInNoLayerAndStaysInTheVolume` in `volume` | Less than a loss or a wrong answer: whoever may read the snapshot can read the VM's last saved memory. | [Journal](../../journal/bugs/a-snapshot-without-the-vm-keeps-its-memory.md) |
-| K58 | Clients believe a revoked node that still has its address. | An assumption | None | No design tells the thief from the node. [The guarantees](../reference/guarantees.md#what-it-assumes) have the argument. | [Journal](../../journal/bugs/clients-believe-a-revoked-node.md) |
+| K58 | Clients believe a revoked node that still has its address. | An assumption | None | No design tells the thief from the node. [The guarantees](../../docs/reference/guarantees.md#what-it-assumes) have the argument. | [Journal](../../journal/bugs/clients-believe-a-revoked-node.md) |
 | revocation-lost-everywhere | Every node that knew forgets a revocation. | Fixed | `TestNodesThatAllHaveOldDisksServeNoRevokedCredential` in `internal/server/auth` | If half of the nodes restart at once while the store is down, callers wait for the store. | [Journal](../../journal/bugs/every-node-forgets-a-revocation.md) |
 | token-on-two-shards | One token serves two requests on two shards. | Not promised | `TestATokenServesOneRequestOnEachShard` in `test` | Both answers are right. The guarantees promise `token_mismatch` on one shard. | [Journal](../../journal/bugs/one-token-serves-two-shards.md) |
 | only-slow-replies | Only slow replies leave the store's time behind. | Fixed | `TestASlowReplyDoesNotSetTheStoresTimeBack/IfItIsTheFirst` in `internal/store` | While all the store's replies are slow, a fast caller can date its snapshot ahead by as much. | [Journal](../../journal/bugs/only-slow-replies-leave-the-stores-time-behind.md) |

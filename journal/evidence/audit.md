@@ -1,7 +1,7 @@
 # The audit
 
 Reviewers who wrote none of the system listed its promises, from its original specification, the README and `docs/`, and wrote [`lab/audit`](../../lab/audit). It records what clients send and get back while nodes fail under load,
-and checks that record against each promise. It shares no code with [torture](../reference/guarantees.md). The reviewers read the product in order to call it, to avoid false alarms, and to plant bugs.
+and checks that record against each promise. It shares no code with [torture](../../docs/reference/guarantees.md). The reviewers read the product in order to call it, to avoid false alarms, and to plant bugs.
 
 **[The latest audit](#the-latest-audit), at ffa6397, found no broken promise,** on one machine, against Ceph, or on separate machines with power cuts. P5 held there with every stall included.
 [Earlier audits](../../journal/earlier-audits.md) found [several bugs](#the-findings), among them three ways to lose held layers after a forced start, which was then redesigned. P5 was missed in several of them, once on separate machines
@@ -13,7 +13,7 @@ in a stall whose cause is not known. See also [what was not audited](#what-was-n
 | `TestMainJobThroughLostDisks` | The same and the race for names, with no caller that lacks a ticket. All nodes are killed, all disks are rolled back, two are destroyed, and then all. | yes |
 | `TestAudit` | Names, `prune`, the journal, heartbeats, the fence agent, files and lazy reads, under faults | 15 s of faults |
 | `TestTenants` | Volumes on six agents, grants, API keys, encryption, quotas and retention, while agents, hosts, nodes and the store fail. It needs root and `/dev/fuse`. | 15 s of faults |
-| `TestTrespass`, `TestTrespassWithGrants` | Try what [security.md](../how-to/security.md) forbids, with grants off and on | yes |
+| `TestTrespass`, `TestTrespassWithGrants` | Try what [security.md](../../docs/how-to/security.md) forbids, with grants off and on | yes |
 | `TestStuckKeys` | Has the store refuse some keys of each DELETE. Only their own ancestors may wait, and those must. | yes |
 | `TestReshaping` | The main job and faults, while nodes, zones and shards are added, and nodes drained and removed | |
 | `TestStatus` | Makes each trouble that `status`, `why` and `audit` should tell of | |
@@ -87,7 +87,7 @@ For the main job, that binary is all that the client's machine needs. It runs th
 - Run `lab/probe` on every machine. The audit prints the Unix time of each second of the calm that had a grant of 50 ms or more. A stall that a probe saw too is the machine's, and any other is Tidemark's. Report the p99 that includes both.
 - `TestTenants` needs a repository of its own, which may be on the same machines, with TLS, grants and a master key. Set `collector.retention_rest = "1s"` and `hosts.suspect_after = "6s"` there. It makes its hosts' credentials
   with the authority's directory, runs their agents on its own machine, and makes their faults itself. Begin your faults once it prints `the load began`.
-- After you destroy a machine, restart no other until its replicas have been rebuilt, or their shards [wait](../internals/replication.md#the-start-gate).
+- After you destroy a machine, restart no other until its replicas have been rebuilt, or their shards [wait](../../docs/internals/replication.md#the-start-gate).
 
 **For a recovery,** run `bin/audit -test.v -test.run Elsewhere -test.timeout 0 -cluster cluster.json -safe-for 30s -duration 3m -rate 200 -patience 2m`.
 
@@ -121,7 +121,7 @@ A reference surely exists from its reply until its release, its deletion or its 
 
 ### After a recovery
 
-The tests stop the store just before the nodes, so that early answers really are lost. [operations.md](../how-to/operations.md) has the promises.
+The tests stop the store just before the nodes, so that early answers really are lost. [operations.md](../../docs/how-to/operations.md) has the promises.
 
 | Promise | Rule |
 |---|---|
@@ -133,7 +133,7 @@ The tests stop the store just before the nodes, so that early answers really are
 
 ### Security
 
-All are from [security.md](../how-to/security.md), and their rule is `nobody gets further than allowed`.
+All are from [security.md](../../docs/how-to/security.md), and their rule is `nobody gets further than allowed`.
 
 | Promise | How it is tried |
 |---|---|
@@ -149,43 +149,43 @@ All are from [security.md](../how-to/security.md), and their rule is `nobody get
 
 | Promise | From | Rule |
 |---|---|---|
-| Replicas spread over as many zones as there are. A drained node loses its replicas, and an undrained one gets some. A removed one can be turned off at once. A drain that leaves two nodes is refused. | [operations.md](../how-to/operations.md#growing-shrinking-and-restarting) | `operators are obeyed`, and P1 to P6 meanwhile |
-| Added shards take new chains, and refuse a holder that was fenced before they were. | [replication.md](../internals/replication.md#running-a-cluster) | `operators are obeyed`, `P6 current answers` |
-| `status` counts layers, bytes, snapshots and holds exactly. It exits with 1, and says why, for a dead or frozen node, a lost majority, a pause or a silent host, with the bytes that it pins. | [monitoring.md](../how-to/monitoring.md#is-it-well) | `status and why are true` |
-| With PostgreSQL too, a dead or frozen node stays in `status` until it is back. | [postgres.md](../how-to/postgres.md#what-a-failure-costs) | the same, with `-engine postgres` |
-| `why` names all that keeps a layer, on every shard, and nothing else, or says that there is more. | [monitoring.md](../how-to/monitoring.md#why-is-this-layer-still-there-or-gone) | the same, for every layer that is left |
-| Each deletion and fence is on record exactly once, across failovers, with a reason that can be true. | [monitoring.md](../how-to/monitoring.md#what-was-deleted-and-who-was-fenced) | `deletions are on record` |
-| `attach` serves the pushed bytes, read-only, on a private socket, while its snapshot is deleted and processes die. Ctrl-C releases its hold. After a fence it gives right bytes or ends with 4. | [hosts.md](../how-to/hosts.md#a-dead-attach) | `attach serves what was pushed`, `killed commands leave no hold`, `a zombie is refused` |
+| Replicas spread over as many zones as there are. A drained node loses its replicas, and an undrained one gets some. A removed one can be turned off at once. A drain that leaves two nodes is refused. | [operations.md](../../docs/how-to/operations.md#growing-shrinking-and-restarting) | `operators are obeyed`, and P1 to P6 meanwhile |
+| Added shards take new chains, and refuse a holder that was fenced before they were. | [replication.md](../../docs/internals/replication.md#running-a-cluster) | `operators are obeyed`, `P6 current answers` |
+| `status` counts layers, bytes, snapshots and holds exactly. It exits with 1, and says why, for a dead or frozen node, a lost majority, a pause or a silent host, with the bytes that it pins. | [monitoring.md](../../docs/how-to/monitoring.md#is-it-well) | `status and why are true` |
+| With PostgreSQL too, a dead or frozen node stays in `status` until it is back. | [postgres.md](../../docs/how-to/postgres.md#what-a-failure-costs) | the same, with `-engine postgres` |
+| `why` names all that keeps a layer, on every shard, and nothing else, or says that there is more. | [monitoring.md](../../docs/how-to/monitoring.md#why-is-this-layer-still-there-or-gone) | the same, for every layer that is left |
+| Each deletion and fence is on record exactly once, across failovers, with a reason that can be true. | [monitoring.md](../../docs/how-to/monitoring.md#what-was-deleted-and-who-was-fenced) | `deletions are on record` |
+| `attach` serves the pushed bytes, read-only, on a private socket, while its snapshot is deleted and processes die. Ctrl-C releases its hold. After a fence it gives right bytes or ends with 4. | [hosts.md](../../docs/how-to/hosts.md#a-dead-attach) | `attach serves what was pushed`, `killed commands leave no hold`, `a zombie is refused` |
 
 ### Names, hosts, files and backups
 
 | Promise | From | Rule |
 |---|---|---|
-| A name moves atomically, a swap only from what was expected, and every read or listing of it is current. | [api.md](../how-to/api.md#names-and-labels) | `names are linearizable` (Porcupine) |
+| A name moves atomically, a swap only from what was expected, and every read or listing of it is current. | [api.md](../../docs/how-to/api.md#names-and-labels) | `names are linearizable` (Porcupine) |
 | A name never points to a deleted snapshot, and a named snapshot is not deleted. | the same | `no name dangles`, and the above |
-| A token moves a name once, and a replay gets the first answer. | [api.md](../how-to/api.md#rules-for-a-client) | `a move happens once`, and the above |
-| A move gets `token_expired` only if one with a later token has overtaken it, and then has no effect. | [api.md](../how-to/api.md#errors) | `only an overtaken move expires`, `names are linearizable` |
-| `snapshot_deleted` and `snapshot_named` are not made up. | [api.md](../how-to/api.md#errors) | `refusals are true` |
-| Pinning a name works while it moves and its old snapshot is deleted, and reads what it pointed to. | [promises.md](promises.md#the-catalogs-api) | `names are linearizable`, `a pinned name reads right`, `nothing else fails` |
-| `prune` keeps the newest, the young, the named (also if named while it runs), other labels and other namespaces, and deletes the rest. `--dry-run` changes nothing. | [cli.md](../reference/cli.md#names-and-pruning) | `prune deletes what it should` |
-| `Recover` keeps the holds of running VMs and releases all others, also those whose reply was never seen. | [hosts.md](../how-to/hosts.md#the-journal) | `Recover keeps and releases` |
-| A later run releases the holds of a killed or interrupted command, and never those of a living one. | [hosts.md](../how-to/hosts.md#the-command-line) | `killed commands leave no hold`, `nothing else fails` |
-| Failovers and pauses make no suspects. A holder that sent no heartbeat is never one. One heartbeat clears a suspect. | [hosts.md](../how-to/hosts.md#heartbeats-and-suspects) | `only silence makes a suspect` |
-| The agent is not run early, nor for a host that has a newer life. | [hosts.md](../how-to/hosts.md#the-fence-agent) | the same |
+| A token moves a name once, and a replay gets the first answer. | [api.md](../../docs/how-to/api.md#rules-for-a-client) | `a move happens once`, and the above |
+| A move gets `token_expired` only if one with a later token has overtaken it, and then has no effect. | [api.md](../../docs/how-to/api.md#errors) | `only an overtaken move expires`, `names are linearizable` |
+| `snapshot_deleted` and `snapshot_named` are not made up. | [api.md](../../docs/how-to/api.md#errors) | `refusals are true` |
+| Pinning a name works while it moves and its old snapshot is deleted, and reads what it pointed to. | [promises.md](../../docs/evidence/promises.md#the-catalogs-api) | `names are linearizable`, `a pinned name reads right`, `nothing else fails` |
+| `prune` keeps the newest, the young, the named (also if named while it runs), other labels and other namespaces, and deletes the rest. `--dry-run` changes nothing. | [cli.md](../../docs/reference/cli.md#names-and-pruning) | `prune deletes what it should` |
+| `Recover` keeps the holds of running VMs and releases all others, also those whose reply was never seen. | [hosts.md](../../docs/how-to/hosts.md#the-journal) | `Recover keeps and releases` |
+| A later run releases the holds of a killed or interrupted command, and never those of a living one. | [hosts.md](../../docs/how-to/hosts.md#the-command-line) | `killed commands leave no hold`, `nothing else fails` |
+| Failovers and pauses make no suspects. A holder that sent no heartbeat is never one. One heartbeat clears a suspect. | [hosts.md](../../docs/how-to/hosts.md#heartbeats-and-suspects) | `only silence makes a suspect` |
+| The agent is not run early, nor for a host that has a newer life. | [hosts.md](../../docs/how-to/hosts.md#the-fence-agent) | the same |
 | Silence ends no hold. Only the agent's success fences, and its evidence is kept. | the same | `only success fences` |
 | A silent host becomes a suspect and is fenced, across failovers, and its layers go. | the same | `nothing else fails`, within three minutes of the last fault |
-| A fenced host is refused. It reads the right bytes, and then `ErrReleased`. | [hosts.md](../how-to/hosts.md#a-fenced-host-that-runs-on) | `a zombie is refused`, `lazy reads are right` |
-| A restore gives what was pushed, through diffs, written zeros, changes of size, parts, and the squash at depth 60. | [files.md](../how-to/files.md) | `files come back whole` |
-| A killed push or squash leaves no half snapshot, and a killed restore no half file. | [files.md](../how-to/files.md#when-something-goes-wrong) | the same |
+| A fenced host is refused. It reads the right bytes, and then `ErrReleased`. | [hosts.md](../../docs/how-to/hosts.md#a-fenced-host-that-runs-on) | `a zombie is refused`, `lazy reads are right` |
+| A restore gives what was pushed, through diffs, written zeros, changes of size, parts, and the squash at depth 60. | [files.md](../../docs/how-to/files.md) | `files come back whole` |
+| A killed push or squash leaves no half snapshot, and a killed restore no half file. | [files.md](../../docs/how-to/files.md#when-something-goes-wrong) | the same |
 | Commands wait for a node or a store that died, and carry on. | the same | `nothing else fails` |
-| `squash` moves the name and then deletes the old snapshot. The name restores all the while. | [files.md](../how-to/files.md#squash) | `squash replaces`, `files come back whole` |
-| A lazy read is right, and does not fail because its snapshot is deleted or a process dies. | [hosts.md](../how-to/hosts.md#reading) | `lazy reads are right` |
-| A backup taken under load and faults keeps the snapshots, holds and names from before it. After the restore, and with the collector running again, all that is listed or held reads whole. | [operations.md](../how-to/salvage.md#what-goes-back) | `a restored catalog keeps what was before`, `files come back whole`, `nothing else fails` |
-| `fsck` is clean, and when everything is dropped the bucket has no layer. | [guarantees.md](../reference/guarantees.md#what-is-promised) | `nothing else fails`, `P4 no leak` |
+| `squash` moves the name and then deletes the old snapshot. The name restores all the while. | [files.md](../../docs/how-to/files.md#squash) | `squash replaces`, `files come back whole` |
+| A lazy read is right, and does not fail because its snapshot is deleted or a process dies. | [hosts.md](../../docs/how-to/hosts.md#reading) | `lazy reads are right` |
+| A backup taken under load and faults keeps the snapshots, holds and names from before it. After the restore, and with the collector running again, all that is listed or held reads whole. | [operations.md](../../docs/how-to/salvage.md#what-goes-back) | `a restored catalog keeps what was before`, `files come back whole`, `nothing else fails` |
+| `fsck` is clean, and when everything is dropped the bucket has no layer. | [guarantees.md](../../docs/reference/guarantees.md#what-is-promised) | `nothing else fails`, `P4 no leak` |
 
 ### The agent and its volumes
 
-These are from [agent.md](../how-to/agent.md) and [volumes.md](../internals/volumes.md#what-is-promised). `TestTenants` uses plain system calls on real mounts, and its own JSON client on the agents' sockets. Its sandboxes write, truncate, punch holes,
+These are from [agent.md](../../docs/how-to/agent.md) and [volumes.md](../../docs/internals/volumes.md#what-is-promised). `TestTenants` uses plain system calls on real mounts, and its own JSON client on the agents' sockets. Its sandboxes write, truncate, punch holes,
 checkpoint, fork and move between hosts. Meanwhile each agent's server is killed, frozen and upgraded, its supervisor is killed, both are killed, and its cache is corrupted and deleted. One host reboots again and again, one is lost for good, and one is fenced while it runs.
 
 | Promise | Rule |
@@ -202,7 +202,7 @@ checkpoint, fork and move between hosts. Meanwhile each agent's server is killed
 
 ### Tenants
 
-These are from [grants.md](../how-to/grants.md), [encryption.md](../how-to/encryption.md) and [tenants.md](../how-to/tenants.md). The audit signs its grants and checks its keys with code of its own, and does all this under the same faults.
+These are from [grants.md](../../docs/how-to/grants.md), [encryption.md](../../docs/how-to/encryption.md) and [tenants.md](../../docs/how-to/tenants.md). The audit signs its grants and checks its keys with code of its own, and does all this under the same faults.
 
 | Promise | Rule |
 |---|---|
@@ -225,36 +225,36 @@ The audit has no rule for these. Apart from torture's, the tests were written wi
 | Promise | From | Test |
 |---|---|---|
 | Three failures are routine: a retry 90 s late, a failover during mark and sweep, and a lost reply to a DELETE on a deep chain. | The specification | `TestRetry90SecondsLate`, `TestFailoverDuringMarkAndSweep`, `TestLostDeleteRepliesOnADeepChain`; none at full size or rate |
-| A listing has all that exists from its first page to its last, once. | [guarantees.md](../reference/guarantees.md#where-it-ends) | Torture |
-| A full disk or overload gives retryable errors, and passes by itself. A pause outlasts a failover. | [promises.md](promises.md#collection-and-recovery) | `make hardship` |
-| A damaged replica stops alone, and is rebuilt. Replicas that differ pause deletion, and remember it across restarts. | [replication.md](../internals/replication.md#damage) | Torture's `flipped-bits`; `TestReplicasThatDifferAreTrouble` |
-| A shard that may have lost a write waits. | [replication.md](../internals/replication.md#when-a-shard-waits) | `TestACertainLossWaitsForTheOperator` |
-| `gc resume` is refused while replicas differ. | [replication.md](../internals/replication.md#damage) | `TestAResumeWaitsWhileAnAlarmRings`, the reviewer's, with a made-up alarm. It had no test. |
-| A new replica joins with no change of leader. The log is kept until a rebuilt one has caught up, and a rebuild gives way to slow commits. | [replication.md](../internals/replication.md#the-start-gate) | `internal/engine/raft`, and the model. The audit checks only that P1 to P6 hold meanwhile. |
-| Leaders are balanced by load, and busy ones move 3 s apart. | [replication.md](../internals/replication.md#running-a-cluster) | `TestLeadersGoByLoad`. In the logs from separate machines, 25 such moves were at least 3.2 s apart. |
+| A listing has all that exists from its first page to its last, once. | [guarantees.md](../../docs/reference/guarantees.md#where-it-ends) | Torture |
+| A full disk or overload gives retryable errors, and passes by itself. A pause outlasts a failover. | [promises.md](../../docs/evidence/promises.md#collection-and-recovery) | `make hardship` |
+| A damaged replica stops alone, and is rebuilt. Replicas that differ pause deletion, and remember it across restarts. | [replication.md](../../docs/internals/replication.md#damage) | Torture's `flipped-bits`; `TestReplicasThatDifferAreTrouble` |
+| A shard that may have lost a write waits. | [replication.md](../../docs/internals/replication.md#when-a-shard-waits) | `TestACertainLossWaitsForTheOperator` |
+| `gc resume` is refused while replicas differ. | [replication.md](../../docs/internals/replication.md#damage) | `TestAResumeWaitsWhileAnAlarmRings`, the reviewer's, with a made-up alarm. It had no test. |
+| A new replica joins with no change of leader. The log is kept until a rebuilt one has caught up, and a rebuild gives way to slow commits. | [replication.md](../../docs/internals/replication.md#the-start-gate) | `internal/engine/raft`, and the model. The audit checks only that P1 to P6 hold meanwhile. |
+| Leaders are balanced by load, and busy ones move 3 s apart. | [replication.md](../../docs/internals/replication.md#running-a-cluster) | `TestLeadersGoByLoad`. In the logs from separate machines, 25 such moves were at least 3.2 s apart. |
 | A busy shard forwards only to one that is doing better, and to none that is silent. | [The journal](../../journal/forwarding.md) | `TestABusyShardForwardsOnlyForAReason`. A long `TestMainJob` fails if no child was forwarded. |
 | Heartbeats and fences do not wait behind calls that meet overload. | [The journal](../../journal/sdk-retries.md) | `client/retry_test.go` |
-| No node has two replicas more than another, zones permitting, and each shares its shards with many others. | [replication.md](../internals/replication.md#running-a-cluster) | `TestPlacement`, `TestANodesShardsGoToManyOthers`, on the planner alone |
-| A PostgreSQL that could lose a write is refused, and so is another repository's. A commit that no standby has is neither acknowledged nor read. | [postgres.md](../how-to/postgres.md#settings-that-are-refused) | `internal/engine/postgres` |
-| With PostgreSQL, `node remove` takes a dead node out of `status`. | [postgres.md](../how-to/postgres.md#what-a-failure-costs) | `TestStatusMissesADeadNodeOnPostgres` |
-| The local store keeps what it has confirmed through a power cut. | [guarantees.md](../reference/guarantees.md#what-it-assumes), which assumes it of any store | `make power-cut` |
-| A new node hears of a dead one, and can remove it. One that is no founder is forgotten after `replace_after`. | [operations.md](../how-to/operations.md#a-majority-is-lost) | `TestANewNodeHearsOfADeadOne`, `TestNodesDoNotRemindEachOtherOfADeadOneForEver` |
-| `status` objects to a shard with too few copies. A replica with no vote is not ready. | [monitoring.md](../how-to/monitoring.md#is-it-well) | `test/force_test.go`, `TestAReplicaWithNoVoteIsNotReady` |
-| A VM under QEMU is paused for milliseconds, resumes in a fraction of a second, and has the memory, devices and disks of one moment. Mixing two moments is refused. | The README; [qemu.md](../how-to/qemu.md) | [The agent's tests](../../internal/agent), `make demo-vm`, and [vm-benchmark.md](vm-benchmark.md). The audit runs no VM. |
-| Firecracker is checkpointed and resumed in the same way. | [firecracker.md](../how-to/firecracker.md) | `TestFirecracker` against a stand-in, and `make firecracker` |
-| A mapped memory file refuses writes. Forks share its pages and fetch them once. A working set changes no byte. A waiting reader can be killed. | [agent.md](../how-to/agent.md#the-memory-file), [resume.md](../internals/resume.md) | `internal/agent`, `volume/cache`. The audit reads that file, and does not map it. |
-| A full disk gives `ENOSPC` and loses nothing. A real power cut shows no earlier snapshot. The agent's memory and cache stay within their bounds. | [volumes.md](../internals/volumes.md#what-is-promised) | `make volumes`, `make power-cut`, `make bench-agent` |
-| Merging bounds a chain's depth and what it stores. | [volumes.md](../internals/volumes.md#how-it-works) | `make bench-generations` |
-| A volume outlives a restore, a forced start and a move of its directory. A copied state directory fences nobody. The mount outlives a restart under systemd, and works without resending. | [agent.md](../how-to/agent.md#restarts-and-upgrades) | `internal/agent`, `volume`; systemd and old kernels only as stand-ins |
-| A copy of the catalog, old disks or a second cluster delete nothing that is live. A copy of the bucket is not used. What is unaccounted for waits for an operator. | [promises.md](promises.md#collection-and-recovery) | The tests that it names, and torture's `clone`. The audit has only old disks and forced starts. |
-| A store that ignores a condition is refused. Versioning and a lost marker are noticed, and a full bucket can be emptied. A lost object raises an alarm. | [stores.md](../how-to/stores.md#what-a-node-checks) | `internal/store`, `test`, `make ceph` |
-| Reads go on while a shard or every node is down, while the store's sessions change, and after the store has moved. | [hosts.md](../how-to/hosts.md#reading) | `TestReadsOutlastTheShardAndTheStore`, `TestSessionsEndUnderARunningHost`, `TestAReadFollowsAStoreThatHasMoved` |
-| A lost keyring is put back, and none is ever replaced. A backup restores after a rotation. | [encryption.md](../how-to/encryption.md) | `internal/security/keyring`, `TestEncryption`, `TestRotatingTheMasterKey` |
-| Limits on names, holders and open uploads hold. Retention waits after a restore, and for wrong clocks. | [tenants.md](../how-to/tenants.md) | [Their tests](../../internal/tenancy) |
-| A flood waits only behind itself. No caller can take a node's connections or memory. Certificates are renewed without a restart. | [security.md](../internals/admission.md) | [Its tests](../../test), and `lab/flood` |
-| The Python and TypeScript SDKs repeat a call under one token, and leak no hold. | [sdks.md](../how-to/sdks.md) | `TestSDKs` |
-| P5 holds while any one machine is dead or slow, and bytes are gone within 5 s. | The specification | `make grid`; [benchmarks.md](benchmarks.md) has the misses. The audit times only the calm, and allows 60 s. |
-| The README's rates and latencies, and a stall of under 2 s when a machine dies | The README; the specification | [benchmarks.md](benchmarks.md), which has the misses |
+| No node has two replicas more than another, zones permitting, and each shares its shards with many others. | [replication.md](../../docs/internals/replication.md#running-a-cluster) | `TestPlacement`, `TestANodesShardsGoToManyOthers`, on the planner alone |
+| A PostgreSQL that could lose a write is refused, and so is another repository's. A commit that no standby has is neither acknowledged nor read. | [postgres.md](../../docs/how-to/postgres.md#settings-that-are-refused) | `internal/engine/postgres` |
+| With PostgreSQL, `node remove` takes a dead node out of `status`. | [postgres.md](../../docs/how-to/postgres.md#what-a-failure-costs) | `TestStatusMissesADeadNodeOnPostgres` |
+| The local store keeps what it has confirmed through a power cut. | [guarantees.md](../../docs/reference/guarantees.md#what-it-assumes), which assumes it of any store | `make power-cut` |
+| A new node hears of a dead one, and can remove it. One that is no founder is forgotten after `replace_after`. | [operations.md](../../docs/how-to/operations.md#a-majority-is-lost) | `TestANewNodeHearsOfADeadOne`, `TestNodesDoNotRemindEachOtherOfADeadOneForEver` |
+| `status` objects to a shard with too few copies. A replica with no vote is not ready. | [monitoring.md](../../docs/how-to/monitoring.md#is-it-well) | `test/force_test.go`, `TestAReplicaWithNoVoteIsNotReady` |
+| A VM under QEMU is paused for milliseconds, resumes in a fraction of a second, and has the memory, devices and disks of one moment. Mixing two moments is refused. | The README; [qemu.md](../../docs/how-to/qemu.md) | [The agent's tests](../../internal/agent), `make demo-vm`, and [vm-benchmark.md](../../docs/evidence/vm-benchmark.md). The audit runs no VM. |
+| Firecracker is checkpointed and resumed in the same way. | [firecracker.md](../../docs/how-to/firecracker.md) | `TestFirecracker` against a stand-in, and `make firecracker` |
+| A mapped memory file refuses writes. Forks share its pages and fetch them once. A working set changes no byte. A waiting reader can be killed. | [agent.md](../../docs/how-to/agent.md#the-memory-file), [resume.md](../../docs/internals/resume.md) | `internal/agent`, `volume/cache`. The audit reads that file, and does not map it. |
+| A full disk gives `ENOSPC` and loses nothing. A real power cut shows no earlier snapshot. The agent's memory and cache stay within their bounds. | [volumes.md](../../docs/internals/volumes.md#what-is-promised) | `make volumes`, `make power-cut`, `make bench-agent` |
+| Merging bounds a chain's depth and what it stores. | [volumes.md](../../docs/internals/volumes.md#how-it-works) | `make bench-generations` |
+| A volume outlives a restore, a forced start and a move of its directory. A copied state directory fences nobody. The mount outlives a restart under systemd, and works without resending. | [agent.md](../../docs/how-to/agent.md#restarts-and-upgrades) | `internal/agent`, `volume`; systemd and old kernels only as stand-ins |
+| A copy of the catalog, old disks or a second cluster delete nothing that is live. A copy of the bucket is not used. What is unaccounted for waits for an operator. | [promises.md](../../docs/evidence/promises.md#collection-and-recovery) | The tests that it names, and torture's `clone`. The audit has only old disks and forced starts. |
+| A store that ignores a condition is refused. Versioning and a lost marker are noticed, and a full bucket can be emptied. A lost object raises an alarm. | [stores.md](../../docs/how-to/stores.md#what-a-node-checks) | `internal/store`, `test`, `make ceph` |
+| Reads go on while a shard or every node is down, while the store's sessions change, and after the store has moved. | [hosts.md](../../docs/how-to/hosts.md#reading) | `TestReadsOutlastTheShardAndTheStore`, `TestSessionsEndUnderARunningHost`, `TestAReadFollowsAStoreThatHasMoved` |
+| A lost keyring is put back, and none is ever replaced. A backup restores after a rotation. | [encryption.md](../../docs/how-to/encryption.md) | `internal/security/keyring`, `TestEncryption`, `TestRotatingTheMasterKey` |
+| Limits on names, holders and open uploads hold. Retention waits after a restore, and for wrong clocks. | [tenants.md](../../docs/how-to/tenants.md) | [Their tests](../../internal/tenancy) |
+| A flood waits only behind itself. No caller can take a node's connections or memory. Certificates are renewed without a restart. | [security.md](../../docs/internals/admission.md) | [Its tests](../../test), and `lab/flood` |
+| The Python and TypeScript SDKs repeat a call under one token, and leak no hold. | [sdks.md](../../docs/how-to/sdks.md) | `TestSDKs` |
+| P5 holds while any one machine is dead or slow, and bytes are gone within 5 s. | The specification | `make grid`; [benchmarks.md](../../docs/evidence/benchmarks.md) has the misses. The audit times only the calm, and allows 60 s. |
+| The README's rates and latencies, and a stall of under 2 s when a machine dies | The README; the specification | [benchmarks.md](../../docs/evidence/benchmarks.md), which has the misses |
 
 ## The load and the faults
 
@@ -269,7 +269,7 @@ There, three seconds of silence make a suspect. One command in four is marked fo
 - **A forgotten holder whose holds were all on a shard that was added after the forced start was never listed,** unless it sent a heartbeat. Nobody could find it to fence it, so its layers leaked. Fixed: a shard that joins learns that another has gone back (`TestRecoveryAndNewShards`).
 - **After a forced start of shard 0, the fence agent could stop for all hosts. Fixed in 001997c.** A holder whose registration was lost could still send a heartbeat. When it fell silent, the search for hosts to fence failed on it each time. No bytes were lost, but dead hosts kept their layers. `TestRecoveryThatLosesASilentHost` fails just before the fix, and passes with it. Two limits remain, by reading:
   - The forgotten holder has no host, so the agent is never run for it. It keeps its holds until `tidemark fence` is given its ID. Since the redesign, `tidemark holders` lists it.
-  - It does not count as a newer life of its host. If an older life is a suspect, the agent can be run for a host that is up. Registering again, as [the steps](../how-to/operations.md#a-majority-is-lost) say, ends that risk.
+  - It does not count as a newer life of its host. If an older life is a suspect, the agent can be run for a host that is up. Registering again, as [the steps](../../docs/how-to/operations.md#a-majority-is-lost) say, ends that risk.
 - **After a forced start, a held chain could lose its layers, in three ways. All are fixed.** Each of three reviews found one, and the path was then redesigned. [The journal](../../journal/forced-start.md#what-is-left) has the known limits.
   - The forced shard had forgotten the hold of another shard's link, and nothing pinned it again (`TestRecoveryOfAParentsShard`). Fixed in 2e88e25.
   - A link whose parent had lost its seal took new children without a hold (`TestRecoveryThatLosesASeal`). Fixed in 7997535.
@@ -277,7 +277,7 @@ There, three seconds of silence make a suspect. One command in four is marked fo
 - **Those fixes change little for a cluster that was never forced,** by reading. `gc resume` takes one more turn of the arbiter, and a node no longer limits its time. Shard 0 lists any shard that reports its load. A link's pin that is refused with `layer_not_sealed` now means that the parent is gone, which can also happen after a restore.
 - **After a forced start that lost deletions, `gc resume` did not last,** because layers returned without their bytes. Since b641d43 settling drops them.
 - **A user could take another namespace's names. Fixed in 7954644.** A user of `ml` could remove the names of `ml/eve`, since both start with `ml/`. `certs issue` now refuses a namespace with a slash, and `TestTrespass` tries for one. A credential that was issued with one before then should be revoked.
-- **With PostgreSQL, `status` said that all was well while a node was dead. Fixed in 5330ae1.** The node left the list when its leases ended, and at first the promise was narrowed to fit (3665b9b). Now it stays until it is back or removed. A crash or failover of the database [still empties that list](../how-to/postgres.md#what-a-failure-costs).
+- **With PostgreSQL, `status` said that all was well while a node was dead. Fixed in 5330ae1.** The node left the list when its leases ended, and at first the promise was narrowed to fit (3665b9b). Now it stays until it is back or removed. A crash or failover of the database [still empties that list](../../docs/how-to/postgres.md#what-a-failure-costs).
 - **A planted bug survived `make mutants`** at 16b66de. The simulation meets `stampGoesBack` about once in 4,000 seeds (first at 4207, 8604, 10230, 13163 and 19068), and that target gives it 2,000. The earlier catch, at seed 138, is so rare that it was probably luck. Since f25fba7 a script of the catalog plays that case, and the mutant names it. The simulation is unchanged.
 - **A bug, fixed.** Half way through raising `replicas`, a restart of the only node with the new setting made shards shed voters, from three to one. The first whole run of `.ci/run` found it; see [the journal](../../journal/torture.md#found-by-the-first-whole-run-of-cirun).
 - **A promise has narrowed,** by reading. Since a97a79b, a command gives up if it cannot reach the cluster for its first 30 s. The audit's outages are shorter than that.
@@ -346,7 +346,7 @@ A third reviewer, who wrote none of them, checked the second's two corrections a
 
 | Correction | As strict as before? |
 |---|---|
-| `TestReshaping` gave `node remove` a flag that it does not have, and then destroyed the node, which was still a voter. The next restart stopped its shards, as [documented](../internals/replication.md#the-start-gate). The flag is gone (020ef83), and a drain or removal that is refused because another node is down is repeated (b0be18b). | **Yes.** Only that one refusal is repeated, any other failure counts, and the order must succeed within the patience. The two drains that must be refused now need that reason, where any failure used to do. A passing refusal is not checked against which nodes were down. |
+| `TestReshaping` gave `node remove` a flag that it does not have, and then destroyed the node, which was still a voter. The next restart stopped its shards, as [documented](../../docs/internals/replication.md#the-start-gate). The flag is gone (020ef83), and a drain or removal that is refused because another node is down is repeated (b0be18b). | **Yes.** Only that one refusal is repeated, any other failure counts, and the order must succeed within the patience. The two drains that must be refused now need that reason, where any failure used to do. A passing refusal is not checked against which nodes were down. |
 | With PostgreSQL, `TestStatus` no longer killed nodes (ecf19f2). | **No.** It left out the case that failed. The edit is reverted in 5330ae1, and the test passes with the product fixed (at 7443c19, run by whoever fixed it). |
 | `TestRestoreAfterChurn` calls the RPC `Settle`, and no longer the function (a229b5c). | **Yes.** The same function now runs on a node, as it does for `fsck`. The crash and all checks are the same. |
 | `TestAccess` revokes `wizard-…` for an invalid ID, and no longer `node-…` (b88ea31). | **Yes.** A node's ID became valid, and `TestRevokingANode` covers it. The exit code must still be 2. |
@@ -409,7 +409,7 @@ The reviewer of 7aed4f9, who wrote none of it, checked what that one put back (6
 | `TestRecovery` has its storm again, and kills the survivor as soon as it is forced. | **As strict as at 52f2800,** by reading. The pause is checked after each fault. The objects are compared once, before the resume, which shows the same. The store is frozen during the force, where it was dead. |
 | `…LosesASilentHost` registers the dying host last. | **As strict.** It fails when a heartbeat gives a forgotten holder no row, which was its bug. |
 | `TestAForgottenHolderWithNoRowCanBeFenced` | **Sound.** It fails when a fence gives that holder no row. |
-| The simulation's judge of forced starts, against [What a forced start can lose](../how-to/operations.md#what-a-recovery-can-lose) | **As strict on what is kept, on bytes until the resume, on whole grants, and on names, fences, holder IDs and leaks. Less strict on the rest.** It would let settling drop a whole snapshot or hold that had returned. It checks a sealed layer only under a reference or by the alarm. Of P3 it checks one outcome for a token, but no early expiry or untrue refusal. Nor does it check that a forced shard sends no DELETE at all, that no layer's ID is used again, or that a fenced holder gets nothing. Those last three checks, which this reviewer drafted, have since been added. |
+| The simulation's judge of forced starts, against [What a forced start can lose](../../docs/how-to/operations.md#what-a-recovery-can-lose) | **As strict on what is kept, on bytes until the resume, on whole grants, and on names, fences, holder IDs and leaks. Less strict on the rest.** It would let settling drop a whole snapshot or hold that had returned. It checks a sealed layer only under a reference or by the alarm. Of P3 it checks one outcome for a token, but no early expiry or untrue refusal. Nor does it check that a forced shard sends no DELETE at all, that no layer's ID is used again, or that a fenced holder gets nothing. Those last three checks, which this reviewer drafted, have since been added. |
 | `fsck` was dropped from those schedules (f596556), after seed 1946. | **Justified, and it hid nothing that was found.** Since f82dd28 `fsck` only asks and waits after a forced start, and the audit runs the real one. The commit's message does not mention it. Settling must end only once the clocks are right, so nothing shows that it does under a wrong one. |
 | Strays no longer hold up a walk (a76e700). | **Right.** A paused shard adopted none anyway, and `fsck` counts them in a walk of its own. The test fails without either half. |
 | What an older version forced is settled, and a later format's backup is refused (1944d51). | **Right.** A shard enters its era before it takes any call, so no pass can raise its format first. The tests fail without either half. |
@@ -422,7 +422,7 @@ and a settled cluster grants nothing to a fenced holder. It passed 20,000 schedu
 Other tests cover [some of these](#promises-that-only-other-tests-check).
 
 - **Faults.** Flipped bits, wrong clocks and full disks, which torture and `make hardship` have. Partitions and power cuts came only [on separate machines](#the-latest-audit).
-- **Scale.** P5 is checked at some hundreds of references a second, on a small catalog; [benchmarks.md](benchmarks.md) has the rest. The largest shard that was rebuilt had 750,000 rows.
+- **Scale.** P5 is checked at some hundreds of references a second, on a small catalog; [benchmarks.md](../../docs/evidence/benchmarks.md) has the rest. The largest shard that was rebuilt had 750,000 rows.
 - **Real surroundings.** Amazon's S3, a failover of PostgreSQL itself, and upgrades or mixed versions.
 - **Settings.** Several buckets, five replicas, the full mark alone, and the fence agent as a command or with its limits.
 - **The protocol's edges.** The order of DELETEs at the store itself, `token_mismatch`, tokens from the future, and holds, journals or moves that outlast the token window.
