@@ -94,6 +94,7 @@ Deleted files were mostly judged by their tests' names and comments. The simulat
 | With that answer the catalog refused, so nothing tested the agent's own refusal of a hold that has come back. | `TestNoVolumeGetsAHoldThatWillBeReleasedAgain`, and `returnedHoldIsUsed` | Passed |
 | A restore refused a frozen cluster. Its replacement never went back in time, and the test of undoing killed the nodes first. | `TestGoingBackUnderAFrozenClusterLosesNothingForGood` | Passed |
 | The agents' power cuts came to rest between rounds, and to refuse heads first. So no cut met a head on its way. | `TestAFleetOutlastsPowerCutsAtFullSpeed` | Passed |
+| `TestTrash` stopped sending resumes across a loss after three seeds failed. A resume now names the pause that it ends, but the simulation read that on delivery. | Each loss is followed by resumes from before it, and `lateResumeVouches` is planted. A resume that has seen the doubt still vouches, by design. | Passed. With the bug planted, the first of those three seeds fails again. |
 | `TestWitnesses` was left with an empty loop, where it had written a backup to a copy of the bucket. | It confirms a part of a base there. | Passed |
 | The torture no longer looked for unaccounted objects. | It demands none, during a doubt too. | `TestLossOfAMajority` passed. |
 | `TestAttachReplacesALostHoldBeforeDeletionResumes` looked for the lost hold under a holder that `attach` no longer used. | It looks for that hold under all holders. | Passed |
@@ -117,6 +118,8 @@ Deleted files were mostly judged by their tests' names and comments. The simulat
 | `TestOldDisksOfAReplicatedShardForgetNoHold` gives its holder a ticket. | The guarantees name the case with none, and `TestThreeSlightlyOldDisksDeleteNothing` has it. |
 | The planted bugs `serialsUnclaimed` and `holdersOfAFounder` | Rightly gone. `TakeSerials` refuses a block that is not reserved, and no copy can take a bucket over. |
 | Tests send `pause_version`, and one compares proofs without their receipts. | As strict |
+| The stand-in for Firecracker, QEMU's firmware, and the words of a salvage's pause | As strict |
+| The benchmark's pins by name moved to another of its tests. | As strict |
 | `localtest.AwaitRoom` | It delays only a test's start. One test set its deadline before that wait, and now waits first. Tests do meet a starved machine less often. |
 | `make test` and `make test-long` | By `make -n`, they have every package, seed count and race check of before, but for the race detector on the models, which have one thread. The simulations have lost their time limit. |
 
@@ -124,8 +127,7 @@ Deleted files were mostly judged by their tests' names and comments. The simulat
 
 - **A salvage ends a frozen cluster,** where a restore refused unless it was told to discard the logs. The manual says so, and it can be undone.
 - **The promise check runs no salvage,** and so no longer tries a hasty resume under faults. The audit and the agent's tests have both, with fewer faults.
-- **No simulated schedule sends a late resume across a loss.** `TestTrash` stopped pausing in such schedules after three seeds failed. A resume now names the pause that it ends,
-  but the simulation reads that version on delivery, so only `TestALateResumeVouchesForNoLaterStop` checks it. A plain `gc resume` still vouches for a doubt.
+- **Interrupted commands meet stalled transfers,** where the whole store was frozen. `TestCtrlCLeavesNoHoldWhileTheBucketIsDown` keeps that fault for Ctrl-C, but no command is killed under it.
 - **`lab/sim` replaces no snapshot by its copy** since the family `Backups` has gone. Retention's own simulation does.
 - **The audit's `TestRecovery`** no longer loses a shard that has just been recovered on one voter.
 - **Disks of the last release with no member list** now wait after a crash, so their test puts the list back. That costs an operator, and loses nothing.

@@ -34,6 +34,22 @@ type recycled struct {
 	sent             []clientCall
 }
 
+// loseDisksUnderResumes sends each shard a resume that arrives only after the loss, and so must vouch for nothing.
+func (w *world) loseDisksUnderResumes() {
+	var resumes []clientCall
+	for _, c := range w.shards {
+		req := &api.ResumeCollectorRequest{Alarm: true, PauseVersion: c.state().Pauses.Version}
+		resumes = append(resumes, clientCall{c.id, saying("a late ResumeCollector"), func(n *node, _ moment) error {
+			_, err := n.ResumeCollector(context.Background(), req)
+			return err
+		}})
+	}
+	w.destroySomeDisks()
+	for _, resume := range resumes {
+		w.client(w.late(), func() { w.try(resume) })
+	}
+}
+
 func (w *world) trash() {
 	w.chooseEngine(0.7)
 	w.mix.Weights["clock"] = 0 // The store's clock, which makes up for a slow node, is not simulated.
@@ -42,7 +58,7 @@ func (w *world) trash() {
 	if losesDisks {
 		w.ownershipChecker = newOwnershipChecker(w)
 		w.mix.Joins = false
-		w.mix.Weights["pause"] = 0 // Any resume vouches for the callers with no ticket.
+		w.mix.Weights["pause"] = 0 // A resume that has seen the doubt vouches for the callers with no ticket.
 	}
 	w.bootstrap()
 	var all []*recycled
@@ -62,7 +78,7 @@ func (w *world) trash() {
 		}
 	}
 	if losesDisks {
-		w.client(w.upTo(w.mix.Span), w.destroySomeDisks)
+		w.client(w.upTo(w.mix.Span), w.loseDisksUnderResumes)
 	}
 	w.work()
 	w.endFaults()
