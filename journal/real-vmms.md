@@ -29,6 +29,14 @@ So both guests check themselves until their first request, and the test waits fo
 - From its source: Firecracker writes no memory if it cannot write the state, and saving a vsock device writes to the guest's memory. The stand-in did neither.
 - Under QEMU 10.0.2, one test waited for ever for the firmware to halt. That package gives `microvm` SeaBIOS, which spins, where 7.2's gives it qboot. The test now names qboot.
 
+## A failure that is not explained
+
+`devices.sh` has run once, and failed at its last step. A VM was loaded, saved before its first resume while packets arrived, and resumed on a host with an empty cache. It did not answer `check` within 300 s.
+The agent and Firecracker logged no error. Three emulated hosts and other tests then shared three cores, and the scenario's earlier cold check had taken 200 s under less load.
+
+A probe took the same kind of snapshot, and resumed it from restored files. That guest's disk made progress, its check was right after 29 s, and it answered a ping.
+So such a snapshot can be whole, and we guess that the guest was only slow. A hang on a cold volume is not ruled out. The scenario and its limit are unchanged.
+
 ## Refreshing a fork
 
 | Option | Why not, or why |
