@@ -95,6 +95,7 @@ CORES := $(shell nproc 2>/dev/null || echo 1)
 # Steps run side by side if there are four cores for each. One that fails does not stop the others.
 SIDE_BY_SIDE = --no-print-directory --output-sync=line --keep-going -j$(shell echo $$((($(CORES) + 3) / 4)))
 AT_LEISURE := nice -n 19
+LONG_TIMEOUT = -timeout $$((45 + 480 / $(CORES)))m
 
 .PHONY: test-long
 test test-long: export TIDEMARK_TEST_REPORT := $(CURDIR)/.tools/test-report
@@ -118,16 +119,16 @@ test-main-job: sdk
 	go test -count=1 -timeout 30m ./test/docs
 
 test-schedules:
-	$(AT_LEISURE) go test -timeout 0 ./lab/sim -run Schedules -schedules 8000
+	$(AT_LEISURE) go test $(LONG_TIMEOUT) ./lab/sim -run Schedules -schedules 8000
 
 test-simulations:
-	$(AT_LEISURE) go test -timeout 0 -skip Schedules ./lab/sim/... ./internal/engine/raft/cluster
+	$(AT_LEISURE) go test $(LONG_TIMEOUT) -skip Schedules ./lab/sim/... ./internal/engine/raft/cluster
 
 test-retention:
-	$(AT_LEISURE) go test -race -count=1 -timeout 0 ./internal/tenancy/retention
+	$(AT_LEISURE) go test -race -count=1 $(LONG_TIMEOUT) ./internal/tenancy/retention
 
-# Tests start the binary, which Go's test cache cannot see; hence -count=1. Fewer cores get more time.
-RACE = go test -race -count=1 -timeout $$((45 + 480 / $(CORES)))m
+# Tests start the binary, which Go's test cache cannot see; hence -count=1.
+RACE = go test -race -count=1 $(LONG_TIMEOUT)
 # Each of these needs several cores, to flood a cluster or to outrun its freezes, so they run after the others.
 HUNGRY := ^Test(Theft|PublishesThatWaitForTheStoreLeaveRoomForPins|.*WhileLeadersKeepMoving)$$
 

@@ -72,3 +72,16 @@ A proxy in the benchmark's own process made the delay. No run had a miss or a vi
 
 The aim is a p99 within 10%, and a median at most 60 ms longer. **With tickets this misses both,** by the medians: a pin's p99 is 43% higher, and a publish takes 134 ms longer.
 Without tickets it meets the first, and misses the second by 3 ms. But the store and its proxy took about 11 cores, and the runs of one version differ by a factor of two.
+
+That miss was the benchmark's. The same command then ran with the delay inside a cheap store, against the nodes of 1eaaa134 and c42ebdf7 in turn. No run had a miss or a violation.
+
+| Run | The cores waited for their host | Pin p99 | Add p99 | Publish p50 | The nodes' CPU for a reference |
+|---|--:|--:|--:|--:|--:|
+| Old 1 | 781 s | no result within 70 s | | | |
+| New 1, with tickets; without | 13 s | 12.3; 12.4 | 13.3; 16.6 | 136; 137 | 1.24; 1.28 |
+| Old 2 | 1 s | 12.2 | 18.7 | 81 | 1.23 |
+| New 2 | 3 s | 11.9; 12.3 | 17.3; 16.9 | 135; 136 | 1.20; 1.31 |
+| Old 3 | 3 s | 11.8 | 18.6 | 80 | 1.17 |
+| New 3 | 1 s | 12.1; 11.9 | 16.0; 17.4 | 135; 135 | 1.22; 1.20 |
+
+Both aims are met, with and without tickets. A pin's p99 is at most 3% higher, an add's is lower, and a publish takes 55 ms longer.
