@@ -35,7 +35,8 @@ So both guests check themselves until their first request, and the test waits fo
 The agent and Firecracker logged no error. Three emulated hosts and other tests then shared three cores, and the scenario's earlier cold check had taken 200 s under less load.
 
 A probe took the same kind of snapshot, and resumed it from restored files. That guest's disk made progress, its check was right after 29 s, and it answered a ping.
-So such a snapshot can be whole, and we guess that the guest was only slow. A hang on a cold volume is not ruled out. The scenario and its limit are unchanged.
+A second probe, with one move fewer, resumed it on a host with an empty cache, and had the three cores to itself. Its guest took page faults at a steady rate, and was right after 70 s.
+So we guess that the guest was only slow, though a rare hang is not ruled out. The scenario and its limit are unchanged.
 
 ## Refreshing a fork
 
