@@ -1,5 +1,65 @@
 # A benchmark that can show ten times the capacity
 
-At saturation the local store took 341 µs of CPU for a reference, and the generator 300 µs. With a catalog that cost nothing, they would have filled 32 cores at 50,000 references a second.
+## The problem
 
-The store is now `lab/bench/memstore`. The workers still use the SDK, with a leaner HTTP client for that store.
+At saturation, the nodes of 1eaaa134 took 917 µs of CPU for a reference, the local store 341 µs, and the generator 300 µs. With a catalog that cost nothing, the other two
+would have filled 32 cores at 50,000 references a second. The proxy behind `--store-delay` took four more cores at 8,000 a second, and made the p99 too noisy to compare.
+
+The benchmark also left out things that a real fleet pays for: heartbeats, expiring tokens, listings of a large bucket, and sandboxes.
+
+## What each change gains
+
+These are µs of CPU for a reference, with one node, one shard and one worker, in one run each. They had three cores of a machine whose load average was over 120.
+Everything there costs two to three times as much as on a quiet machine, and low rates pay for more wake-ups. So only the ratios mean anything.
+
+| | Node | Store | Worker |
+|---|--:|--:|--:|
+| **1,200 a second, 100 clients** | | | |
+| The local store and the SDK, as before (`--disk-store`) | 1,016 | 649 | 716 |
+| The memory store and the SDK (`--sdk`) | 1,098 | 243 | 719 |
+| The memory store and the lean client | 1,146 | 250 | 506 |
+| **2,000 a second, 200 clients** | | | |
+| The memory store and the SDK, which overloaded the cores | 831 | 220 | 732 |
+| The memory store and the lean client | 822 | 185 | 385 |
+
+Together the store and the worker now cost a little over half of what they did. **That misses the aim of 110 µs for both.** Applied to the first figures, it is about 330 µs.
+That is enough to show ten times on the same cores, if the nodes get four: 44,000 a second would take 15 of the other 28. It is not enough for 100,000 a second on one machine.
+
+A third of the lean worker's time is in system calls, and a seventh in Go's scheduler. A reference is 2.5 calls and about 0.8 transfers, each with a packet and a wake-up in each direction.
+The next step would be one polled loop in each process, with no goroutine for a call. [The nodes need the same loop](ten-times.md#the-batched-path), so it should be written once.
+
+## The store
+
+| Option | Outcome |
+|---|---|
+| The local store on a tmpfs | That is the 341 µs. It spent 43% in the kernel and 15% on signatures. |
+| A stub that says yes to everything | Not built. It could show neither a lost object nor reclamation, and the log needs conditional writes. |
+| Keep only the layers' checksums | Not built. Holds read and verify their chains. |
+| Keep all bytes in memory | Not built. At 100,000 a second, the layers that stay would take about 40 GB in ten minutes. |
+| **Keep a layer's first eight bytes, from which the others follow** | Chosen. The store compares every byte first, and keeps any other object whole, so it loses nothing. |
+
+It still checks every signature, so that a node cannot gain by signing wrongly. Its delay is a sleep in the connection's own goroutine.
+
+Uploading 200 million objects would take hours. So the store is told the ranges of the synthetic rows' serials, and keeps one bit for each. Listings, HEADs and DELETEs treat those as empty objects.
+This at once showed that [the bucket scan is not paced](ten-times.md#small-changes).
+
+## The generator
+
+The first guess was that most of the worker's cost was `http.Transport` and new goroutines' stacks. So it got a leaner transport under the SDK, reused its goroutines, and collected its heap half as often.
+None of these was measured by itself. Afterwards its profile was still flat: 11% in system calls, 13% in allocation, and the rest spread over clones of requests, the ledger, the watchdog, contexts and timers.
+
+So the five frequent calls now bypass the SDK. That is a second client, which can drift from the first. Three things bound the harm:
+
+- It has no logic for failure. Whatever does not succeed at once goes to the SDK's router, under the same token.
+- The workload and its checks are written once, over both clients.
+- A node that speaks another version of the trunk refuses it, and the run says so.
+
+It differs from the SDK in small ways. It never settles an early answer, which the SDK does only after 15 s with no reply from that shard. It takes a roll call for a violation.
+Heartbeats use the SDK's connections, so a node has more idle connections than a real fleet would give it. Whoever changes what the SDK sends must change `lab/bench/lean` too, and compare with `--sdk`.
+
+## Earlier versions
+
+`--node-binary` drives the nodes of 1eaaa134 with either client. They issue no tickets, so the holders take none.
+
+It does not drive 294d02c. Those nodes have no trunk, lack most of today's settings, and list multipart uploads, which the memory store does not have.
+Run that version's own benchmark, with its nodes confined to the same few cores. The nodes are then the limit, whatever the generator costs.
