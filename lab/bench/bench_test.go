@@ -152,7 +152,9 @@ func TestPartsAndLaterRunsShareOneCatalog(t *testing.T) {
 	o.Workload.HotByName = true
 	began := time.Now()
 	for _, o.Scenario = range []Scenario{Purge(60), Stampede(50)} {
-		mustRun(t, o) // deletes snapshots that later runs must avoid
+		if r := mustRun(t, o).Result; r.Violations > 0 { // It deletes snapshots that later runs must avoid.
+			t.Errorf("got %+v", r)
+		}
 	}
 
 	o.Scenario = nil
