@@ -73,3 +73,55 @@ A booted VM's memory is anonymous, and the trial guessed its address. Now the fi
 | `make firecracker-kvm kvm ARGS=-track-writes` | The guest verifies itself, under real VMMs and KVM. |
 
 Our machine has Linux 7.3 and no swap space. So the first test's program also ran in an emulated machine with Debian's 6.12 and a swap disk. All 450 captures were right or failed as planned, and their pauses met 21,530 pages in swap space.
+
+With the small guest under KVM, the main job passed on QEMU 7.2 and on Firecracker 1.15.1 and 1.16.2, and a short stress test with kills passed on 1.18.0. No capture there fell back. The main job on 1.18.0, and a guest above 3 GiB, passed with the first version of the scan. **Not run:** the Linux guest, and so no real balloon, vsock or drive under Firecracker; the jailer; and a Firecracker with a seccomp filter. QEMU's balloon frees nothing on a volume, so the tests discard pages themselves.
+
+## The roofline
+
+These limits are computed from a quiet machine's figures for one core: 3.4 GB/s for `process_vm_readv`, 1.3 for SHA-256 and 0.2 for zstd. The store is 20 ms away, with 100 MB/s a stream, and the host has four cores.
+
+| | Limit | What it is made of |
+|---|--:|---|
+| The pause, with 2 GiB in memory | 3 ms | Firecracker takes 2.6 ms to pause, save its state and resume. Scanning half a million entries takes 0.6 ms on four cores. |
+| Until durable, 10 MiB | 0.17 s | Three round trips, and one stream |
+| The agent's CPU for those | 0.07 s | Compressing is 0.05 s of that |
+| Until durable, 1 GiB | 1.7 s | Compressing, hashing and copying on four cores, if the upload overlaps them |
+
+## What each step gains
+
+**These figures are from an overloaded machine,** with a load near 200 on 32 cores. The VM, the agent, the cluster and the store shared three cores, and the state directory was in memory. The earlier capture was three to six times slower than on a quiet machine, so trust the ratios, and measure again before anything is published.
+
+QEMU 7.2 ran the scenario `long` of `make bench-vm`: an emulated guest of 4 GiB, of which 2.5 were written. One VM took the four ways one after another. For the middle two, the record was dropped before each capture, or the rounds were moved into the pause. Figures are medians.
+
+| | Runs | Pause, ms | Until durable, s | Agent's CPU, s | The guest's change, ms |
+|---|--:|--:|--:|--:|--:|
+| **10 MiB:** the earlier capture | 3 | 2,054 | 11.1 | 16.6 | 133 |
+| Copying ahead alone | 2 | 20 | 7.5 | 10.9 | 205 |
+| Tracking alone | 3 | 60 | 0.35 | 0.39 | 144 |
+| Both | 7 | **15** (13 to 22) | **0.34** | **0.31** | 135 |
+| Must; aim | | 20; 10 | 0.3; 0.2 | 0.3; 0.15 | |
+| **1 GiB:** the earlier capture | 1 | 1,902 | 22 | 34 | 692 |
+| Copying ahead alone | 1 | 16 | 15 | 25 | 1,076 |
+| Tracking alone | 1 | 1,616 | 9.9 | 19 | 980 |
+| Both | 3 | **17** (14 to 18) | **11.6** | 20 | 912 |
+| Must; aim | | 30; 15 | 3; 2.2 | | |
+
+Copying ahead shortens the pause, and tracking saves the time and the CPU. The guest pays about 0.8 µs for its first write to each page after a checkpoint, which is lost in the noise for 10 MiB.
+
+Firecracker 1.18.0 ran the small guest, whose two processors never rest and so kept two of the three cores busy. Each figure is the median of five, in turn with Firecracker's own unsynced diff into memory.
+
+| 10 MiB changed | Its own diff's pause, ms | Our pause, ms | Until durable, s | Agent's CPU, s | The guest's change, ms: own; ours |
+|---|--:|--:|--:|--:|--:|
+| After 2 GiB were written | 36 | **25** | 0.44 | 0.26 | 50; 79 |
+| After a boot | 28 | **17** | 0.52 | 0.32 | 54; 45 |
+| Must | | Under its own; 20 if booted | 0.35 | 0.3 | |
+
+In an earlier run of the first case, the agent of 1eaaa134 paused for 2,188 ms, and took 7.3 s and 8.3 processor seconds. Firecracker with 1 GiB changed, or with a balloon, was not timed. This KVM has shadow paging, so what a guest pays on real hardware is still unknown.
+
+## What is left
+
+- **The pauses meet their musts even so, and miss their aims. The times until durable miss their musts.** A trial's profile put 3.1 s of a GiB in building the layer and 1.3 s in uploading it, one after the other, against 1.0 s for the capture. That needs those steps to overlap. We have no profile of this version.
+- **The pause still grows with the memory in use,** by 1.2 to 2.7 ms for each GiB, divided by the cores. The kernel's fast path could make that a fifth.
+- **A registered area gets no fault-around.** After its first checkpoint, a guest takes one minor fault for each page that it first reads. That was not measured.
+- **An agent that is frozen holds up QEMU's discards.** One that is dead does not.
+- **A failed capture leaves the volume's memory newer than its state,** as one of Firecracker always could. `--as-is` would publish that pair.

@@ -17,7 +17,7 @@ import (
 
 // trackableReleases write all of the state before they open the memory's file, take no harm if they cannot open it,
 // and never use MADV_DONTNEED where they map a file. Firecracker's API promises none of that. Add a release once it
-// has passed `make firecracker ARGS=-track-writes`.
+// has passed `make firecracker-kvm ARGS=-track-writes`.
 var trackableReleases = map[string]bool{"1.15.1": true, "1.16.2": true, "1.18.0": true}
 
 // maxStateBytes bounds what a Firecracker can make us allocate, since its guest may have taken it over.
