@@ -63,3 +63,11 @@ Heartbeats use the SDK's connections, so a node has more idle connections than a
 
 It does not drive 294d02c. Those nodes have no trunk, lack most of today's settings, and list multipart uploads, which the memory store does not have.
 Run that version's own benchmark, with its nodes confined to the same few cores. The nodes are then the limit, whatever the generator costs.
+
+## A first search for the capacity
+
+1eaaa134 and c51129f5 ran in turn on 32 cores, with `--layers 200000 --working-set 20000 --fleet --node-cores 0-11 --rate 6000 --find-capacity --duration 50s`.
+The search found 0, 0 and 1,500 references a second for the old nodes, and 0, 0 and 12 for the new. The cores waited under 2 s for their host in the first two pairs, and 74 and 205 s in the third.
+
+That is no capacity of the catalog. `--fleet` includes the listings of a large bucket, and neither version paces its scan. The nodes used about six cores at 12 references a second,
+and a pin's p99 was near 50 ms at any rate. Use `--large-bucket=false` until the scan is paced.

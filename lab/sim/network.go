@@ -238,3 +238,11 @@ func (p peers) PrepareSnapshot(_ context.Context, req *api.Intent) (*api.IntentR
 func (p peers) ClearSnapshot(_ context.Context, req *api.Intent) (*api.IntentResponse, error) {
 	return relay(p, 0, (*shard.Shard).ClearSnapshot, req, saying("ClearSnapshot %s up to %d", req.Snapshot, req.Intent))
 }
+
+func (p peers) RepeatRequests(_ context.Context, req *api.RepeatRequestsRequest) (*api.RepeatRequestsResponse, error) {
+	return relay(p, ids.Shard(req.Shard), (*shard.Shard).RepeatRequests, req, saying("RepeatRequests"))
+}
+
+func (p peers) ReadHolders(_ context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
+	return relay(p, 0, (*shard.Shard).ReadHolders, req, saying("ReadHolders"))
+}

@@ -96,7 +96,7 @@ func (p *proxies) beforeNode(t testing.TB, cluster *local.Cluster, node *local.P
 	mux.Handle("POST /", p.forward(t, node, node.URL, transport))
 	// The Go SDK would otherwise learn the nodes' own addresses.
 	topology := func(context.Context, *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
-		return &api.GetTopologyResponse{Nodes: p.nodes}, nil
+		return &api.GetTopologyResponse{Nodes: p.nodes, Protocol: api.Protocol}, nil
 	}
 	const procedure = api.RepositoryServiceGetTopologyProcedure
 	mux.Handle("POST "+procedure, connect.NewUnaryHandlerSimple(procedure, topology))
