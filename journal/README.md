@@ -107,6 +107,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Where a cold resume spends its time](cold-resumes.md)
 - [Checkpointing a stock QEMU](qemu-checkpoints.md)
 - [Tracking a VM's writes, and copying ahead](tracking-writes.md)
+- [Trying to corrupt a guest with the tracked capture](breaking-the-tracked-capture.md)
 - [Testing real VMMs, and refreshing forks](real-vmms.md)
 - [Should the kernel cache a volume's disks?](disks-through-fuse.md)
 - [VMs must outlive the agent](surviving-the-agent.md)

@@ -52,13 +52,18 @@ func openFiles(pid int, files Files) ([]openFile, error) {
 		open = append(open, openFile{
 			name:      filepath.Base(strings.TrimSuffix(target, " (deleted)")),
 			id:        id,
-			canBeDisk: kind == unix.S_IFBLK || kind == unix.S_IFREG && !strings.HasPrefix(target, "/memfd:") && !strings.HasPrefix(target, "anon_inode:"),
+			canBeDisk: canBeDisk(kind, target),
 			readWrite: link.Mode()&readWrite == readWrite,
 			inMount:   inMount,
 			inVolume:  inMount && slices.Contains(files.Others, id.inode),
 		})
 	}
 	return open, nil
+}
+
+// canBeDisk is given the type of a descriptor's file, and the target of its link in /proc.
+func canBeDisk(kind uint16, target string) bool {
+	return kind == unix.S_IFBLK || kind == unix.S_IFREG && !strings.HasPrefix(target, "/memfd:") && !strings.HasPrefix(target, "anon_inode:")
 }
 
 // withSharedMappings adds to a process's open files those that it can write through a mapping alone.

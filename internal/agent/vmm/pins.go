@@ -2,6 +2,7 @@ package vmm
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 
@@ -26,10 +27,11 @@ func checkLastingPins(pid int) error {
 	return err
 }
 
-// bufferedFileSystems pin a reader's pages only for O_DIRECT. Others, such as those of FUSE, may choose to do it for any read.
+// bufferedFileSystems pin a reader's pages only for O_DIRECT. Others may do it for any read, such as those of FUSE,
+// an overlay on one of those, or ZFS with direct=always.
 var bufferedFileSystems = []string{
-	"ext4", "xfs", "btrfs", "zfs", "erofs", "squashfs", "nfs", "nfs4", "overlay",
-	"tmpfs", "rootfs", "devtmpfs", "devpts", "proc", "sysfs", "cgroup2",
+	"ext4", "xfs", "btrfs", "erofs", "squashfs", "nfs", "nfs4",
+	"tmpfs", "rootfs", "devtmpfs", "proc", "sysfs", "cgroup2",
 }
 
 // MayReadDirectly reports whether a process has a file whose reads may pin its pages. It says yes if it cannot tell.
@@ -42,10 +44,10 @@ func MayReadDirectly(pid int, files Files) bool {
 	if err != nil {
 		return true
 	}
-	ours := fmt.Sprintf("%d:%d", unix.Major(files.Device), unix.Minor(files.Device))
-	isDirect := map[string]bool{} // the mounts of sockets and pipes are not listed
+	// A mount is not listed if it is outside the process's root, or has been detached.
+	isBuffered := map[string]bool{}
 	for _, mount := range mounts {
-		isDirect[strconv.Itoa(mount.MountID)] = mount.MajorMinorVer != ours && !slices.Contains(bufferedFileSystems, mount.FSType)
+		isBuffered[strconv.Itoa(mount.MountID)] = slices.Contains(bufferedFileSystems, mount.FSType)
 	}
 	descriptors, err := process.FileDescriptorsInfo()
 	if err != nil {
@@ -53,6 +55,23 @@ func MayReadDirectly(pid int, files Files) bool {
 	}
 	return slices.ContainsFunc(descriptors, func(d procfs.ProcFDInfo) bool {
 		flags, _ := strconv.ParseInt(d.Flags, 8, 64) // the kernel has written it
-		return flags&unix.O_DIRECT != 0 || isDirect[d.MntID]
+		switch {
+		case flags&unix.O_DIRECT != 0:
+			return true
+		case flags&unix.O_ACCMODE == unix.O_WRONLY, isBuffered[d.MntID]:
+			return false
+		}
+		return mayBeOthersDisk(fmt.Sprintf("/proc/%d/fd/%s", pid, d.FD), files)
 	})
+}
+
+// mayBeOthersDisk reports whether the descriptor at some path in /proc may be a disk outside the agent's mount.
+func mayBeOthersDisk(path string, files Files) bool {
+	target, _ := os.Readlink(path) // if that fails, so does identifyFile
+	id, kind, err := identifyFile(path)
+	if err != nil {
+		isClosed := err == unix.ENOENT
+		return !isClosed
+	}
+	return canBeDisk(kind, target) && id.device != files.Device
 }

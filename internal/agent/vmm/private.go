@@ -82,6 +82,9 @@ func visitWritten(pid int, files Files, skipped pageSet, visit func(data []byte,
 	for _, area := range areas {
 		m := mapping{pid: pid, start: int64(area.StartAddr), size: int64(area.EndAddr - area.StartAddr), pagemap: pagemap}
 		pages, err := m.pages(written)
+		if err == nil && m.mayHaveMarkers() {
+			err = m.removeMarkers(pages, slices.Clone(pages))
+		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUntraceable, err)
 		}

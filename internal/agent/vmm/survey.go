@@ -1,7 +1,6 @@
 package vmm
 
 import (
-	"encoding/binary"
 	"fmt"
 	"runtime"
 	"sync/atomic"
@@ -90,11 +89,14 @@ func (t *Tracker) readEntries(slab Region) (entries, error) {
 	return e, err
 }
 
+func (t *Tracker) mappingOf(address, size int64) *mapping {
+	return &mapping{pid: t.pid, start: address, size: size, pagemap: t.pagemap}
+}
+
 // walk visits every page of a range, in runs whose offsets count from the range's start.
 func (t *Tracker) walk(address, size int64, wanted uint64, visit func(offset, length int64, categories uint64)) error {
 	var covered int64
-	m := mapping{pid: t.pid, start: address, size: size, pagemap: t.pagemap}
-	err := m.walk(pageFilter{}, wanted, func(offset, length int64, categories uint64) {
+	err := t.mappingOf(address, size).walk(pageFilter{}, wanted, func(offset, length int64, categories uint64) {
 		covered += length
 		visit(offset, length, categories)
 	})
@@ -131,12 +133,15 @@ func (t *Tracker) findChanges(s survey) (changes, error) {
 
 // findPrivate returns the pages that are the VM's own, among some of a slab and their neighbours.
 func (t *Tracker) findPrivate(slab Region, pages pageSet) (pageSet, error) {
-	private, zeroPages := newPageSet(slab.Size), newPageSet(slab.Size)
+	private, swapped, zeroPages := newPageSet(slab.Size), newPageSet(slab.Size), newPageSet(slab.Size)
 	const wanted = pageIsFile | pageIsPresent | pageIsSwapped | pageIsZero
 	for _, span := range joinNeighbours(pages.extents()) {
 		err := t.walk(slab.Address+span.Offset, span.Length, wanted, func(offset, length int64, categories uint64) {
 			if written.passes(categories) {
 				private.add(span.Offset+offset, length)
+			}
+			if categories&pageIsSwapped != 0 {
+				swapped.add(span.Offset+offset, length)
 			}
 			if categories&pageIsZero != 0 {
 				zeroPages.add(span.Offset+offset, length)
@@ -145,6 +150,9 @@ func (t *Tracker) findPrivate(slab Region, pages pageSet) (pageSet, error) {
 		if err != nil {
 			return nil, err
 		}
+	}
+	if err := t.mappingOf(slab.Address, slab.Size).removeMarkers(private, swapped); err != nil {
+		return nil, err
 	}
 	// A read of anonymous memory maps the kernel's page of zeros.
 	return private.without(zeroPages.intersection(t.anonymous.within(slab))), nil
@@ -164,54 +172,13 @@ func joinNeighbours(extents []layer.Extent) (joined []layer.Extent) {
 	return joined
 }
 
-// examineSwapped corrects the entries of some protected pages that count as swapped. When a protected page is discarded
-// or evicted, the kernel leaves a marker in its place, which PAGEMAP_SCAN does not tell from a page in swap space.
+// examineSwapped corrects the entries of some protected pages that count as swapped. They may be markers.
 func (t *Tracker) examineSwapped(slab Region, swapped pageSet, e entries) error {
-	const entrySize, entriesAtOnce = 8, 512
-	var window [entriesAtOnce * entrySize]byte
-	var first, end int64 // of the pages whose entries have been read
-	for page := range swapped.all() {
-		if page >= end {
-			first = page
-			end = min(page+entriesAtOnce, slab.Size/pageSize)
-			_, err := t.pagemap.ReadAt(window[:(end-first)*entrySize], (slab.Address/pageSize+first)*entrySize)
-			if err != nil {
-				return fmt.Errorf("reading the page tables of process %d: %w", t.pid, err)
-			}
-		}
-		entry := pagemapEntry(binary.NativeEndian.Uint64(window[(page-first)*entrySize:]))
-		if entry.isMarker() || !written.passes(categoriesOf(uint64(entry))) {
+	return t.mappingOf(slab.Address, slab.Size).visitEntries(swapped, func(page int64, entry pagemapEntry) {
+		if !entry.isPrivate() {
 			e.occupied.remove(page)
 		} else if !entry.isInSwapSpace() {
 			e.written.add(page*pageSize, pageSize) // whatever it is, copying it is right
 		}
-	}
-	return nil
-}
-
-// A pagemapEntry is one of /proc/PID/pagemap. Its place in swap space reads as zero without CAP_SYS_ADMIN.
-type pagemapEntry uint64
-
-const (
-	// The kernel has 32 types of swap entry. Up to nine of the last are no swap space, and the very last is a marker.
-	leastSpecialType = 23
-	markerType       = 31
-	protectionMarker = 1
-)
-
-func (e pagemapEntry) place() (swapType, offset uint64) {
-	if categoriesOf(uint64(e))&pageIsSwapped == 0 {
-		return 0, 0
-	}
-	return uint64(e) & (1<<5 - 1), uint64(e) >> 5 & (1<<50 - 1)
-}
-
-func (e pagemapEntry) isMarker() bool {
-	swapType, offset := e.place()
-	return swapType == markerType && offset == protectionMarker
-}
-
-func (e pagemapEntry) isInSwapSpace() bool {
-	swapType, offset := e.place()
-	return swapType < leastSpecialType && offset != 0
+	})
 }

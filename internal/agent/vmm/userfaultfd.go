@@ -56,8 +56,8 @@ var checkKernel = sync.OnceValue(func() error {
 	if err != nil {
 		return fmt.Errorf("that needs userfaultfd and Linux 6.7: %w", err)
 	}
-	own.Close()
-	return nil
+	defer own.Close()
+	return checkMarkersShow(own)
 })
 
 func ownUserfaultfd(features Features) (Userfaultfd, error) {
