@@ -1,6 +1,6 @@
 # Tracking a VM's writes, and copying ahead
 
-This is switched off. `tidemark-lab agent --track-writes` turns it on, and it stays off until somebody other than its author has tried to corrupt a guest with it.
+This is switched off. `tidemark-lab agent --track-writes` turns it on, and it stays off until [these conditions](breaking-the-tracked-capture.md#before-it-is-switched-on) are met.
 
 ## The problem
 

@@ -79,8 +79,8 @@ type Options struct {
 	// TrackWrites makes a capture copy only what its VM has changed since the last one, mostly before the pause.
 	//
 	// A VM that has once written 2 GiB then pauses for some milliseconds instead of some hundred. It is off, and only
-	// tidemark-lab can turn it on, because only its author has tried to corrupt a guest with it. Turn it on to try
-	// that, or to measure. See journal/tracking-writes.md.
+	// tidemark-lab can turn it on, because the conditions in journal/breaking-the-tracked-capture.md are not met.
+	// Turn it on to check those, or to measure. See journal/tracking-writes.md.
 	TrackWrites bool
 
 	Client *client.Client
