@@ -41,6 +41,9 @@ const TurnedAway Cause = "turned_away"
 // RetryHeader marks the retry of a call that was turned away. The node then serves new calls first.
 const RetryHeader = "Tidemark-Retry"
 
+// StoppedAnew is a cause of InvalidArgument. A resume does not name the present pause_version.
+const StoppedAnew Cause = "stopped_anew"
+
 // Overtaken is a cause of TokenExpired. Another change of the same setting may have been made after this one.
 const Overtaken Cause = "overtaken"
 

@@ -53,7 +53,7 @@ func (s *Shard) vouchForStop(ctx context.Context, req *api.ResumeCollectorReques
 	return err
 }
 
-var errStoppedAnew = api.Errorf(api.InvalidArgument, "pause_version: deletion has been stopped since that version was read; "+
+var errStoppedAnew = api.StoppedAnew.Errorf(api.InvalidArgument, "pause_version: deletion has been stopped since that version was read; "+
 	"see tidemark gc status, and resume again with the pause_version from GetCollector")
 
 func (s *Shard) resume(ctx context.Context, req *api.ResumeCollectorRequest, before schema.State) error {
