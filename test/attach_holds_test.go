@@ -190,7 +190,7 @@ func TestReadsOutlastTheShardAndTheStore(t *testing.T) {
 	a.interrupt()
 }
 
-// A node that has restarted alone knows neither the hold nor whose holder has it.
+// A node that has restarted alone, and without its list of hosts, knows neither the hold nor whose holder has it.
 func TestAHostRenewsOnProofUnlessItIsRevoked(t *testing.T) {
 	t.Parallel()
 	w := enter(t, startClusterWithGrants(t, 1))
@@ -216,6 +216,7 @@ func TestAHostRenewsOnProofUnlessItIsRevoked(t *testing.T) {
 	for _, node := range nodes {
 		node.Kill()
 	}
+	w.check(os.RemoveAll(filepath.Join(nodes[0].Dir, "hosts")))
 	w.check(nodes[0].Start())
 	renewed := ask(w, honest.sdk.Raw().GetHold, honestRequest)
 	w.expect(renewed.Unconfirmed && len(renewed.Chain) == 2, renewed)
