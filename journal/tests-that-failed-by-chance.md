@@ -38,3 +38,15 @@ It also ships before each event, which G11 needs and it had only hoped for. And 
 **`TestANodeTakesOnlySomeRebuildsAtATime`** slept to let the logs be cut, and a log that is not cut needs no rebuild. It now also waits for that. This was found by reading, and no log of its failure was kept.
 
 **`TestConformance/3nodes`** waited for balance only once, so any later election could move a leader under a later case. It now waits before each. That too is a guess from reading, and a pause of over 3 s within a case still fails it.
+
+## Later failures, and their causes
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestAudit` | A new shard's carried time ran ahead by its wait to join. A release was then dated after the next push, so `prune` kept one snapshot too many. | The product subtracts that wait. The cause was read from the record and the code, and has a unit test. |
+| `TestStoredDataOpens` | A closed cluster's directory was still locked. The likely holder is another test's child, between its fork and its exec. | A cluster unlocks before it closes. |
+| `TestACopyOfACatalogThatDoesNotWaitDeletesNothing` | `gc resume` read the pause's version before the shard had noticed its unclean stop. | The SDK reads it only after a first try. |
+| `TestAHostRenewsOnProofUnlessItIsRevoked` | Nodes now keep their list of hosts, so the node sometimes knew what the test means it not to know. | The test deletes that list. |
+
+Starvation caused most of the earlier timeouts. An idle cluster of three nodes takes 1.4 cores under the race detector, mostly in wake-ups, and `GOMAXPROCS=2` saves only a fifth of that.
+So a test now starts its cluster only once a quarter of the cores are idle. In the first whole run with that rule, no test timed out, although other work shared the machine.

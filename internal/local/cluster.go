@@ -108,7 +108,7 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 		return nil, err
 	}
 	if err := checkOwnDirectory(o.Dir); err != nil {
-		return nil, errors.Join(err, c.lock.Close())
+		return nil, errors.Join(err, dirs.Unlock(c.lock))
 	}
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
@@ -398,7 +398,7 @@ func (c *Cluster) Close() error {
 		stops.Wait()
 	}
 	c.ports.release()
-	err = errors.Join(err, c.lock.Close())
+	err = errors.Join(err, dirs.Unlock(c.lock))
 	c.lock = nil
 	return err
 }

@@ -31,6 +31,11 @@ func Lock(path, rival string) (*os.File, error) {
 	return dir, nil
 }
 
+// Unlock ends a Lock at once. Closing alone would leave it with any child that is between its fork and its exec.
+func Unlock(dir *os.File) error {
+	return errors.Join(syscall.Flock(int(dir.Fd()), syscall.LOCK_UN), dir.Close())
+}
+
 // Sync makes the names in a directory durable.
 func Sync(path string) error {
 	dir, err := os.Open(path)
