@@ -33,6 +33,8 @@ What is left needs a squash during the upgrade, which the changelog advises agai
 
 - `gc resume` has no token. A copy of that request which arrives after a second unclean stop vouches for that one too, as it did before. Only callers with no ticket depend on that word.
   It was closed afterwards. Each pause, alarm and unclean stop now takes a serial, and a resume must name the last. A count of resumes would not stop a first copy that comes late.
+  A second reading found that another alarm, and a migrated pause, kept their versions. Both are mended. The command takes the version when it first reaches a shard,
+  so it still vouches for a stop that happens before then. A leader of the last release ignores the version.
 - A journal never lowers a group that it has seen. If the whole bucket is rolled back and a shard's next group is lower, that holder's grants wait for the bucket until it hands its ticket back.
   The SDKs' routers do accept the lower group. A salvage's group is higher, and a repository that is founded again has another ID. It was [closed afterwards](loose-ends.md).
 

@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
 func TestALateResumeVouchesForNoLaterStop(t *testing.T) {
@@ -35,5 +38,17 @@ func TestALateResumeEndsNoLaterPause(t *testing.T) {
 		if err == nil || p.state(0).Pauses.Reasons == 0 {
 			t.Fatalf("a request with the version %d has ended the pause, and got %v", version, err)
 		}
+	}
+}
+
+func TestOnlyAnotherAlarmChangesThePausesVersion(t *testing.T) {
+	tx := catalog.NewTx(nil, &schema.State{Serials: schema.Serials{Next: 1}, Cache: &schema.Cache{}}, schema.Env{})
+	var versions []uint64
+	for _, reason := range []string{"one", "one", "another"} {
+		recovery.Pause(tx, reason)
+		versions = append(versions, tx.State.Pauses.Version)
+	}
+	if versions[0] != versions[1] || versions[1] == versions[2] || tx.State.Pauses.Alarm != "one" {
+		t.Fatalf("the versions are %v, and the reason is %q", versions, tx.State.Pauses.Alarm)
 	}
 }

@@ -17,7 +17,7 @@ import (
 func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
 	before, err := decide(ctx, s, func(tx *catalog.Tx) (schema.State, error) {
 		tx.RestsOnItself() // A deposed group does not know of a later pause.
-		return *tx.State, nil
+		return *tx.State, checkPauseVersion(tx.State, req)
 	})
 	if err != nil {
 		return nil, err
@@ -43,9 +43,8 @@ func (s *Shard) vouchForStop(ctx context.Context, req *api.ResumeCollectorReques
 		}
 	}
 	_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) {
-		needed := tx.State.Doubt.NeedsOperator || tx.State.Pauses.Has(schema.PausedByEarlierVersion)
-		if needed && req.GetPauseVersion() != tx.State.Pauses.Version {
-			return struct{}{}, errStoppedAnew
+		if err := checkPauseVersion(tx.State, req); err != nil {
+			return struct{}{}, err
 		}
 		recovery.VouchForStop(tx)
 		return struct{}{}, nil
@@ -93,8 +92,17 @@ func (s *Shard) mayResume(state *schema.State, req *api.ResumeCollectorRequest) 
 	if err := recovery.MayResume(state, req.GetAlarm(), req.GetRestored()); err != nil {
 		return api.Errorf(api.InvalidArgument, "%v", err)
 	}
-	stopped := state.Pauses.Reasons != 0 || state.Losses.Alarms > 0 || state.Doubt.NeedsOperator
-	if stopped && req.GetPauseVersion() != state.Pauses.Version {
+	return checkPauseVersion(state, req)
+}
+
+// checkPauseVersion refuses a request that would end something of which its sender may not know.
+func checkPauseVersion(state *schema.State, req *api.ResumeCollectorRequest) error {
+	endsPause := state.Pauses.Reasons != 0 || state.Losses.Alarms > 0
+	if req.GetUncleanStop() {
+		endsPause = state.Pauses.Has(schema.PausedByEarlierVersion)
+	}
+	acts := endsPause || state.Doubt.NeedsOperator
+	if acts && req.GetPauseVersion() != state.Pauses.Version {
 		return errStoppedAnew
 	}
 	return nil

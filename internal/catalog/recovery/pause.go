@@ -11,10 +11,13 @@ import (
 
 // Pause stops condemning and deleting, for an alarm. The first alarm's reason stands.
 func Pause(tx *catalog.Tx, reason string) {
-	if p := &tx.State.Pauses; !p.Has(schema.PausedByAlarm) {
-		tx.NoteStop(schema.PausedByAlarm)
+	p := &tx.State.Pauses
+	if !p.Has(schema.PausedByAlarm) {
 		p.Alarm = reason
+	} else if p.Alarm == reason {
+		return
 	}
+	tx.NoteStop(schema.PausedByAlarm)
 }
 
 // PauseForOperator stops condemning and deleting, for an operator. The first reason stands.

@@ -57,6 +57,7 @@ func (e earlierState) convert(s *State) {
 	add := func(applies bool, reason PauseReason) {
 		if applies {
 			s.Pauses.Reasons |= reason
+			s.Pauses.Version = 1 // No request of an earlier release has a version.
 		}
 	}
 	// The text does not say reliably whether an alarm is among the reasons, so it counts as one.
