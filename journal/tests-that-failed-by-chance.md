@@ -45,6 +45,7 @@ It also ships before each event, which G11 needs and it had only hoped for. And 
 |---|---|---|
 | `TestAudit` | A new shard's carried time ran ahead by its wait to join. A release was then dated after the next push, so `prune` kept one snapshot too many. | The product subtracts that wait. The cause was read from the record and the code, and has a unit test. |
 | `TestStoredDataOpens` | A closed cluster's directory was still locked. The likely holder is another test's child, between its fork and its exec. | A cluster unlocks before it closes. |
+| The same, in the next run | The closed cluster's port was still reserved in the same way, which a unit test now shows. The first fix had missed that sockets are shared too. | A cluster waits up to 3 s for a port that it must have. |
 | `TestACopyOfACatalogThatDoesNotWaitDeletesNothing` | `gc resume` read the pause's version before the shard had noticed its unclean stop. | The SDK reads it only after a first try. |
 | `TestAHostRenewsOnProofUnlessItIsRevoked` | Nodes now keep their list of hosts, so the node sometimes knew what the test means it not to know. | The test deletes that list. |
 

@@ -8,6 +8,8 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"syscall"
+	"time"
 )
 
 // ports keeps a cluster's ports from other local clusters, even while the
@@ -19,7 +21,7 @@ func address(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Ito
 // take reserves a port, or any free one if given 0.
 func (held ports) take(port int) (int, error) {
 	if port != 0 {
-		return port, held.reserve(port)
+		return port, held.reserveSoon(port)
 	}
 	// The kernel's own choice would be in the range that it also uses for
 	// outgoing connections, and one of those could keep a node from restarting.
@@ -41,6 +43,19 @@ func (held ports) take(port int) (int, error) {
 		}
 	}
 	return 0, errors.Join(errors.New("found no free port"), err)
+}
+
+// reserveSoon waits a little for a port that this process may just have given up. A child
+// that is being started shares every socket until its exec, even one that is closed meanwhile.
+func (held ports) reserveSoon(port int) error {
+	deadline := time.Now().Add(3 * time.Second)
+	for {
+		err := held.reserve(port)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 func (held ports) reserve(port int) error {
