@@ -94,3 +94,11 @@ func (c *Client) GetName(ctx context.Context, req *api.GetNameRequest) (*api.Get
 func (c *Client) GetTopology(ctx context.Context, req *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
 	return call(ctx, c, getTopology, req, c.RepositoryServiceClient.GetTopology)
 }
+
+func (c *Client) Witness(ctx context.Context, req *api.WitnessRequest) (*api.WitnessResponse, error) {
+	return call(ctx, c, witness, req, c.PeerServiceClient.Witness)
+}
+
+func (c *Client) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
+	return call(ctx, c, confirmLosses, req, c.PeerServiceClient.ConfirmLosses)
+}

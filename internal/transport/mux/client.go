@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -167,6 +168,9 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
+	if method >= t.methods {
+		return plain(ctx, req)
+	}
 	if retry, ok := ctx.(Retry); ok && retry.GivesWay() {
 		method |= retryFlag
 	}
@@ -285,7 +289,8 @@ func (c *Client) connect() error {
 		}
 		return errRefused
 	}
-	return c.use(&mux{framedConn: newFramedConn(conn, conn), waiting: map[uint32]chan frame{}})
+	stated, _ := strconv.ParseUint(resp.Header.Get(methodsHeader), 10, 8)
+	return c.use(&mux{framedConn: newFramedConn(conn, conn), methods: max(byte(stated), getTopology+1), waiting: map[uint32]chan frame{}})
 }
 
 // use waits for the answer to a first ping, and then sends calls on the mux connection until it
@@ -319,7 +324,8 @@ func (c *Client) use(t *mux) error {
 // A mux is the client's end of a mux connection.
 type mux struct {
 	*framedConn
-	quiet atomic.Int32 // ticks for which calls have waited and nothing has come
+	methods byte         // how many the node knows
+	quiet   atomic.Int32 // ticks for which calls have waited and nothing has come
 
 	calls   sync.Mutex
 	last    uint32

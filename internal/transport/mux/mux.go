@@ -50,8 +50,13 @@ const (
 	releaseLink
 	getName
 	getTopology
+	witness
+	confirmLosses
 	methods
 )
+
+// methodsHeader, in the reply to an upgrade, says how many methods the node knows. A node that does not say knows those up to getTopology.
+const methodsHeader = "Tidemark-Methods"
 
 // retryFlag is added to the method, as api.RetryHeader is to an HTTP request. Only a node that knows it turns calls away.
 const retryFlag byte = 0x80

@@ -3,6 +3,7 @@ package mux
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"strings"
@@ -81,6 +82,8 @@ func NewHandler(s Services, wrap Wrapper) *Handler {
 		addForwarded:   serve(api.PeerServiceAddForwardedProcedure, s.AddForwarded),
 		pinForLink:     serve(api.PeerServicePinForLinkProcedure, s.PinForLink),
 		releaseLink:    serve(api.PeerServiceReleaseLinkProcedure, s.ReleaseLink),
+		witness:        serve(api.PeerServiceWitnessProcedure, s.Witness),
+		confirmLosses:  serve(api.PeerServiceConfirmLossesProcedure, s.ConfirmLosses),
 		getName:        serve(api.RepositoryServiceGetNameProcedure, s.GetName),
 		getTopology:    serve(api.RepositoryServiceGetTopologyProcedure, s.GetTopology),
 	}}
@@ -151,7 +154,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	}
 	s := h.newSession(newFramedConn(timedConn{conn}, buffered), req.Header)
 	s.account = limit.AccountOf(req.Context())
-	if _, err := s.conn.Write([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n")); err != nil {
+	const accepted = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n"
+	if _, err := fmt.Fprintf(s.conn, accepted, protocol, methodsHeader, methods); err != nil {
 		s.end(err)
 	}
 	s.serve(req.Context())
