@@ -102,3 +102,7 @@ func (c *Client) Witness(ctx context.Context, req *api.WitnessRequest) (*api.Wit
 func (c *Client) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
 	return call(ctx, c, confirmLosses, req, c.PeerServiceClient.ConfirmLosses)
 }
+
+func (c *Client) AnswerRollCall(ctx context.Context, req *api.AnswerRollCallRequest) (*api.AnswerRollCallResponse, error) {
+	return call(ctx, c, answerRollCall, req, c.RepositoryServiceClient.AnswerRollCall)
+}

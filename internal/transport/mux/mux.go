@@ -52,6 +52,7 @@ const (
 	getTopology
 	witness
 	confirmLosses
+	answerRollCall
 	methods
 )
 

@@ -84,6 +84,7 @@ func NewHandler(s Services, wrap Wrapper) *Handler {
 		releaseLink:    serve(api.PeerServiceReleaseLinkProcedure, s.ReleaseLink),
 		witness:        serve(api.PeerServiceWitnessProcedure, s.Witness),
 		confirmLosses:  serve(api.PeerServiceConfirmLossesProcedure, s.ConfirmLosses),
+		answerRollCall: serve(api.RepositoryServiceAnswerRollCallProcedure, s.AnswerRollCall),
 		getName:        serve(api.RepositoryServiceGetNameProcedure, s.GetName),
 		getTopology:    serve(api.RepositoryServiceGetTopologyProcedure, s.GetTopology),
 	}}
