@@ -40,4 +40,7 @@ The same pass could find them, but releasing one is a deletion, and needs a proo
 
 [That case](breaking-the-log.md#a-squash-during-an-upgrade) needs the loss of all of a shard's disks before its first base. Both versions assume that one disk survives until then, so P1 stands.
 But the last release's guide said that its backups keep an original which `rm` or `prune` deletes after its name has moved, and a mixed cluster does not keep that promise.
-It is a limit of the upgrade, whose steps say to squash nothing meanwhile. This was decided by reading, and has no test.
+It is a limit of the upgrade, whose steps say to squash nothing meanwhile. This was decided by reading, and had no test.
+
+That decision was wrong, since advice is no fix for a loss. An upgraded shard 0 now leaves a squash's move of a name undecided until every shard has a base, so the original keeps its name and cannot be deleted.
+The cost is that such a squash waits for the end of the upgrade. `TestASquashMovesNoNameUntilEveryShardHasABase` checks it.

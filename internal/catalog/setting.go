@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"errors"
+
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -63,6 +65,10 @@ func (tx *Tx) ChangeOnce(req Request, setting Setting, change func() error) erro
 	return err
 }
 
+// ErrSquashInUpgrade leaves a name on the original of a squash, which nobody can then delete.
+// The copy may be in no backup and no log yet (C3). It is not final.
+var ErrSquashInUpgrade = errors.New("a squash moves no name until every shard has been upgraded; see tidemark status")
+
 // ChangeInOrder runs change, unless a later request has changed the setting.
 // A change is blind if it overwrites a value that its request does not state.
 func (tx *Tx) ChangeInOrder(token ids.Token, setting Setting, blind bool, change func() error) error {
@@ -82,6 +88,9 @@ func (tx *Tx) ChangeInOrder(token ids.Token, setting Setting, blind bool, change
 	lastDate := tx.lastDate(setting)
 	if own.Serial < last.Serial || token.UnixMilli() < lastDate && !own.IgnoreDate {
 		return schema.Overtaken
+	}
+	if own.ToCopy && tx.State.AwaitsBases() {
+		return ErrSquashInUpgrade
 	}
 	if err := change(); err != nil {
 		return err

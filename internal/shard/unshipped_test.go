@@ -99,3 +99,17 @@ func TestRetentionSparesOnceNamedSnapshotsUntilEveryShardHasABase(t *testing.T) 
 		t.Error("retention still waits")
 	}
 }
+
+// A leader of the last release would keep nothing of an original that has lost its name to a copy.
+func TestASquashMovesNoNameUntilEveryShardHasABase(t *testing.T) {
+	s := newEarlyShard(t)
+	token := numberedToken(3).String()
+	must(s.BeginChange(t.Context(), &api.BeginChangeRequest{Token: token, ToCopy: true}))
+	s.commit(func(tx *catalog.Tx) { tx.State.Migration = schema.Migration{From: 10} })
+	move := &api.SetNameRequest{Token: token, Name: "a:b", Snapshot: s.snapshot, Expected: new("")}
+	if _, err := s.SetName(t.Context(), move); !errors.Is(err, catalog.ErrSquashInUpgrade) {
+		t.Fatalf("during the upgrade, the move got %v", err)
+	}
+	s.commit(migrate.NoteBases)
+	must(s.SetName(t.Context(), move))
+}
