@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +14,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
@@ -506,24 +506,37 @@ func (h host) killInWriteback(pages []byte) (stored []byte) {
 		stored = noise(len(pages))
 		copy(pages, stored)
 		pid := h.Status().ServerPid
-		before := h.writtenBy(pid)
+		trap := h.killAtNextWrite(pid)
 		msync := w.begin("the msync", func() ([]byte, error) { return nil, unix.Msync(pages, unix.MS_SYNC) })
-		for h.writtenBy(pid) < before+mib && !msync.isDone() {
-			w.check(w.ctx.Err())
-		}
-		w.check(unix.Kill(int(pid), unix.SIGKILL))
 		hasFailed = msync.await() != nil
+		w.check(unix.Close(trap))
+		if !hasFailed {
+			_ = unix.Kill(int(pid), unix.SIGKILL) // The trap may have ended it at some other write.
+		}
 		h.AwaitSuccessor(pid)
 	}
 	w.eventually("a second msync succeeds", func() bool { return unix.Msync(pages, unix.MS_SYNC) == nil })
 	return stored
 }
 
-// writtenBy returns how many bytes a process has passed to system calls that write.
-func (h host) writtenBy(pid int32) uint64 {
-	process, err := procfs.NewProc(int(pid))
-	h.w.check(err)
-	counts, err := process.IO()
-	h.w.check(err)
-	return counts.WChar
+// killAtNextWrite has the kernel kill a server when it next writes to a volume's files, before it can answer for that write.
+// It returns a descriptor that must stay open until then.
+func (h host) killAtNextWrite(pid int32) int {
+	w := h.w
+	trap, err := unix.InotifyInit1(unix.IN_CLOEXEC)
+	w.check(err)
+	for _, setting := range [][2]int{{unix.F_SETOWN, int(pid)}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
+		_, err = unix.FcntlInt(uintptr(trap), setting[0], setting[1])
+		w.check(err)
+	}
+	w.check(filepath.WalkDir(filepath.Join(h.State, "volumes"), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			_, err = unix.InotifyAddWatch(trap, path, unix.IN_MODIFY|unix.IN_CREATE)
+		}
+		if errors.Is(err, fs.ErrNotExist) { // a saved generation is being removed
+			return nil
+		}
+		return err
+	}))
+	return trap
 }
