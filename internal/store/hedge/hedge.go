@@ -13,7 +13,12 @@ import (
 // lost reply then costs a few normal round trips instead of a timeout. It is only for requests that
 // may safely be repeated.
 type Hedger struct {
+	// Rationed lets repeats add only a tenth to the requests, beyond a small burst. It is for frequent
+	// requests, whose repeats would otherwise swamp a store that has become slow for all of them.
+	Rationed bool
+
 	usual atomic.Int64 // a moving average of how long replies have taken
+	debt  atomic.Int64 // how many replies must come to pay for the repeats so far
 }
 
 const (
@@ -24,9 +29,12 @@ const (
 	firstTimeout = time.Second
 	// After this many tries the pauses double, in case the store is only slow.
 	promptTries = 4
+	// A rationed repeat is paid for by repeatCost replies, and repeatBurst repeats may be owed.
+	repeatCost, repeatBurst = 10, 32
 )
 
-func (h *Hedger) timeout() time.Duration {
+// Delay returns how long a reply may take before it is late.
+func (h *Hedger) Delay() time.Duration {
 	usual := time.Duration(h.usual.Load())
 	if usual == 0 {
 		return firstTimeout
@@ -34,13 +42,29 @@ func (h *Hedger) timeout() time.Duration {
 	return max(lateFactor*usual, leastTimeout)
 }
 
-func (h *Hedger) note(took time.Duration) {
+// Note records how long a reply has taken.
+func (h *Hedger) Note(took time.Duration) {
 	const weight = 8
 	usual := h.usual.Load()
 	if usual == 0 {
 		usual = int64(took)
 	}
 	h.usual.Store(usual + (int64(took)-usual)/weight)
+	if h.debt.Load() > 0 {
+		h.debt.Add(-1)
+	}
+}
+
+// takeRepeat reports whether a request may be repeated now, and charges for that.
+func (h *Hedger) takeRepeat() bool {
+	if !h.Rationed {
+		return true
+	}
+	if h.debt.Load() >= repeatCost*repeatBurst {
+		return false
+	}
+	h.debt.Add(repeatCost)
+	return true
 }
 
 // Do returns the first result of request, which must return soon after its context ends.
@@ -49,20 +73,21 @@ func Do[T any](ctx context.Context, h *Hedger, request func(context.Context) T) 
 	defer cancel()
 	first := make(chan T, 1)
 	var relay panics.Relay
-	timeout := h.timeout()
+	try := func() {
+		began := time.Now()
+		var result T
+		relay.Run(func() { result = request(ctx) })
+		if ctx.Err() == nil {
+			h.Note(time.Since(began))
+		}
+		select {
+		case first <- result:
+		default:
+		}
+	}
+	go try()
+	timeout := h.Delay()
 	for tries := 1; ; tries++ {
-		go func() {
-			began := time.Now()
-			var result T
-			relay.Run(func() { result = request(ctx) })
-			if ctx.Err() == nil {
-				h.note(time.Since(began))
-			}
-			select {
-			case first <- result:
-			default:
-			}
-		}()
 		if tries > promptTries {
 			timeout *= 2
 		}
@@ -71,6 +96,10 @@ func Do[T any](ctx context.Context, h *Hedger, request func(context.Context) T) 
 			relay.Resume()
 			return result
 		case <-time.After(timeout):
+		}
+		allowed := h.takeRepeat()
+		if allowed {
+			go try()
 		}
 	}
 }

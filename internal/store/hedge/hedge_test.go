@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestALostReplyIsNotWaitedFor(t *testing.T) {
@@ -27,4 +29,23 @@ func TestALostReplyIsNotWaitedFor(t *testing.T) {
 	if got < 4 {
 		t.Errorf("the result is that of try %d", got)
 	}
+}
+
+func TestRationedRepeatsDoNotSwampAStoreThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requests = 100
+		h := Hedger{Rationed: true}
+		var sent atomic.Int32
+		for range requests {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			Do(ctx, &h, func(ctx context.Context) struct{} {
+				sent.Add(1)
+				return <-ctx.Done()
+			})
+			cancel()
+		}
+		if got := sent.Load(); got != requests+repeatBurst {
+			t.Errorf("the store got %d requests", got)
+		}
+	})
 }
