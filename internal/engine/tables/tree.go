@@ -1,0 +1,116 @@
+package tables
+
+import (
+	"bytes"
+	"iter"
+)
+
+// A tree has the rows of one table, without the first byte of their keys. It has two levels of
+// indexes above its pages. The upper one has about 100 bytes for each 300 KiB of rows, so it needs no third.
+type tree struct {
+	pool  *pool
+	nodes index[node]
+}
+
+// A node is an index of pages. It is never empty.
+type node = index[pageID]
+
+// A position is that of a page in its tree.
+type position struct{ node, page int }
+
+func (t *tree) empty() bool { return t.nodes.len() == 0 }
+
+// find returns the page to which a key belongs. The tree is not empty.
+func (t *tree) find(key []byte) (position, *page) {
+	h := head(key)
+	n := t.nodes.find(h, key)
+	pages := &t.nodes.items[n]
+	i := pages.find(h, key)
+	return position{n, i}, t.pool.page(pages.items[i])
+}
+
+// search is page.search for a page that may have a large row.
+func (t *tree) search(p *page, key []byte) (i int, found bool) {
+	if !p.large {
+		return p.search(key)
+	}
+	order := bytes.Compare(t.pool.largeKey(p), key)
+	if order < 0 {
+		return 1, false
+	}
+	return 0, order == 0
+}
+
+// get returns a value that may point into a page.
+func (t *tree) get(key []byte) (value []byte, found bool) {
+	if t.empty() {
+		return nil, false
+	}
+	_, p := t.find(key)
+	i, found := t.search(p, key)
+	if !found {
+		return nil, false
+	}
+	if p.large {
+		_, value = t.pool.readLarge(p)
+		return value, true
+	}
+	return p.value(i), true
+}
+
+// A run is the rows [from, to) of a page.
+type run struct {
+	page     *page
+	from, to int
+}
+
+// runs yields the rows of a span, a page at a time.
+func (t *tree) runs(s span) iter.Seq[run] {
+	return func(yield func(run) bool) {
+		if t.empty() {
+			return
+		}
+		at, p := t.find(s.from)
+		from, _ := t.search(p, s.from)
+		for p != nil {
+			to := int(p.count)
+			if s.bounded {
+				to, _ = t.search(p, s.to)
+			}
+			if from < to && !yield(run{p, from, to}) {
+				return
+			}
+			if to < int(p.count) {
+				return
+			}
+			at, p = t.after(at)
+			from = 0
+		}
+	}
+}
+
+// after returns the next page, or nil.
+func (t *tree) after(at position) (position, *page) {
+	if t.isLast(at) {
+		return at, nil
+	}
+	at.page++
+	if at.page == t.nodes.items[at.node].len() {
+		at = position{node: at.node + 1}
+	}
+	return at, t.pool.page(t.nodes.items[at.node].items[at.page])
+}
+
+func (t *tree) isLast(at position) bool {
+	return at.node == t.nodes.len()-1 && at.page == t.nodes.items[at.node].len()-1
+}
+
+// clear frees all pages.
+func (t *tree) clear() {
+	for _, pages := range t.nodes.items {
+		for _, id := range pages.items {
+			t.pool.giveBack(id)
+		}
+	}
+	t.nodes.remove(0, t.nodes.len())
+}
