@@ -1,6 +1,7 @@
 package arbiter
 
 import (
+	"bytes"
 	"maps"
 
 	"github.com/tidwall/btree"
@@ -111,8 +112,10 @@ func (o *overlay) keysIn(from, to []byte) *btree.Set[string] {
 	return keys
 }
 
-func (o *overlay) Put(key, value []byte) { o.set(string(key), write{value: value, seq: o.seq}) }
-func (o *overlay) Delete(key []byte)     { o.set(string(key), write{deleted: true, seq: o.seq}) }
+func (o *overlay) Put(key, value []byte) {
+	o.set(string(key), write{value: bytes.Clone(value), seq: o.seq})
+}
+func (o *overlay) Delete(key []byte) { o.set(string(key), write{deleted: true, seq: o.seq}) }
 
 func (o *overlay) set(key string, w write) {
 	if o.writes[key[0]] == nil {

@@ -57,8 +57,6 @@ func randomSpec() schema.Spec {
 	return s
 }
 
-// TestChainsAtEveryDepthUnderEveryLink puts a link at each depth, because a
-// row's copies may end above it, at it or below it.
 func TestChainsAtEveryDepthUnderEveryLink(t *testing.T) {
 	rows := newDiskRows(t)
 	tx := NewTx(rows, &schema.State{Serials: schema.Serials{Next: 1000}, Cache: &schema.Cache{}}, schema.Env{Shard: 1})
@@ -80,38 +78,11 @@ func TestChainsAtEveryDepthUnderEveryLink(t *testing.T) {
 			if got := tx.Chain(top.ID); tx.Err() != nil || !slices.Equal(got, want) {
 				t.Fatalf("at depth %d, with a link at %d: error %v, chain %v", len(want), linkAt, tx.Err(), got)
 			}
-			if rows.reads > 8 {
+			if rows.reads > len(want)-linkAt+2 {
 				t.Errorf("at depth %d, with a link at %d: %d reads", len(want), linkAt, rows.reads)
 			}
 		}
 	}
-}
-
-// BenchmarkChain reads random chains of a catalog that is several times the
-// size of its cache. Its lineages are interleaved, as those of a fleet are.
-func BenchmarkChain(b *testing.B) {
-	const layers, lineages = 3_000_000, 10_000
-	rows := newDiskRows(b)
-	tx := NewTx(rows, &schema.State{Serials: schema.Serials{Next: 1}, Cache: &schema.Cache{}}, schema.Env{})
-	tops := make([]schema.Layer, lineages)
-	for range layers {
-		top := &tops[rand.N(lineages)]
-		if top.Depth >= 30+uint8(rand.N(31)) {
-			*top = schema.Layer{}
-		}
-		*top = tx.AddChild(*top, schema.Layer{State: schema.Sealed, Spec: randomSpec()})
-	}
-	if err := errors.Join(tx.Err(), rows.db.Compact(b.Context(), []byte{0}, []byte{255}, true)); err != nil {
-		b.Fatal(err)
-	}
-	rows.reads = 0
-	var depths int
-	for b.Loop() {
-		depths += len(tx.Chain(ids.Layer{Serial: 1 + rand.N[uint64](layers)}))
-	}
-	b.ReportMetric(float64(depths)/float64(b.N), "layers/op")
-	b.ReportMetric(float64(rows.reads)/float64(b.N), "reads/op")
-	b.ReportMetric(float64(rows.db.Metrics().Total().TablesSize)/layers, "B/layer")
 }
 
 // A pin's chain is read outside the order, so by then its head may have been

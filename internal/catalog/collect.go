@@ -38,7 +38,7 @@ func (p Proposal) Place() uint64 { return p.entry.Place }
 func (c Committed) Proposals(span schema.Span, limit int) []Proposal {
 	var proposals []Proposal
 	for _, q := range c.Queue(schema.TableProposed, span, limit) {
-		keep := Referenced(c.View, q.Serial)
+		keep := c.Referenced(q.Serial)
 		if !keep {
 			c.Has(schema.LayerKey(q.Serial)) // This read puts the row in the cache for Condemn.
 		}
@@ -67,12 +67,14 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 			continue
 		}
 		l, found := tx.LayerOrLink(p.entry.Serial)
-		if found && l.State.Usable() && !Referenced(&tx.View, p.entry.Serial) {
+		if found && l.State.Usable() && !tx.Referenced(p.entry.Serial) {
 			if tx.State.Spares(p.entry.Serial) {
 				tx.PutRow(schema.Table(schema.TableSpared).Serial(p.entry.Serial), &p.entry)
 				continue
 			}
-			if tx.referencesInFlux(p.entry.Serial) {
+			// The next leader may still see a reference whose end is not committed. It might then pin
+			// the layer, although a condemnation that was decided here could still come back (G10).
+			if tx.ReferencesInFlux(p.entry.Serial) {
 				tx.ProposeRow(p.entry.Serial, p.entry.Why, p.entry.Since)
 				continue
 			}
@@ -85,14 +87,6 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 		}
 	}
 	return true
-}
-
-// referencesInFlux reports whether a reference to a layer has begun or ended without that being committed.
-// The next leader might then see the reference and pin the layer, although a condemnation that
-// was decided here could still come back (G10).
-func (tx *Tx) referencesInFlux(serial uint64) bool {
-	snapshotsAndChildren := schema.Table(schema.TableReference).Serial(serial)
-	return tx.Uncommitted(snapshotsAndChildren) || tx.Uncommitted(schema.Table(schema.TableHeld).Serial(serial))
 }
 
 // CondemnRow condemns a layer or link that its caller has found to be garbage, and queues it for
@@ -116,8 +110,8 @@ func (tx *Tx) CondemnRow(l schema.Layer, since int64) {
 	}
 	tx.PutLayer(l)
 	if !l.Orphan && l.ParentRow != 0 {
-		tx.DeleteRow(schema.ChildKey(l.ParentRow, l.ID.Serial))
-		tx.PutKey(schema.DyingChildKey(l.ParentRow, l.ID.Serial))
+		tx.DeleteReference(l.Reference())
+		tx.PutReference(l.DyingReference())
 		tx.ProposeRow(l.ParentRow, schema.Reason{Cause: schema.CauseChildDeleted, Serial: l.ID.Serial}, since)
 	}
 }
@@ -195,7 +189,7 @@ func (c Committed) deletable(l schema.Layer) bool {
 	if dropped && c.Count(schema.Table(schema.TableDyingAbroad).Serial(l.ID.Serial), 1) > 0 {
 		return false
 	}
-	return c.Count(schema.Table(schema.TableDyingChild).Serial(l.ID.Serial), 1) == 0
+	return c.CountReferences(l.ID.Serial, schema.ByDyingChild, 1) == 0
 }
 
 // Confirm records that the store has deleted these layers. Only now may their
@@ -211,7 +205,7 @@ func (tx *Tx) Confirm(gone []Doomed) {
 		if !l.Orphan {
 			l.End.At = tx.Env.Now
 			if l.ParentRow != 0 {
-				tx.DeleteRow(schema.DyingChildKey(l.ParentRow, d.entry.Serial))
+				tx.DeleteReference(l.DyingReference())
 			}
 			policy.UncountLayer(&tx.Tx, &l)
 			tx.State.Counts.DeletedLayers++
@@ -224,12 +218,4 @@ func (tx *Tx) Confirm(gone []Doomed) {
 	if len(buried.Layers) > 0 {
 		tx.PutTombstones(buried)
 	}
-}
-
-// Referenced reports whether a snapshot, a child or a hold keeps a layer or link. It looks for
-// the reference rows themselves, so there is no count that could be wrong (I5).
-func Referenced(v *schema.View, serial uint64) bool {
-	snapshotsAndChildren := schema.Table(schema.TableReference).Serial(serial)
-	holds := schema.Table(schema.TableHeld).Serial(serial)
-	return v.Count(snapshotsAndChildren, 1) > 0 || v.Count(holds, 1) > 0
 }

@@ -33,7 +33,7 @@ func (tx *Tx) pinnableLayer(id ids.Layer) (schema.Layer, error) {
 	if err != nil {
 		return l, err
 	}
-	if !tx.State.EpochShipped() && !Referenced(&tx.View, id.Serial) {
+	if !tx.State.EpochShipped() && !tx.Referenced(id.Serial) {
 		return l, schema.ErrNewEpoch
 	}
 	tx.RestsOn(l.SealStamp) // W2
@@ -111,15 +111,15 @@ func (tx *Tx) holdWhole(req Request, layer ids.Layer, snapshot uint64) (schema.T
 // putHold writes a hold and its reference. The caller has checked that the layer is usable.
 func (tx *Tx) putHold(req Request, layer ids.Layer, snapshot uint64) schema.TokenRecord {
 	id := ids.Hold{Shard: tx.Shard, Holder: req.Holder.Number, Serial: tx.NewSerial()}
-	h := &schema.Hold{ID: id, Layer: layer, Token: req.Token, Terms: req.Terms, Key: req.Key.Wrapped, Snapshot: snapshot}
+	h := schema.Hold{ID: id, Layer: layer, Token: req.Token, Terms: req.Terms, Key: req.Key.Wrapped, Snapshot: snapshot}
 	h.Home = req.Holder.Home
 	h.HasHome = id.Holder != schema.LinkHolder
 	if h.HasHome {
 		h.Tag = tx.TagOf(req.Holder)
 	}
 	h.Lead = policy.ClockLead(&tx.Tx, req.Token)
-	tx.PutRow(schema.HoldKey(id), h)
-	tx.markHeld(h)
+	tx.PutHoldRow(h)
+	tx.markHeld(&h)
 	tx.State.Counts.Holds++
 	tx.State.Shipping.Hold = id.Serial
 	return schema.TokenRecord{Outcome: schema.OutcomeHeld, Serial: id.Serial, Layer: layer.Serial}
@@ -134,14 +134,16 @@ func (tx *Tx) holdOf(req Request, rec schema.TokenRecord, err error) (schema.Hol
 	if rec.Outcome != schema.OutcomeHeld {
 		return schema.Hold{}, schema.TokenMismatch
 	}
-	h := schema.Hold{ID: ids.Hold{Shard: tx.Shard, Holder: rec.Holder, Serial: rec.Serial}, Layer: tx.LayerID(rec.Layer), Token: req.Token}
-	h.Released = !tx.Get(schema.HoldKey(h.ID), &h)
+	h, found := tx.Hold(ids.Hold{Shard: tx.Shard, Holder: rec.Holder, Serial: rec.Serial})
+	h.Released = !found
 	if !h.Released {
 		h.Fingerprint = rec.Fingerprint
 		h.Opening = rec.Opening
 		tx.restOnHold(&h, req.Caller)
 		return h, nil
 	}
+	h.Layer = tx.LayerID(rec.Layer)
+	h.Token = req.Token
 	h.Stamp = tx.LastWrite() // Its release may be as recent as that.
 	if req.Durable {
 		tx.RestsOn(h.Stamp)
@@ -160,13 +162,12 @@ func (tx *Tx) Release(id ids.Hold) {
 // ReleaseHold ends any hold, and proposes its layer for deletion. The reason and the time since
 // which the layer counts as garbage are only for reports.
 func (tx *Tx) ReleaseHold(id ids.Hold, why schema.Reason, since int64) {
-	h := schema.Hold{ID: id}
-	found := tx.Get(schema.HoldKey(id), &h)
+	h, found := tx.Hold(id)
 	if !found {
 		return
 	}
-	tx.DeleteRow(schema.HoldKey(id))
-	tx.DeleteRow(schema.HeldKey(h.Layer.Serial, id.Serial))
+	tx.DeleteHoldRow(id)
+	tx.DeleteReference(h.Reference())
 	tx.State.Counts.Holds--
 	tx.retireToken(h.Token, id.Holder)
 	policy.HoldEnded(&tx.Tx, h, tx.latestNow())
@@ -234,7 +235,7 @@ func (tx *Tx) Add(req Add) (Added, error) {
 			return schema.TokenRecord{}, err
 		}
 		// Only a token's first record can be that of a forward.
-		if !req.FewSiblings && !tx.Has(schema.TokenKey(req.Token)) {
+		if !req.FewSiblings && !tx.HasToken(schema.FirstRecord(req.Token)) {
 			if to := policy.ChooseShard(&tx.Tx, req.Token, parent); to != tx.Shard {
 				return schema.TokenRecord{Outcome: schema.OutcomeForwarded, Shard: to}, nil
 			}
@@ -309,9 +310,8 @@ func (tx *Tx) AddChild(parent, l schema.Layer) schema.Layer {
 		l.Parent = parent.Parent
 	}
 	if l.ParentRow != 0 {
-		tx.PutKey(schema.ChildKey(l.ParentRow, l.ID.Serial))
+		tx.PutReference(l.Reference())
 	}
-	tx.CopyAncestors(&l, parent)
 	tx.PutLayer(l)
 	policy.CountLayer(&tx.Tx, &l)
 	return l
@@ -382,11 +382,10 @@ func (tx *Tx) Seal(head ids.Layer, verdicts Verdicts) error {
 // markHeld writes the reference by which a hold keeps its layer. If the hold has an encryption
 // key, the row names its holder, so that policy.KeyFor can find the hold.
 func (tx *Tx) markHeld(h *schema.Hold) {
-	k := schema.HeldKey(h.Layer.Serial, h.ID.Serial)
 	if h.Key == "" {
-		tx.PutKey(k)
+		tx.PutReference(h.Reference())
 	} else {
-		tx.PutRow(k, &schema.Pointer{To: uint64(h.ID.Holder)})
+		tx.PutReferenceWith(h.Reference(), &schema.Pointer{To: uint64(h.ID.Holder)})
 	}
 }
 

@@ -250,7 +250,7 @@ func (c Committed) DyingLinks(covered Covered, span schema.Span, limit int) (pag
 func (tx *Tx) ConfirmLink(link DyingLink) {
 	wasQueued := tx.Dequeue(schema.TableDyingLink, link.entry)
 	if wasQueued {
-		tx.DeleteRow(schema.LayerKey(link.entry.Serial))
+		tx.ForgetLayer(link.entry.Serial)
 		tx.DeleteRow(schema.DyingToKey(link.Parent).Serial(link.entry.Serial))
 		tx.State.Counts.Links--
 	}

@@ -1,7 +1,7 @@
 package catalog
 
 import (
-	"math"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
@@ -24,45 +24,19 @@ type MarkPage struct {
 // Its reads are not from one moment, so it may miss garbage or propose a live layer (I5).
 func (c Committed) Mark(after uint64, limit int) MarkPage {
 	var page MarkPage
-	var candidates []uint64
-	horizon := c.State().Horizon
+	usable := make([]uint64, 0, min(limit, 1024))
 	page.Seen = c.Scan(schema.LayerKey(after+1), schema.Table(schema.TableLayer).End(), limit, func(k schema.Key, data []byte) {
 		page.Last = k.LastSerial()
-		// A row begins with its state, so most rows need not be decoded.
-		if len(data) == 0 || !schema.LayerState(data[0]).Usable() {
-			return
+		if len(data) > 0 && schema.LayerState(data[0]).Usable() { // A row begins with its state.
+			usable = append(usable, page.Last)
 		}
-		if schema.LayerState(data[0]) == schema.Open {
-			l := schema.Layer{ID: c.LayerID(page.Last)}
-			decoded := c.DecodeRow(k, data, &l)
-			if decoded && l.IsLink && horizon < l.Born+linkGrace {
-				return
-			}
-		}
-		candidates = append(candidates, page.Last)
 	})
-	page.Leaves = unreferenced(c.View, schema.TableHeld, unreferenced(c.View, schema.TableReference, candidates))
+	page.Leaves = slices.DeleteFunc(c.Unreferenced(usable), func(serial uint64) bool {
+		l, _ := c.LayerOrLink(serial)
+		isPending := l.IsLink && l.State == schema.Open
+		return isPending && c.State().Horizon < l.Born+linkGrace
+	})
 	return page
-}
-
-// unreferenced returns those of the sorted serials with no row in a table of references.
-func unreferenced(v *schema.View, table byte, serials []uint64) []uint64 {
-	if len(serials) == 0 {
-		return nil
-	}
-	var left []uint64
-	from := schema.Table(table).Serial(serials[0])
-	to := schema.Table(table).Serial(serials[len(serials)-1]).End()
-	v.Scan(from, to, math.MaxInt, func(k schema.Key, _ []byte) {
-		kept := k.SerialAt(1)
-		for len(serials) > 0 && serials[0] <= kept {
-			if serials[0] < kept {
-				left = append(left, serials[0])
-			}
-			serials = serials[1:]
-		}
-	})
-	return append(left, serials...)
 }
 
 // Propose queues the leaves that the full mark found, and returns the place of

@@ -87,38 +87,39 @@ func (tx *Tx) Restore(r schema.Receipt) {
 	if r.Added > 0 || !restorable(&tx.View, tx.State, h.ID) {
 		return
 	}
-	if _, err := tx.SealedLayer(h.Layer); err != nil || tx.Has(schema.HoldKey(h.ID)) {
+	if _, err := tx.SealedLayer(h.Layer); err != nil || tx.HasHold(h.ID) {
 		return
 	}
-	tx.PutRow(tx.reclaimToken(h), recordOf(r))
-	tx.PutRow(schema.HoldKey(h.ID), &h)
+	tx.PutToken(tx.reclaimToken(h), recordOf(r))
+	tx.PutHoldRow(h)
 	tx.markHeld(&h)
 	tx.State.Counts.Holds++
 	tx.State.Shipping.Restored = tx.State.NextSerial()
 	tx.State.Shipping.Hold = tx.State.NextSerial()
 }
 
-func recordOf(r schema.Receipt) *schema.TokenRecord {
+func recordOf(r schema.Receipt) schema.TokenRecord {
 	h := r.Hold
-	return &schema.TokenRecord{
+	return schema.TokenRecord{
 		Fingerprint: h.Fingerprint, Holder: h.ID.Holder,
 		Outcome: schema.OutcomeHeld, Serial: h.ID.Serial, Layer: h.Layer.Serial, Added: r.Added, Opening: h.Opening,
 	}
 }
 
-// ownRecord returns the key for a holder's record of a token, and the record if there is one.
-func (tx *Tx) ownRecord(token ids.Token, holder uint32) (key schema.Key, rec schema.TokenRecord) {
-	key = tx.RecordKey(token, holder)
-	if tx.Get(key, &rec) && rec.Holder != holder {
-		return schema.FurtherTokenKey(token, holder), schema.TokenRecord{}
+// ownRecord identifies a holder's record of a token, and returns the record if there is one.
+func (tx *Tx) ownRecord(token ids.Token, holder uint32) (schema.RecordID, schema.TokenRecord) {
+	id := tx.RecordOf(token, holder)
+	rec, found := tx.Token(id)
+	if found && rec.Holder != holder {
+		return schema.FurtherRecord(token, holder), schema.TokenRecord{}
 	}
-	return key, rec
+	return id, rec
 }
 
-// reclaimToken undoes whatever a late copy of a lost hold's request has been decided as, and returns the key
-// for the token's record. The holder acts on the first outcome, so nobody would release a second hold.
-func (tx *Tx) reclaimToken(lost schema.Hold) schema.Key {
-	key, rec := tx.ownRecord(lost.Token, lost.ID.Holder)
+// reclaimToken undoes whatever a late copy of a lost hold's request has been decided as, and identifies
+// the token's record. The holder acts on the first outcome, so nobody would release a second hold.
+func (tx *Tx) reclaimToken(lost schema.Hold) schema.RecordID {
+	id, rec := tx.ownRecord(lost.Token, lost.ID.Holder)
 	tx.freeSecondPlace(lost.Opening, rec.Opening)
 	switch rec.Outcome {
 	case schema.OutcomeHeld:
@@ -126,8 +127,8 @@ func (tx *Tx) reclaimToken(lost schema.Hold) schema.Key {
 	case schema.OutcomeForwarded:
 		tx.DeleteRow(schema.Table(schema.TableOldForward).Token(lost.Token))
 	}
-	tx.DeleteRow(key)
-	return key
+	tx.DeleteToken(id)
+	return id
 }
 
 // ReleaseToken follows the release of a receipt's hold. If that hold had been lost, it ends any
@@ -136,9 +137,9 @@ func (tx *Tx) ReleaseToken(r schema.Receipt) {
 	if r.Hold.ID.Serial >= tx.State.Doubt.Group || !tx.InGap(r.Hold.ID.Serial) {
 		return
 	}
-	key := tx.reclaimToken(r.Hold)
+	id := tx.reclaimToken(r.Hold)
 	if r.Hold.Token.UnixMilli() >= tx.State.Horizon {
-		tx.PutRow(key, recordOf(r))
+		tx.PutToken(id, recordOf(r))
 	}
 }
 

@@ -35,14 +35,14 @@ func (tx *Tx) KeepBase(box *schema.Sandbox, request ids.Token, answer LinkAnswer
 		return err
 	}
 	box.Base.Row = row.ID.Serial
-	tx.PutKey(box.BaseKey())
+	tx.PutReference(box.Reference())
 	return nil
 }
 
 // DropBase ends that reference, if the sandbox has one. The caller must store the sandbox.
 func (tx *Tx) DropBase(box *schema.Sandbox) {
 	if box.Base.Row != 0 {
-		tx.DeleteRow(box.BaseKey())
+		tx.DeleteReference(box.Reference())
 		tx.referenceDropped(box.Base.Row, schema.Reason{Cause: schema.CauseReleased}, tx.Env.Now)
 		box.Base = schema.Base{}
 	}

@@ -68,7 +68,7 @@ func (tx *Tx) restoreForward(lost schema.Hold) {
 		return
 	}
 	to := lost.Opening.Layer.Shard
-	tx.PutRow(tx.reclaimToken(lost), &schema.TokenRecord{
+	tx.PutToken(tx.reclaimToken(lost), schema.TokenRecord{
 		Fingerprint: lost.Fingerprint, Holder: lost.ID.Holder, Outcome: schema.OutcomeForwarded, Shard: to, Opening: lost.Opening,
 	})
 	if visited := bytes.Compare(lost.Token[:], tx.State.ExpiredTo[:]) <= 0; visited { // by ExpireTokens

@@ -42,7 +42,7 @@ func (tx *Tx) BeginChange(token ids.Token, ignoreDate, toCopy bool) error {
 	if err := tx.State.Serving(); err != nil {
 		return err
 	}
-	if token.UnixMilli() < tx.State.Horizon || tx.Has(schema.TokenKey(token)) || tx.Has(begunRow(token).key()) {
+	if token.UnixMilli() < tx.State.Horizon || tx.HasToken(schema.FirstRecord(token)) || tx.Has(begunRow(token).key()) {
 		return nil
 	}
 	if token.UnixMilli() > tx.LatestTime()+futureSlack {

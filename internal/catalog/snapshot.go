@@ -69,7 +69,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 		serial := tx.NewID()
 		published := tx.PutSnapshot(s, serial)
 		if req.CopyOf != nil {
-			tx.PutRow(schema.HeadKey(s.Head.Serial, published.Serial), &schema.Copy{Of: req.CopyOf.ID})
+			tx.PutReferenceWith(schema.Reference{Layer: s.Head.Serial, Kind: schema.ByHead, By: serial}, &schema.Copy{Of: req.CopyOf.ID})
 		}
 		if req.Sequencer != nil {
 			req.Sequencer.Advance(tx, req.Holder, ids.Snapshot{Shard: tx.Shard, Serial: published.Serial})
@@ -117,8 +117,8 @@ func (tx *Tx) requireIntact(req Publish) error {
 // sealed.
 func (tx *Tx) PutSnapshot(s schema.Snapshot, serial uint64) schema.TokenRecord {
 	s.ID = ids.Snapshot{Shard: tx.Shard, Serial: serial}
-	tx.PutRow(schema.SnapshotKey(serial), &s)
-	tx.PutKey(schema.HeadKey(s.Head.Serial, serial))
+	tx.PutSnapshotRow(&s)
+	tx.PutReference(s.Reference())
 	policy.ListSnapshot(&tx.Tx, &s)
 	return schema.TokenRecord{Outcome: schema.OutcomePublished, Serial: serial}
 }
@@ -134,8 +134,8 @@ func BeingSquashed(v *schema.View, copied ids.Snapshot) ids.Snapshot {
 	if original.Serial == 0 {
 		return ids.Snapshot{}
 	}
-	earlier := v.Keys(schema.HeldKey(s.Head.Serial, 0), schema.HeldKey(s.Head.Serial, copied.Serial), 1)
-	if len(earlier) == 0 {
+	oldest := v.Referrers(s.Head.Serial, schema.ByHold, 0, 1)
+	if len(oldest) == 0 || oldest[0] >= copied.Serial {
 		return ids.Snapshot{}
 	}
 	return original
@@ -153,7 +153,7 @@ func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint
 	if toClear == 0 && by.Serial != 0 {
 		tombstone, _ := tx.Snapshot(id)
 		tombstone.ReplacedBy = by
-		tx.PutRow(schema.SnapshotKey(id.Serial), &tombstone)
+		tx.PutSnapshotRow(&tombstone)
 	}
 	return toClear
 }
@@ -164,7 +164,7 @@ func (tx *Tx) DropSnapshot(id ids.Snapshot) {
 	tx.DropTrashed(id.Serial)
 	if tombstone, _ := tx.Snapshot(id); tombstone.Deleted {
 		tombstone.Deleter = schema.ByLoss
-		tx.PutRow(schema.SnapshotKey(id.Serial), &tombstone)
+		tx.PutSnapshotRow(&tombstone)
 	}
 }
 
@@ -190,7 +190,7 @@ func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint
 	}
 	tx.keepInTrash(s)
 	policy.UnlistSnapshot(&tx.Tx, &s)
-	tx.DeleteRow(schema.HeadKey(s.Head.Serial, id.Serial))
+	tx.DeleteReference(s.Reference())
 	tx.State.Cache.Deleted(id.Serial, tx.State.NextSerial())
 	tx.putTombstone(s)
 	tx.LetGo(s)
@@ -207,7 +207,7 @@ func (tx *Tx) LetGo(s schema.Snapshot) {
 func (tx *Tx) putTombstone(s schema.Snapshot) {
 	s = s.Tombstone()
 	s.DeletedBy = tx.Actor
-	tx.PutRow(schema.SnapshotKey(s.ID.Serial), &s)
+	tx.PutSnapshotRow(&s)
 	record := schema.Tombstones{Snapshots: []uint64{s.ID.Serial}}
 	if _, until := tx.StayTimes(s.Namespace); until != 0 || s.Undeletions > 0 {
 		record.Undoable = &schema.UndoableDeletion{Undeletions: s.Undeletions, Deleter: s.Deleter, By: s.DeletedBy}

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -71,7 +70,7 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 		return rec, err
 	}
 	fingerprint := tx.fingerprint(req)
-	key, decided, err := tx.findRecord(req, &rec)
+	id, decided, err := tx.findRecord(req, &rec)
 	switch {
 	case err != nil:
 		return rec, err
@@ -114,41 +113,40 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 	}
 	rec.Fingerprint = fingerprint
 	rec.Holder = req.Holder.Number
-	tx.PutRow(key, &rec)
+	tx.PutToken(id, rec)
 	return rec, err
 }
 
-// findRecord reads the holder's record of a token, if it has one, and returns the key for that record.
+// findRecord reads the holder's record of a token, if it has one, and identifies that record.
 //
 // A token belongs to the first holder that sends it, and any other gets TokenMismatch. But a grant's token
 // is known before it is used, so a stranger can be the first. A request with a grant then gets a
 // further record, unless one of its own machine's holders has one, for a grant makes only one hold.
-func (tx *Tx) findRecord(req Request, rec *schema.TokenRecord) (key schema.Key, decided bool, err error) {
-	key = schema.TokenKey(req.Token)
-	var first schema.TokenRecord
-	taken := tx.Get(key, &first)
+func (tx *Tx) findRecord(req Request, rec *schema.TokenRecord) (id schema.RecordID, decided bool, err error) {
+	id = schema.FirstRecord(req.Token)
+	first, taken := tx.Token(id)
 	if taken && first.Holder == req.Holder.Number {
 		*rec = first
-		return key, true, nil
+		return id, true, nil
 	}
 	if !taken && req.Token.UnixMilli() >= tx.State.Horizon { // below it, a further record may outlive the first
-		return key, false, nil
+		return id, false, nil
 	}
-	further := schema.FurtherTokenKey(req.Token, req.Holder.Number)
-	decided = tx.Get(further, rec)
+	further := schema.FurtherRecord(req.Token, req.Holder.Number)
+	*rec, decided = tx.Token(further)
 	if decided || !taken {
 		return further, decided, nil
 	}
 	if req.SameMachine == nil {
-		return nil, false, schema.TokenMismatch
+		return id, false, schema.TokenMismatch
 	}
-	for _, other := range tokenRecords(&tx.View, key, key.End(), math.MaxInt) {
+	for _, other := range tx.Tokens(id.Key(), id.Key().End(), math.MaxInt) {
 		same, err := req.SameMachine(other.Holder)
 		if err != nil {
-			return nil, false, err
+			return id, false, err
 		}
 		if same {
-			return nil, false, schema.TokenMismatch
+			return id, false, schema.TokenMismatch
 		}
 	}
 	return further, false, nil
@@ -186,31 +184,16 @@ func (tx *Tx) AdvanceHorizon() {
 	s.Trail = max(reached, min(allowed+env.Window, env.Now)) - s.Horizon
 }
 
-type storedRecord struct {
-	key   schema.Key
-	token ids.Token
-	schema.TokenRecord
-}
-
-func tokenRecords(v *schema.View, from, to schema.Key, limit int) (found []storedRecord) {
-	v.Scan(from, to, limit, func(k schema.Key, data []byte) {
-		e := storedRecord{key: slices.Clone(k), token: k.TokenAt(1)}
-		v.DecodeRow(k, data, &e.TokenRecord)
-		found = append(found, e)
-	})
-	return found
-}
-
 // oldTokens reads the next records below the horizon. It passes the limit to finish a token that has several.
-func oldTokens(v *schema.View, state *schema.State, limit int) []storedRecord {
+func oldTokens(v *schema.View, state *schema.State, limit int) []schema.ListedRecord {
 	from := schema.TokenKey(state.ExpiredTo).End()
 	to := schema.Table(schema.TableToken).Serial(uint64(state.Horizon) << 16)
-	old := tokenRecords(v, from, to, limit)
+	old := v.Tokens(from, to, limit)
 	if len(old) == 0 || len(old) < limit {
 		return old
 	}
 	last := old[len(old)-1]
-	return append(old, tokenRecords(v, slices.Clone(last.key).Tag(0), schema.TokenKey(last.token).End(), math.MaxInt)...)
+	return append(old, v.Tokens(last.ID.Key().Tag(0), schema.TokenKey(last.ID.Token).End(), math.MaxInt)...)
 }
 
 // ExpireTokens drops about limit records below the horizon, and reports whether there may be
@@ -219,11 +202,11 @@ func oldTokens(v *schema.View, state *schema.State, limit int) []storedRecord {
 func (tx *Tx) ExpireTokens(limit int) (more bool) {
 	old := oldTokens(&tx.View, tx.State, limit)
 	for _, e := range old {
-		tx.State.ExpiredTo = e.token
+		tx.State.ExpiredTo = e.ID.Token
 		if e.Outcome == schema.OutcomeForwarded {
-			tx.PutRow(schema.Table(schema.TableOldForward).Token(e.token), &schema.Pointer{To: uint64(e.Shard)})
+			tx.PutRow(schema.Table(schema.TableOldForward).Token(e.ID.Token), &schema.Pointer{To: uint64(e.Shard)})
 		} else if !lives(&tx.View, e.TokenRecord) {
-			tx.DeleteRow(e.key)
+			tx.DeleteToken(e.ID)
 		}
 	}
 	return len(old) >= limit
@@ -233,13 +216,10 @@ func (tx *Tx) ExpireTokens(limit int) (more bool) {
 func lives(v *schema.View, rec schema.TokenRecord) bool {
 	switch rec.Outcome {
 	case schema.OutcomeHeld:
-		return v.Has(schema.HoldKey(ids.Hold{Holder: rec.Holder, Serial: rec.Serial}))
+		return v.HasHold(ids.Hold{Holder: rec.Holder, Serial: rec.Serial})
 	case schema.OutcomePublished:
-		if v.Has(schema.TrashKey(rec.Serial)) {
-			return true
-		}
-		_, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: rec.Serial})
-		return err == nil
+		_, gone := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: rec.Serial})
+		return gone == nil || v.Has(schema.TrashKey(rec.Serial))
 	}
 	return false
 }
@@ -248,7 +228,7 @@ func lives(v *schema.View, rec schema.TokenRecord) bool {
 // already visited the record and will not come back to it.
 func (tx *Tx) retireToken(token ids.Token, holder uint32) {
 	if bytes.Compare(token[:], tx.State.ExpiredTo[:]) <= 0 {
-		tx.DeleteRow(tx.RecordKey(token, holder))
+		tx.DeleteToken(tx.RecordOf(token, holder))
 	}
 }
 
@@ -271,6 +251,6 @@ func (tx *Tx) ForwardExpired(token ids.Token) bool {
 func (tx *Tx) DropForward(token ids.Token) {
 	if k := schema.Table(schema.TableOldForward).Token(token); tx.Has(k) {
 		tx.DeleteRow(k)
-		tx.DeleteRow(schema.TokenKey(token))
+		tx.DeleteToken(schema.FirstRecord(token))
 	}
 }

@@ -65,6 +65,7 @@ func (tx *Tx) PutInTrash(s schema.Snapshot, stay int64) {
 
 func (tx *Tx) putTrashed(t schema.Trashed) {
 	tx.PutRow(schema.TrashKey(t.Snapshot.ID.Serial), &t)
+	tx.PutReference(t.Reference())
 	for _, k := range t.Keys() {
 		tx.PutKey(k)
 	}
@@ -73,6 +74,7 @@ func (tx *Tx) putTrashed(t schema.Trashed) {
 
 func (tx *Tx) deleteTrashed(t schema.Trashed) {
 	tx.DeleteRow(schema.TrashKey(t.Snapshot.ID.Serial))
+	tx.DeleteReference(t.Reference())
 	for _, k := range t.Keys() {
 		tx.DeleteRow(k)
 	}
@@ -108,7 +110,7 @@ func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64, names []string) (sch
 	tx.deleteTrashed(t)
 	tx.PutSnapshot(s, id.Serial)
 	if t.Copy != (schema.Copy{}) {
-		tx.PutRow(schema.HeadKey(s.Head.Serial, id.Serial), &t.Copy)
+		tx.PutReferenceWith(s.Reference(), &t.Copy)
 	}
 	tx.OweNames(id.Serial, slices.DeleteFunc(t.Names, func(name string) bool { return !slices.Contains(names, name) }))
 	return tx.Snapshot(id)

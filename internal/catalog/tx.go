@@ -16,3 +16,8 @@ type Tx struct {
 func NewTx(rows schema.Rows, state *schema.State, env schema.Env) *Tx {
 	return &Tx{Tx: schema.NewTx(rows, state, env)}
 }
+
+// Reset starts another decision in the same memory. Nothing may still be using the last one.
+func (tx *Tx) Reset(rows schema.Rows, state *schema.State, env schema.Env) {
+	*tx = Tx{Tx: schema.NewTx(rows, state, env)}
+}

@@ -93,8 +93,7 @@ func (c *Collector) DryRun(ctx context.Context, deadLinks []*api.DeadLink) (*api
 	for _, link := range deadLinks {
 		var token ids.Token
 		copy(token[:], link.Token)
-		var pin schema.TokenRecord
-		found := view.Get(schema.TokenKey(token), &pin)
+		pin, found := view.Token(schema.FirstRecord(token))
 		if found && pin.Outcome == schema.OutcomeHeld {
 			garbage[pin.Serial] = true
 			trace(pin.Layer)

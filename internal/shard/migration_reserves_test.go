@@ -35,7 +35,7 @@ func (s earlyShard) squashInFormat10(original schema.Snapshot, copied ids.Snapsh
 		tx.ReplaceSnapshot(original.ID, copied, 0)
 		original.ReplacedBy = copied
 		tx.PutRow(schema.ReserveKey(original.ID.Serial), &schema.Reserve{Original: original, Copy: copied})
-		tx.PutKey(schema.ReservedKey(original.Head.Serial, original.ID.Serial))
+		tx.PutReference(schema.Reference{Layer: original.Head.Serial, Kind: schema.ByReserve, By: original.ID.Serial})
 	})
 	s.condemn()
 	s.commit(func(tx *catalog.Tx) { tx.State.Migration = schema.Migration{From: 10} })
@@ -78,7 +78,7 @@ func TestTheMigrationEndsReservesOnceEveryShardHasABase(t *testing.T) {
 		}},
 		"TheCopysTombstoneHasGone": {fate: func(tx *catalog.Tx, copied schema.Snapshot) ids.Snapshot {
 			tx.DeleteSnapshot(copied.ID, 0)
-			tx.DeleteRow(schema.SnapshotKey(copied.ID.Serial))
+			tx.ForgetSnapshot(copied.ID.Serial)
 			return copied.ID
 		}},
 		"TheCopysLayerIsMissing": {wantTrashed: true, fate: func(tx *catalog.Tx, copied schema.Snapshot) ids.Snapshot {

@@ -30,7 +30,7 @@ func SetExpiry(tx *catalog.Tx, req catalog.Request, id ids.Snapshot, ttl int64, 
 		policy.UnindexExpiry(&tx.Tx, &s)
 		s.Expires = policy.ExpiryAfter(&tx.Tx, req.Token, ttl)
 		policy.IndexExpiry(&tx.Tx, &s)
-		tx.PutRow(schema.SnapshotKey(id.Serial), &s)
+		tx.PutSnapshotRow(&s)
 		return nil
 	})
 	if err != nil {

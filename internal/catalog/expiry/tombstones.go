@@ -52,13 +52,13 @@ func ForgetTombstones(tx *catalog.Tx, limit int, overdue int64) (more bool) {
 			tombstone, gone := tx.Snapshot(ids.Snapshot{Shard: tx.Shard, Serial: serial})
 			deletedAgain := t.Undoable != nil && t.Undoable.Undeletions != tombstone.Undeletions
 			if gone != nil && !deletedAgain {
-				tx.DeleteRow(schema.SnapshotKey(serial))
+				tx.ForgetSnapshot(serial)
 			}
 		}
 		for _, serial := range t.Layers {
 			// The row may have been condemned again since, for an orphan object.
 			if l, found := tx.LayerOrLink(serial); found && l.State == schema.Deleted {
-				tx.DeleteRow(schema.LayerKey(serial))
+				tx.ForgetLayer(serial)
 			}
 		}
 		limit -= len(t.Layers) + len(t.Snapshots)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -91,42 +90,21 @@ func checkLayer(v *schema.View, l schema.Layer) string {
 	}
 	parent, found := v.LayerOrLink(l.ParentRow)
 	switch {
-	case l.State == schema.Condemned && !v.Has(schema.DyingChildKey(l.ParentRow, l.ID.Serial)):
+	case l.State == schema.Condemned && !v.HasReference(l.DyingReference()):
 		return fmt.Sprintf("the parent of %v does not wait for its deletion", l.ID)
 	case l.State == schema.Condemned:
 		// Its parent may have been dropped, when an operator accepted a loss.
 		return ""
 	case !found || !parent.State.Usable():
 		return fmt.Sprintf("the parent of %v went before it", l.ID)
-	case !v.Has(schema.ChildKey(l.ParentRow, l.ID.Serial)):
+	case !v.HasReference(l.Reference()):
 		return fmt.Sprintf("%v does not keep its parent", l.ID)
 	case (l.State == schema.Sealed || parent.IsLink) && parent.State != schema.Sealed:
 		return fmt.Sprintf("%v is under an open layer or a pending link", l.ID)
 	case l.Depth != parent.Depth+1:
 		return fmt.Sprintf("%v has the wrong depth", l.ID)
 	}
-	// A chain that is read outside a decision can look broken because of concurrent changes.
-	// That must not fail the caller's view, so these reads get a view of their own.
-	again := schema.Layer{ID: l.ID, Depth: l.Depth}
-	check := schema.NewView(v.Shard, errorForwarder{v.Reader, v})
-	check.CopyAncestors(&again, parent)
-	if l.State.Usable() && (again.Ancestors != l.Ancestors || again.Skip != l.Skip) {
-		return fmt.Sprintf("%v has wrong copies of its ancestors", l.ID)
-	}
 	return ""
-}
-
-// An errorForwarder passes the engine's read errors on to another view. A failed read must fail
-// the whole check, and must not be reported as an inconsistent row.
-type errorForwarder struct {
-	engine.Reader
-	to *schema.View
-}
-
-func (r errorForwarder) Get(key []byte) ([]byte, bool, error) {
-	value, found, err := r.Reader.Get(key)
-	r.to.Fail(err)
-	return value, found, err
 }
 
 func checkSnapshot(v *schema.View, s schema.Snapshot) string {
@@ -136,7 +114,7 @@ func checkSnapshot(v *schema.View, s schema.Snapshot) string {
 	switch head, err := v.Layer(s.Head); {
 	case err != nil || head.State != schema.Sealed:
 		return fmt.Sprintf("the head of %v is not sealed", s.ID)
-	case !v.Has(schema.HeadKey(s.Head.Serial, s.ID.Serial)):
+	case !v.HasReference(s.Reference()):
 		return fmt.Sprintf("%v does not keep its head", s.ID)
 	case !v.Has(schema.NamespaceKey(s.Namespace, s.ID.Serial)):
 		return fmt.Sprintf("%v is not listed in its namespace", s.ID)
@@ -165,7 +143,7 @@ func checkTrashed(v *schema.View, k schema.Key, data []byte) string {
 	if head, err := v.Layer(t.Snapshot.Head); err != nil || head.State != schema.Sealed {
 		return fmt.Sprintf("the head of %v, which is in the trash, is not sealed", id)
 	}
-	for _, entry := range t.Keys() {
+	for _, entry := range append(t.Keys(), t.Reference().Key()) {
 		if !v.Has(entry) {
 			return fmt.Sprintf("%v is in the trash, and does not keep its head or is not listed", id)
 		}
@@ -177,9 +155,9 @@ func checkHold(v *schema.View, h schema.Hold) string {
 	switch layer, err := v.Layer(h.Layer); {
 	case err != nil || !layer.State.Usable():
 		return fmt.Sprintf("%v holds %v, which is condemned or gone", h.ID, h.Layer)
-	case !v.Has(schema.HeldKey(h.Layer.Serial, h.ID.Serial)):
+	case !v.HasReference(h.Reference()):
 		return fmt.Sprintf("%v does not keep its layer", h.ID)
-	case !v.Has(v.RecordKey(h.Token, h.ID.Holder)):
+	case !v.HasToken(v.RecordOf(h.Token, h.ID.Holder)):
 		return fmt.Sprintf("the token of %v is forgotten", h.ID)
 	case h.ID.Holder != schema.LinkHolder:
 		return checkKey(v, h.ID, h.Layer, h.Key)
@@ -191,18 +169,21 @@ func checkHold(v *schema.View, h schema.Hold) string {
 func checkReference(v *schema.View, k schema.Key) string {
 	layer := k.SerialAt(1)
 	by := k.LastSerial()
+	is := func(kind schema.ReferenceKind) bool {
+		return bytes.Equal(k, schema.Reference{Layer: layer, Kind: kind, By: by}.Key())
+	}
 	if isKeptBase(v, k) {
 		return ""
 	}
-	if string(k) == string(schema.HeadKey(layer, by)) {
+	if is(schema.ByHead) {
 		if s, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: by}); err == nil && s.Head.Serial == layer {
 			return ""
 		}
-	} else if string(k) == string(schema.ReservedKey(layer, by)) {
+	} else if is(schema.ByReserve) {
 		if r, found := v.Reserve(by); found && r.Original.Head.Serial == layer {
 			return ""
 		}
-	} else if string(k) == string(schema.TrashedKey(layer, by)) {
+	} else if is(schema.ByTrash) {
 		if t, found := v.Trashed(by); found && t.Snapshot.Head.Serial == layer {
 			return ""
 		}

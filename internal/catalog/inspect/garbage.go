@@ -32,19 +32,15 @@ func TraceWithLinks(v *schema.View, leaf uint64, garbage Garbage) []schema.Layer
 }
 
 func onlyKeptBy(v *schema.View, serial uint64, garbage Garbage) bool {
-	only := true
-	references := schema.Table(schema.TableReference).Serial(serial)
-	v.Fail(v.Reader.Scan(references, references.End(), func(k, _ []byte) bool {
-		only = len(k) > len(references) && k[len(references)] == schema.ByChild && garbage[schema.Key(k).LastSerial()]
-		return only
-	}))
-	if held := schema.Table(schema.TableHeld).Serial(serial); only {
-		v.Fail(v.Reader.Scan(held, held.End(), func(k, _ []byte) bool {
-			only = garbage[schema.Key(k).LastSerial()]
-			return only
-		}))
+	for _, kind := range append(schema.StoredKinds[:], schema.ByHold) {
+		canBeGarbage := kind == schema.ByChild || kind == schema.ByHold
+		for by := range v.AllReferrers(serial, kind) {
+			if !canBeGarbage || !garbage[by] {
+				return false
+			}
+		}
 	}
-	return only
+	return true
 }
 
 // A Backlog is the work that waits for the collector.

@@ -26,19 +26,21 @@ type References struct {
 // ReadReferences reads up to limit references of each kind. For a layer of another
 // shard, they are those of this shard's link to it.
 func ReadReferences(v *schema.View, id ids.Layer, limit int) (k References) {
-	serials := func(prefix schema.Key) (found []uint64) {
-		v.Scan(prefix, prefix.End(), limit+1, func(k schema.Key, _ []byte) { found = append(found, k.LastSerial()) })
+	cut := func(found []uint64) []uint64 {
 		k.More = k.More || len(found) > limit
 		return found[:min(len(found), limit)]
 	}
-	addChildren := func(prefix schema.Key) {
-		for _, serial := range serials(prefix) {
+	serials := func(kind schema.ReferenceKind) []uint64 { return cut(v.Referrers(id.Serial, kind, 0, limit+1)) }
+	addChildren := func(children []uint64) {
+		for _, serial := range children {
 			k.Children = append(k.Children, v.LayerID(serial))
 		}
 	}
 	if id.Shard != v.Shard {
-		for _, dying := range serials(schema.DyingToKey(id)) {
-			addChildren(schema.Table(schema.TableDyingChild).Serial(dying))
+		var dying []uint64
+		v.Scan(schema.DyingToKey(id), schema.DyingToKey(id).End(), limit+1, func(k schema.Key, _ []byte) { dying = append(dying, k.LastSerial()) })
+		for _, link := range cut(dying) {
+			addChildren(cut(v.Referrers(link, schema.ByDyingChild, 0, limit+1)))
 		}
 		link, found := v.LinkTo(id)
 		if !found {
@@ -46,32 +48,31 @@ func ReadReferences(v *schema.View, id ids.Layer, limit int) (k References) {
 		}
 		id = link.ID
 	}
-	for _, serial := range serials(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByHead)) {
+	for _, serial := range serials(schema.ByHead) {
 		if s, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: serial}); err == nil {
 			k.Snapshots = append(k.Snapshots, s)
 		}
 	}
-	for _, serial := range serials(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByReserve)) {
+	for _, serial := range serials(schema.ByReserve) {
 		if r, found := v.Reserve(serial); found {
 			r.Original.Deleted = true
 			k.Snapshots = append(k.Snapshots, r.Original)
 		}
 	}
-	for _, serial := range serials(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByTrash)) {
+	for _, serial := range serials(schema.ByTrash) {
 		if t, found := v.Trashed(serial); found {
 			k.Trashed = append(k.Trashed, t)
 		}
 	}
-	for _, serial := range serials(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.BySandbox)) {
+	for _, serial := range serials(schema.BySandbox) {
 		if box, found := v.Sandbox(serial); found {
 			k.Sandboxes = append(k.Sandboxes, box)
 		}
 	}
-	addChildren(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByChild))
-	addChildren(schema.Table(schema.TableDyingChild).Serial(id.Serial))
-	for _, serial := range serials(schema.Table(schema.TableHeld).Serial(id.Serial)) {
-		h := schema.Hold{ID: ids.Hold{Holder: schema.LinkHolder, Serial: serial}}
-		ofLink := v.Get(schema.HoldKey(h.ID), &h)
+	addChildren(serials(schema.ByChild))
+	addChildren(serials(schema.ByDyingChild))
+	for _, serial := range serials(schema.ByHold) {
+		h, ofLink := v.Hold(ids.Hold{Holder: schema.LinkHolder, Serial: serial})
 		if ofLink {
 			k.Links = append(k.Links, h.Token.Shard())
 		} else {

@@ -43,7 +43,7 @@ func checkSandbox(v *schema.View, box schema.Sandbox) string {
 	case box.Stage == schema.SandboxPurging || box.Head.Serial == 0:
 		return ""
 	case box.Sequence == 0:
-		if base, _ := v.LayerOrLink(box.Base.Row); base.State != schema.Sealed || !v.Has(box.BaseKey()) {
+		if base, _ := v.LayerOrLink(box.Base.Row); base.State != schema.Sealed || !v.HasReference(box.Reference()) {
 			return fmt.Sprintf("the sandbox %v has lost its base; delete it", box.Name)
 		}
 		return ""
@@ -71,12 +71,12 @@ func checkCheckpoint(v *schema.View, k schema.Key, data []byte) string {
 
 // isKeptBase reports whether a reference is that of a sandbox which needs it.
 func isKeptBase(v *schema.View, reference schema.Key) bool {
-	kind := schema.Table(schema.TableReference).Serial(reference.SerialAt(1)).Tag(schema.BySandbox)
+	kind := schema.Table(schema.TableReference).Serial(reference.SerialAt(1)).Tag(byte(schema.BySandbox))
 	if !bytes.HasPrefix(reference, kind) {
 		return false
 	}
 	box, intact := intactSandbox(v, reference.LastSerial())
-	return intact && bytes.Equal(reference, box.BaseKey())
+	return intact && bytes.Equal(reference, box.Reference().Key())
 }
 
 func isUnlistedCheckpoint(v *schema.View, s schema.Snapshot) bool {

@@ -88,30 +88,26 @@ func (s *series) hasReplaced(v *schema.View, layer uint64, reads *int) bool {
 func noChild(uint64) bool { return false }
 
 func firstSnapshot(v *schema.View, head ids.Layer) (_ schema.Snapshot, found bool) {
-	heads := schema.Table(schema.TableReference).Serial(head.Serial).Tag(schema.ByHead)
-	first := v.Keys(heads, heads.End(), 1)
+	first := v.Referrers(head.Serial, schema.ByHead, 0, 1)
 	if len(first) == 0 {
 		return schema.Snapshot{}, false
 	}
-	snapshot, gone := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: first[0].LastSerial()})
+	snapshot, gone := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: first[0]})
 	return snapshot, gone == nil
 }
 
 // leadsToSnapshot reports whether a layer, or a descendant by way of any child but
 // some, is a published head. It also says so once it has used up its reads.
 func leadsToSnapshot(v *schema.View, layer uint64, except func(child uint64) bool, countHeads bool, reads *int) bool {
-	heads := schema.Table(schema.TableReference).Serial(layer).Tag(schema.ByHead)
-	if countHeads && v.Count(heads, 1) > 0 {
+	if countHeads && v.CountReferences(layer, schema.ByHead, 1) > 0 {
 		return true
 	}
-	prefix := schema.Table(schema.TableReference).Serial(layer).Tag(schema.ByChild)
-	children := v.Keys(prefix, prefix.End(), *reads+1)
+	children := v.Referrers(layer, schema.ByChild, 0, *reads+1)
 	*reads -= len(children)
-	for _, k := range children {
+	for _, child := range children {
 		if *reads < 0 {
 			return true
 		}
-		child := k.LastSerial()
 		if !except(child) && leadsToSnapshot(v, child, noChild, true, reads) {
 			return true
 		}

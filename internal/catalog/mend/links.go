@@ -31,7 +31,7 @@ func (m *mender) relink() {
 
 // pinAgain leaves a link without a hold if its parent is gone. markLosses then finds it.
 func (m *mender) pinAgain(tx *catalog.Tx, link schema.Layer) {
-	if !catalog.Referenced(&tx.View, link.ID.Serial) {
+	if !tx.Referenced(link.ID.Serial) {
 		tx.CondemnRow(link, m.Now)
 		return
 	}
@@ -52,9 +52,7 @@ func (m *mender) pinAgain(tx *catalog.Tx, link schema.Layer) {
 }
 
 func linkHold(tx *catalog.Tx, serial uint64) (_ schema.Hold, found bool) {
-	hold := schema.Hold{ID: ids.Hold{Shard: tx.Shard, Holder: schema.LinkHolder, Serial: serial}}
-	found = tx.Get(schema.HoldKey(hold.ID), &hold)
-	return hold, found
+	return tx.Hold(ids.Hold{Shard: tx.Shard, Holder: schema.LinkHolder, Serial: serial})
 }
 
 // hasLink counts a dying link too, whose children must be deleted before its parent (I7).

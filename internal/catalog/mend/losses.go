@@ -59,20 +59,18 @@ func (m *mender) followLoss(tx *catalog.Tx, serial uint64, lost ids.Layer) {
 		return
 	}
 	m.Scratch.Put(mark, nil)
-	references := schema.Table(schema.TableReference).Serial(serial)
-	for k := range keysUnder(&tx.View, references) {
-		switch k[len(references)] {
-		case schema.ByHead:
-			m.report("snapshot %v is not whole: it lacks %v", ids.Snapshot{Shard: tx.Shard, Serial: k.LastSerial()}, lost)
-		case schema.BySandbox:
-			box, _ := tx.Sandbox(k.LastSerial())
-			m.report("sandbox %q is not whole: it lacks %v", box.Name, lost)
-		case schema.ByChild:
-			m.followLoss(tx, k.LastSerial(), lost)
-		}
+	for snapshot := range tx.AllReferrers(serial, schema.ByHead) {
+		m.report("snapshot %v is not whole: it lacks %v", ids.Snapshot{Shard: tx.Shard, Serial: snapshot}, lost)
 	}
-	for k := range keysUnder(&tx.View, schema.Table(schema.TableHeld).Serial(serial)) {
-		if hold, ofLink := linkHold(tx, k.LastSerial()); ofLink { // relink has left only those whose shards exist
+	for child := range tx.AllReferrers(serial, schema.ByChild) {
+		m.followLoss(tx, child, lost)
+	}
+	for sandbox := range tx.AllReferrers(serial, schema.BySandbox) {
+		box, _ := tx.Sandbox(sandbox)
+		m.report("sandbox %q is not whole: it lacks %v", box.Name, lost)
+	}
+	for held := range tx.AllReferrers(serial, schema.ByHold) {
+		if hold, ofLink := linkHold(tx, held); ofLink { // relink has left only those whose shards exist
 			m.markLink(m.shards[hold.Token.Shard()], hold.Layer, lost)
 		}
 	}

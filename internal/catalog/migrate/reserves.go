@@ -29,15 +29,14 @@ func EndReserve(tx *catalog.Tx, serial uint64, successorLost bool) (trashed bool
 	if !found || tx.State.AwaitsBases() {
 		return false
 	}
-	reference := schema.ReservedKey(r.Original.Head.Serial, serial)
-	hasLayers := tx.Has(reference) // A recovery may have dropped its head.
+	hasLayers := tx.HasReference(r.Reference()) // A recovery may have dropped its head.
 	trashed = hasLayers && (successorLost || r.CopyLost)
 	if trashed {
 		r.Original.ReplacedBy = ids.Snapshot{}
 		tx.PutInTrash(r.Original, stayForALostSuccessor.Milliseconds())
 	}
 	tx.DeleteRow(schema.ReserveKey(serial))
-	tx.DeleteRow(reference)
+	tx.DeleteReference(r.Reference())
 	tx.LetGo(r.Original)
 	return trashed
 }

@@ -27,6 +27,7 @@ var steps = pass{
 		{finish: isCleared},
 		{table: schema.TableAgent, visit: expectTicket},
 		drop('D'), // had the agents' reports of volumes at risk
+		{table: schema.TableLayer, visit: dropCopies},
 	},
 }
 
@@ -47,5 +48,14 @@ func dateRelease(tx *catalog.Tx, k schema.Key, value []byte) {
 	decoded := schema.Decode(value, &s)
 	if decoded && !s.Deleted && s.Released == 0 {
 		policy.NoteReleased(&tx.Tx, s, max(tx.LatestTime(), tx.Env.StoreTime))
+	}
+}
+
+// dropCopies frees the memory of a layer's copies of its ancestors, which decoding leaves out.
+func dropCopies(tx *catalog.Tx, k schema.Key, value []byte) {
+	l := schema.Layer{ID: tx.LayerID(k.LastSerial())}
+	decoded := schema.Decode(value, &l)
+	if decoded && len(schema.Encode(&l)) < len(value) {
+		tx.PutLayer(l)
 	}
 }

@@ -36,7 +36,7 @@ func TestAScriptsCheckpointCountsAsReleasedAtTheMigration(t *testing.T) {
 	inNewEpoch(t, rows, func(tx *catalog.Tx) {
 		tx.State.Version = 10
 		s := schema.Snapshot{ID: ids.Snapshot{Serial: 2}, Head: ids.Layer{Serial: 1}, Created: 5, Origin: schema.Origin{Began: 3, Writer: 7, Uploaded: 4}}
-		tx.PutRowKeepingStamp(schema.SnapshotKey(2), &s)
+		tx.PutSnapshotKeepingStamp(s)
 	})
 	for progress := More; progress == More; {
 		inNewEpoch(t, rows, func(tx *catalog.Tx) { progress = steps.advance(tx, 1) })

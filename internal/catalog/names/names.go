@@ -140,7 +140,7 @@ func Prepare(tx *catalog.Tx, id ids.Snapshot, intent uint64) error {
 	s, err := tx.Snapshot(id)
 	if err == nil && intent > s.Intent {
 		s.Intent = intent
-		tx.PutRowKeepingStamp(schema.SnapshotKey(id.Serial), &s)
+		tx.PutSnapshotKeepingStamp(s)
 	}
 	return err
 }

@@ -74,19 +74,8 @@ func present(tx *schema.Tx, token ids.Token) int64 {
 // MostAhead is how far in the future one wrong clock can date a snapshot.
 const MostAhead = clockTolerance * time.Millisecond
 
-// LastPublished returns the creation time of the latest snapshot of a layer or of any of its
-// ancestors, since an ancestor can be published again. Deleted snapshots count.
-// It returns 0 if there is no such snapshot.
-func LastPublished(v *schema.View, id ids.Layer) int64 {
-	var last int64
-	serial := id.Serial
-	for depth := 0; serial != 0 && depth <= schema.MaxDepth; depth++ {
-		l, _ := v.LayerOrLink(serial)
-		last = max(last, l.Published)
-		serial = l.ParentRow
-	}
-	return last
-}
+// LastPublished is schema.View.LastPublished, given an ID.
+func LastPublished(v *schema.View, id ids.Layer) int64 { return v.LastPublished(id.Serial) }
 
 // MayHaveForeignDescendants reports whether another shard may have a link to a layer, or to one that is stacked on it.
 func MayHaveForeignDescendants(v *schema.View, id ids.Layer) bool {
@@ -97,14 +86,11 @@ func MayHaveForeignDescendants(v *schema.View, id ids.Layer) bool {
 		if linked || len(family) > mostLayers {
 			return true
 		}
-		children := schema.Table(schema.TableReference).Serial(family[i]).Tag(schema.ByChild)
-		keys := v.Keys(children, children.End(), popular)
-		if len(keys) == popular { // a child may be on its way to another shard
+		children := v.Referrers(family[i], schema.ByChild, 0, popular)
+		if len(children) == popular { // a child may be on its way to another shard
 			return true
 		}
-		for _, key := range keys {
-			family = append(family, key.LastSerial())
-		}
+		family = append(family, children...)
 	}
 	return false
 }
@@ -186,7 +172,7 @@ func setLifetime(tx *schema.Tx, s *schema.Snapshot, req Publication) {
 		s.LatestCreated = latest
 	}
 	s.Origin = originOf(tx, req)
-	if s.Origin.Uploaded != 0 && !tx.Has(schema.HoldKey(req.Holdings.Head.ID)) {
+	if s.Origin.Uploaded != 0 && !tx.HasHold(req.Holdings.Head.ID) {
 		s.Released = s.Created
 	}
 }

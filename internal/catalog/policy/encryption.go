@@ -52,27 +52,15 @@ func KeyFor(v *schema.View, l schema.Layer, offered OfferedKey) (string, error) 
 
 // keyOnReference returns the wrapped key of a snapshot of a layer or of a hold on it, or "".
 func keyOnReference(v *schema.View, layer ids.Layer) string {
-	heads := schema.Table(schema.TableReference).Serial(layer.Serial).Tag(schema.ByHead)
-	for _, k := range v.Keys(heads, heads.End(), 1) {
-		snapshot, _ := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: k.LastSerial()}) // one that is gone has no key
+	for _, serial := range v.Referrers(layer.Serial, schema.ByHead, 0, 1) {
+		snapshot, _ := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: serial}) // one that is gone has no key
 		return snapshot.Key
 	}
-	// The scan passes only links' holds, of which each other shard has about one.
-	var hold schema.Hold
-	held := schema.Table(schema.TableHeld).Serial(layer.Serial)
-	v.Fail(v.Reader.Scan(held, held.End(), func(k, data []byte) bool {
-		if len(data) == 0 {
-			return true
+	// This passes only links' holds, of which each other shard has about one.
+	for serial := range v.AllReferrers(layer.Serial, schema.ByHold) {
+		if hold, hasKey := v.HoldWithKey(layer.Serial, serial); hasKey {
+			return hold.Key
 		}
-		var holder schema.Pointer
-		decoded := v.DecodeRow(k, data, &holder)
-		if decoded {
-			hold.ID = ids.Hold{Shard: v.Shard, Holder: uint32(holder.To), Serial: schema.Key(k).LastSerial()}
-		}
-		return false
-	}))
-	if hold.ID.Serial != 0 {
-		v.Get(schema.HoldKey(hold.ID), &hold)
 	}
-	return hold.Key
+	return ""
 }

@@ -74,9 +74,8 @@ func MarksOfChain(v *schema.View, top ids.Layer, namespace string) (marks []sche
 
 // snapshotsOf returns the first few snapshots that have a layer as their head.
 func snapshotsOf(v *schema.View, layer uint64, limit int) (snapshots []schema.Snapshot) {
-	heads := schema.Table(schema.TableReference).Serial(layer).Tag(schema.ByHead)
-	for _, key := range v.Keys(heads, heads.End(), limit) {
-		s, gone := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: key.LastSerial()})
+	for _, serial := range v.Referrers(layer, schema.ByHead, 0, limit) {
+		s, gone := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: serial})
 		if gone == nil {
 			snapshots = append(snapshots, s)
 		}

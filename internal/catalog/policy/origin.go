@@ -44,16 +44,13 @@ const mostHolds = 256
 // OldestHold returns a holder's oldest hold on a layer, or zero. With zero, mayHold says
 // that the layer has too many holds to look through.
 func OldestHold(v *schema.View, holder uint32, layer ids.Layer) (_ schema.Hold, mayHold bool) {
-	holds := schema.Table(schema.TableHeld).Serial(layer.Serial)
-	keys := v.Keys(holds, holds.End(), mostHolds)
-	for _, key := range keys {
-		hold := schema.Hold{ID: ids.Hold{Shard: v.Shard, Holder: holder, Serial: key.LastSerial()}}
-		found := v.Get(schema.HoldKey(hold.ID), &hold)
-		if found {
+	serials := v.Referrers(layer.Serial, schema.ByHold, 0, mostHolds)
+	for _, serial := range serials {
+		if hold, found := v.Hold(ids.Hold{Shard: v.Shard, Holder: holder, Serial: serial}); found {
 			return hold, true
 		}
 	}
-	return schema.Hold{}, len(keys) == mostHolds
+	return schema.Hold{}, len(serials) == mostHolds
 }
 
 // HeldSince returns a time that is not after a holder began to hold a layer, or the layers from which
@@ -83,8 +80,7 @@ func pinsLayer(v *schema.View, hold schema.Hold) bool {
 	if hold.Snapshot != 0 {
 		return false
 	}
-	var decided schema.TokenRecord
-	found := v.Get(v.RecordKey(hold.Token, hold.ID.Holder), &decided)
+	decided, found := v.Token(v.RecordOf(hold.Token, hold.ID.Holder))
 	return !found || decided.Added == 0
 }
 
@@ -118,16 +114,15 @@ func originOf(tx *schema.Tx, req Publication) schema.Origin {
 
 // handOn records a writer's beginning in the hold on the head, unless that has been released.
 func (h Holdings) handOn(tx *schema.Tx, began int64) {
-	hold := schema.Hold{ID: h.Head.ID}
-	if hold.ID.Serial == 0 {
+	if h.Head.ID.Serial == 0 {
 		return
 	}
-	found := tx.Get(schema.HoldKey(hold.ID), &hold)
+	hold, found := tx.Hold(h.Head.ID)
 	if !found {
 		return
 	}
 	hold.Since = began
 	hold.Home = h.Holder.Home
 	hold.HasHome = true
-	tx.PutRow(schema.HoldKey(hold.ID), &hold)
+	tx.PutHoldRow(hold)
 }

@@ -61,7 +61,7 @@ func isPopular(tx *schema.Tx, parent uint64) bool {
 
 // HasManyChildren reports whether a layer is popular enough to have its next children spread over the shards.
 func HasManyChildren(v *schema.View, parent ids.Layer) bool {
-	return v.Count(schema.Table(schema.TableReference).Serial(parent.Serial).Tag(schema.ByChild), popular) == popular
+	return v.CountReferences(parent.Serial, schema.ByChild, popular) == popular
 }
 
 // Unwell returns the load that a shard reports so that nothing is forwarded to it.

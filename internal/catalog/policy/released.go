@@ -24,6 +24,6 @@ func HoldEnded(tx *schema.Tx, h schema.Hold, now int64) {
 func NoteReleased(tx *schema.Tx, s schema.Snapshot, now int64) {
 	if s.Origin.Uploaded != 0 {
 		s.Released = max(s.Released, s.Created, now)
-		tx.PutRowKeepingStamp(schema.SnapshotKey(s.ID.Serial), &s)
+		tx.PutSnapshotKeepingStamp(s)
 	}
 }

@@ -41,26 +41,30 @@ func HasDescendantsToDrop(v *schema.View) bool { return v.Count(schema.Table(sch
 // DropDescendants takes step 1 for about limit rows, and returns the snapshots that it has deleted.
 func DropDescendants(tx *catalog.Tx, limit int) (dropped []ids.Snapshot) {
 	for _, lost := range tx.Keys(schema.Table(schema.TableLost), schema.Table(schema.TableLost).End(), limit) {
-		references := schema.Table(schema.TableReference).Serial(lost.LastSerial())
-		keys := tx.Keys(references, references.End(), limit)
-		for _, k := range keys {
-			switch k[len(references)] {
+		var references []schema.Reference
+		for _, kind := range schema.StoredKinds {
+			for _, by := range tx.Referrers(lost.LastSerial(), kind, 0, limit-len(references)) {
+				references = append(references, schema.Reference{Layer: lost.LastSerial(), Kind: kind, By: by})
+			}
+		}
+		for _, r := range references {
+			switch r.Kind {
 			case schema.ByHead:
-				dropped = append(dropped, dropSnapshot(tx, k.LastSerial()))
+				dropped = append(dropped, dropSnapshot(tx, r.By))
 			case schema.ByTrash:
-				tx.DropTrashed(k.LastSerial())
+				tx.DropTrashed(r.By)
 			case schema.ByChild:
-				if child, found := tx.LayerOrLink(k.LastSerial()); found {
+				if child, found := tx.LayerOrLink(r.By); found {
 					drop(tx, child)
 				}
 			}
-			tx.DeleteRow(k) // A damaged row must not keep the drop going for ever.
+			tx.DeleteReference(r) // A damaged row must not keep the drop going for ever.
 		}
-		if len(keys) == limit {
+		if len(references) == limit {
 			break
 		}
 		tx.DeleteRow(lost)
-		limit -= len(keys)
+		limit -= len(references)
 	}
 	return dropped
 }
@@ -98,7 +102,7 @@ func DroppedHolds(v *schema.View, from schema.Key, limit int) (found []schema.Ho
 // EndHolds takes step 2 for what DroppedHolds has found.
 func EndHolds(tx *catalog.Tx, holds []schema.Hold) {
 	for _, h := range holds {
-		if !tx.Has(schema.HoldKey(h.ID)) {
+		if !tx.HasHold(h.ID) {
 			continue
 		}
 		tx.ReleaseHold(h.ID, schema.Reason{Cause: schema.CauseDropped}, tx.Env.Now)
@@ -144,7 +148,7 @@ func DropLink(tx *catalog.Tx, parent ids.Layer) (parentStays bool) {
 	link, found := tx.LinkTo(parent)
 	switch {
 	case !found:
-	case catalog.Referenced(&tx.View, link.ID.Serial):
+	case tx.Referenced(link.ID.Serial):
 		giveUp(tx, link)
 	default:
 		tx.CondemnRow(link, tx.Env.Now)

@@ -73,7 +73,7 @@ func IsVacant(v *schema.View, name ids.SandboxName) bool {
 
 // place returns nil if a name's anchor decides a creation itself.
 func place(tx *catalog.Tx, name ids.SandboxName, token ids.Token) error {
-	if tx.Has(schema.TokenKey(token)) || tx.IsFromFuture(token) {
+	if tx.HasToken(schema.FirstRecord(token)) || tx.IsFromFuture(token) {
 		return nil // DecideOnce creates nothing for these.
 	}
 	if err := tx.State.Serving(); err != nil {

@@ -16,7 +16,7 @@ import (
 
 type rows map[string][]byte
 
-func (r rows) Put(key, value []byte)        { r[string(key)] = value }
+func (r rows) Put(key, value []byte)        { r[string(key)] = append([]byte{}, value...) }
 func (r rows) Delete(key []byte)            { delete(r, string(key)) }
 func (r rows) Uncommitted(_, _ []byte) bool { return false }
 

@@ -123,7 +123,7 @@ func leaveToExpiry(tx *catalog.Tx, s schema.Snapshot) {
 	s.Checkpoint = schema.Checkpoint{}
 	s.Expires = expiry.RetentionTime(tx)
 	policy.IndexExpiry(&tx.Tx, &s)
-	tx.PutRow(schema.SnapshotKey(s.ID.Serial), &s)
+	tx.PutSnapshotRow(&s)
 }
 
 // Undelete takes a sandbox out of the trash. One that has expired loses its expiry, or it would be deleted again.

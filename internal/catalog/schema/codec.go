@@ -3,6 +3,8 @@ package schema
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
 )
 
 // A row lists its fields once, for both encoding and decoding, so that the
@@ -29,8 +31,10 @@ func Encode(r row) []byte {
 func Decode(data []byte, r row) bool {
 	c := codec{data: data, reading: true}
 	r.fields(&c)
-	return !c.damaged && len(c.data) == 0
+	return c.intact()
 }
+
+func (c *codec) intact() bool { return !c.damaged && len(c.data) == 0 }
 
 func (c *codec) take(n uint64) []byte {
 	if n > uint64(len(c.data)) {
@@ -47,13 +51,26 @@ func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](c *codec, v 
 		c.data = binary.AppendUvarint(c.data, uint64(*v))
 		return
 	}
-	n, size := binary.Uvarint(c.data)
+	n := c.uvarint()
 	*v = T(n)
-	if size <= 0 || uint64(*v) != n {
+	if uint64(*v) != n {
 		c.damaged = true
-		return
+	}
+}
+
+// uvarint reads a number, or 0 if the data is damaged.
+func (c *codec) uvarint() uint64 {
+	if data := c.data; len(data) > 0 && data[0] < 0x80 {
+		c.data = c.data[1:]
+		return uint64(data[0])
+	}
+	n, size := binary.Uvarint(c.data)
+	if size <= 0 {
+		c.damaged = true
+		return 0
 	}
 	c.data = c.data[size:]
+	return n
 }
 
 func (c *codec) fixed(v []byte) {
@@ -67,10 +84,18 @@ func (c *codec) fixed(v []byte) {
 func (c *codec) text(v *string) {
 	size := uint64(len(*v))
 	number(c, &size)
-	if c.reading {
-		*v = string(c.take(size))
-	} else {
+	if !c.reading {
 		c.data = append(c.data, *v...)
+		return
+	}
+	switch text := c.take(size); string(text) { // Only the last case allocates.
+	case *v:
+	case tenants.DefaultNamespace:
+		*v = tenants.DefaultNamespace
+	case SyntheticName:
+		*v = SyntheticName
+	default:
+		*v = string(text)
 	}
 }
 
@@ -87,7 +112,10 @@ func (c *codec) optional(set bool) bool {
 var commonKinds = []string{"memory", "disk", SyntheticName}
 
 func (c *codec) kind(v *string) {
-	code := slices.Index(commonKinds, *v) + 1
+	var code int
+	if !c.reading {
+		code = slices.Index(commonKinds, *v) + 1
+	}
 	number(c, &code)
 	switch {
 	case code == 0:
@@ -125,7 +153,12 @@ func list[T any](c *codec, items *[]T, fields func(*T, *codec)) {
 		}
 		*items = slices.Grow([]T(nil), int(n))[:n]
 	}
-	for i := range *items {
-		fields(&(*items)[i], c)
+	if n == 0 {
+		return
 	}
+	onHeap := *c // Calling a function value moves its arguments there, and most lists are empty.
+	for i := range *items {
+		fields(&(*items)[i], &onHeap)
+	}
+	*c = onHeap
 }

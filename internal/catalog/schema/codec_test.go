@@ -20,7 +20,7 @@ func FuzzRows(f *testing.F) {
 	parent := ids.Layer{Shard: 2, Serial: 7}
 	for _, r := range append(blankRows(),
 		&Layer{ID: ids.Layer{Serial: 100}, State: Sealed, ParentRow: 99, Spec: Spec{Kind: "disk", Size: 4096}},
-		&Layer{ID: ids.Layer{Serial: 100}, State: Sealed, Parent: parent, IsLink: true, Ancestors: "copies", Skip: 3},
+		&Layer{ID: ids.Layer{Serial: 100}, State: Sealed, Parent: parent, IsLink: true, Ancestors: "copies"},
 		&Snapshot{Namespace: "default", Labels: []Label{{"a", "b"}}},
 		&Snapshot{Namespace: "default", Created: 90_000, Intent: 7},
 		&TokenRecord{Outcome: OutcomeRenamed, Shard: 1, Serial: 2},

@@ -15,10 +15,15 @@ func (r *Copy) fields(c *codec) {
 }
 
 // CopyOf returns what a snapshot is a copy of. That is zero if it is none, or if an earlier version has published it.
-func (v *View) CopyOf(s Snapshot) (copied Copy) {
-	reference := HeadKey(s.Head.Serial, s.ID.Serial)
-	if value, _ := v.GetBytes(reference); len(value) > 0 {
-		v.DecodeRow(reference, value, &copied)
+func (v *View) CopyOf(s Snapshot) Copy {
+	value, _ := v.read(s.Reference().appendKey(v.key[:0]))
+	if len(value) > 0 {
+		return v.decodeCopy(s.Reference(), value)
 	}
+	return Copy{}
+}
+
+func (v *View) decodeCopy(r Reference, value []byte) (copied Copy) {
+	v.DecodeRow(r.Key(), value, &copied)
 	return copied
 }

@@ -33,6 +33,9 @@ func (h *Hold) HolderID(secret string) (_ ids.Holder, known bool) {
 	return ids.SignTaggedHolder([]byte(secret), h.Home, h.ID.Holder, h.Tag), h.HasHome
 }
 
+// Reference returns the reference by which the hold keeps its layer.
+func (h *Hold) Reference() Reference { return Reference{h.Layer.Serial, ByHold, h.ID.Serial} }
+
 func (h *Hold) fields(c *codec) {
 	h.Layer.Shard = h.ID.Shard
 	older(c, h.ID.Serial, &h.Layer.Serial)
@@ -52,6 +55,42 @@ func (h *Hold) fields(c *codec) {
 		number(c, &h.Lead)
 		number(c, &h.Since)
 	}
+}
+
+// Hold reads a hold that is in force, which may be a link's.
+func (v *View) Hold(id ids.Hold) (h Hold, found bool) {
+	h.ID = id
+	k := HoldKey(id)
+	c, found := v.decoder(k)
+	if found {
+		h.fields(&c)
+	}
+	return h, found && v.decoded(k, &c)
+}
+
+// HasHold reports whether a hold is in force.
+func (v *View) HasHold(id ids.Hold) bool { return v.Has(HoldKey(id)) }
+
+// PutHoldRow stores a hold, but not its reference.
+func (tx *Tx) PutHoldRow(h Hold) {
+	c := tx.encoder()
+	h.fields(&c)
+	tx.put(HoldKey(h.ID), c.data)
+}
+
+// DeleteHoldRow removes a hold, but not its reference.
+func (tx *Tx) DeleteHoldRow(id ids.Hold) { tx.DeleteRow(HoldKey(id)) }
+
+// HoldWithKey reads a hold on a layer, if it has an encryption key. Only such a hold's reference names its holder.
+func (v *View) HoldWithKey(layer, serial uint64) (_ Hold, found bool) {
+	r := Reference{layer, ByHold, serial}
+	value, _ := v.read(r.Key())
+	if len(value) == 0 {
+		return Hold{}, false
+	}
+	var holder Pointer
+	v.DecodeRow(r.Key(), value, &holder)
+	return v.Hold(ids.Hold{Shard: v.Shard, Holder: uint32(holder.To), Serial: serial})
 }
 
 // A Holder is one boot of one host, and is what holds belong to.

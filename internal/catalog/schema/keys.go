@@ -28,7 +28,7 @@ const (
 
 	// The references. A layer is garbage when it has no row in either.
 	TableReference = 'r' // layer, the kind of reference, serial of the snapshot or child → Copy, if the snapshot is one
-	TableHeld      = 'h' // layer, serial of the hold → its holder, if it has a key
+	tableHeld      = 'h' // layer, serial of the hold → its holder, if it has a key
 
 	// A condemned child no longer keeps its parent, but must be deleted before it.
 	TableDyingChild = 'c' // layer or link, serial of a child that is condemned and not yet deleted
@@ -79,12 +79,6 @@ const (
 
 	TablePrevious = '#' // name, 0 → Previous
 	TableRoll     = '&' // tickets and roll calls; see TicketsKey
-)
-
-// These say which kind of reference a row of TableReference is.
-const (
-	ByHead  = 0
-	ByChild = 1
 )
 
 // Reread has the tables whose rows are often read twice.
@@ -157,18 +151,6 @@ func SnapshotKey(serial uint64) Key { return Table(TableSnapshot).Serial(serial)
 func TokenKey(t ids.Token) Key      { return Table(TableToken).Token(t) }
 func HoldKey(h ids.Hold) Key        { return Table(TableHold).Holder(h.Holder).Serial(h.Serial) }
 
-func HeadKey(layer, snapshot uint64) Key {
-	return Table(TableReference).Serial(layer).Tag(ByHead).Serial(snapshot)
-}
-
-func ChildKey(layer, child uint64) Key {
-	return Table(TableReference).Serial(layer).Tag(ByChild).Serial(child)
-}
-
-func DyingChildKey(layer, child uint64) Key {
-	return Table(TableDyingChild).Serial(layer).Serial(child)
-}
-
 func EpochKey(epoch string) Key        { return Table(tableEpoch).Text(epoch) }
 func IssuedKey(block uint64) Key       { return Table(tableIssued).Serial(block) }
 func UnaccountedKey(serial uint64) Key { return Table(TableUnaccounted).Serial(serial) }
@@ -178,8 +160,6 @@ func DyingToKey(id ids.Layer) Key      { return Table(tableDyingTo).Shard(id.Sha
 func ForeignLossKey(id ids.Layer) Key {
 	return Table(TableForeignLoss).Shard(id.Shard).Serial(id.Serial)
 }
-
-func HeldKey(layer, hold uint64) Key { return Table(TableHeld).Serial(layer).Serial(hold) }
 
 func NamespaceKey(namespace string, snapshot uint64) Key {
 	return Table(TableNamespace).Text(namespace).Serial(snapshot)

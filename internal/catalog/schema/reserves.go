@@ -9,9 +9,6 @@ import (
 // TableReserve leads from the serial of a deleted snapshot to a Reserve.
 const TableReserve = 'V'
 
-// ByReserve is the kind of a row of TableReference that belongs to a Reserve.
-const ByReserve = 2
-
 // A Reserve is a row of formats 8 to 10. It keeps the chain of a snapshot that was deleted in favour
 // of others, because those formats could lose the others. Package migrate ends it.
 type Reserve struct {
@@ -46,9 +43,9 @@ func (r *Reserve) Successors() []ids.Snapshot {
 // ReserveKey returns the key of a Reserve.
 func ReserveKey(snapshot uint64) Key { return Table(TableReserve).Serial(snapshot) }
 
-// ReservedKey returns the key of the reference by which a Reserve keeps its head.
-func ReservedKey(layer, snapshot uint64) Key {
-	return Table(TableReference).Serial(layer).Tag(ByReserve).Serial(snapshot)
+// Reference returns the reference by which the reserve keeps its head.
+func (r *Reserve) Reference() Reference {
+	return Reference{r.Original.Head.Serial, ByReserve, r.Original.ID.Serial}
 }
 
 // Reserve reads the reserve of a snapshot of this shard.

@@ -83,10 +83,8 @@ type Layer struct {
 	// the time that the snapshots of its children must come after. See policy/age.go.
 	Published int64
 
-	// Copies of ancestors, and the row that has those above them; see chain.go.
-	// A live link has its whole chain here.
+	// Ancestors has a live link's copies of its whole chain; see links.go.
 	Ancestors string
-	Skip      uint64
 
 	// A link stands in for its Parent, which is on another shard.
 	IsLink bool
@@ -99,11 +97,17 @@ type Layer struct {
 // Tentative reports whether this is a link whose hold the parent's shard may still lose (L1).
 func (l *Layer) Tentative() bool { return l.EarlyHold != 0 }
 
+// Reference returns the reference by which a usable layer keeps its parent.
+func (l *Layer) Reference() Reference { return Reference{l.ParentRow, ByChild, l.ID.Serial} }
+
+// DyingReference returns the row that makes a condemned layer's parent wait for its deletion.
+func (l *Layer) DyingReference() Reference { return Reference{l.ParentRow, ByDyingChild, l.ID.Serial} }
+
 // fields needs the ID to be set, because rows refer to older rows by distance.
 func (l *Layer) fields(c *codec) {
 	child := l.ParentRow != 0
-	copies := l.Ancestors != ""
-	skips := l.Skip != 0
+	copies := l.IsLink && l.Ancestors != ""
+	var skips bool // In formats 8 to 10, layers had copies of ancestors too, and named the row above those.
 	foreign := l.Parent.Serial != 0 && l.Parent.Shard != l.ID.Shard
 	published := l.Published != 0
 	number(c, &l.State)
@@ -116,10 +120,12 @@ func (l *Layer) fields(c *codec) {
 		older(c, l.ID.Serial, &l.ParentRow)
 	}
 	if skips {
-		older(c, l.ID.Serial, &l.Skip)
+		number(c, new(uint64))
 	}
-	if copies {
+	if copies && l.IsLink {
 		c.text(&l.Ancestors)
+	} else if copies {
+		c.take(c.uvarint())
 	}
 	if foreign {
 		layerID(&l.Parent, c)

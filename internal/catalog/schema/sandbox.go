@@ -11,9 +11,6 @@ const (
 	TableAnchor      = '4' // → Anchors; name of a sandbox, 0 → Placement
 )
 
-// BySandbox is the kind of reference by which a sandbox keeps its base.
-const BySandbox = '0'
-
 // OutcomeSandbox is the outcome of a token that has created or changed a sandbox.
 const OutcomeSandbox outcome = 32
 
@@ -185,10 +182,8 @@ func (s *Sandbox) IndexKeys() []Key {
 	return keys
 }
 
-// BaseKey returns the key of the reference by which the sandbox keeps its base.
-func (s *Sandbox) BaseKey() Key {
-	return Table(TableReference).Serial(s.Base.Row).Tag(BySandbox).Serial(s.ID.Serial)
-}
+// Reference returns the reference by which the sandbox keeps its base.
+func (s *Sandbox) Reference() Reference { return Reference{s.Base.Row, BySandbox, s.ID.Serial} }
 
 // Due returns the time after which the sandbox moves on to its next stage, or 0 for never.
 func (s *Sandbox) Due() int64 {

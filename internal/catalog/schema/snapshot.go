@@ -72,6 +72,9 @@ type Checkpoint struct {
 	Sequence uint64
 }
 
+// Reference returns the reference by which the snapshot keeps its head.
+func (s *Snapshot) Reference() Reference { return Reference{s.Head.Serial, ByHead, s.ID.Serial} }
+
 func (s *Snapshot) fields(c *codec) {
 	// The time of creation is stored as its distance from that of the token.
 	late := s.Created - s.Token.UnixMilli()

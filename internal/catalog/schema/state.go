@@ -184,7 +184,7 @@ var ErrFormat = errors.New("unreadable format")
 
 // State reads the stored state. A new shard has the zero state.
 func (v *View) State() (s State) {
-	data, found := v.GetBytes(Table(TableState))
+	data, found := v.read(Table(TableState))
 	if !found {
 		return s
 	}
@@ -195,13 +195,14 @@ func (v *View) State() (s State) {
 // Decode reads a stored state. The version comes first in every format, so that the rows of
 // another format are refused as such, and not reported as damaged.
 func (s *State) Decode(data []byte) error {
-	intact := Decode(data, s)
+	c := codec{data: data, reading: true}
+	s.fields(&c)
 	switch {
 	case s.Version > FormatVersion:
 		return fmt.Errorf("%w: it has format %d, and this binary reads %d; run the version that wrote it", ErrFormat, s.Version, FormatVersion)
 	case s.Version < oldestFormat:
 		return fmt.Errorf("%w: format %d was never released, and cannot be upgraded to %d; start a new repository in an empty bucket", ErrFormat, s.Version, FormatVersion)
-	case !intact:
+	case !c.intact():
 		return errors.New("the row with the shard's state is damaged")
 	}
 	return nil

@@ -55,15 +55,78 @@ func (r *TokenRecord) fields(c *codec) {
 	}
 }
 
-// FurtherTokenKey is the key of a holder's record, if another holder had sent the token first.
-func FurtherTokenKey(t ids.Token, holder uint32) Key { return TokenKey(t).Holder(holder) }
+// A RecordID says which record of a token is meant. It has only the Token, unless another holder had sent that first.
+type RecordID struct {
+	Token   ids.Token
+	further bool
+	holder  uint32
+}
 
-// RecordKey returns the key under which a holder's request was decided.
-func (v *View) RecordKey(t ids.Token, holder uint32) Key {
-	if further := FurtherTokenKey(t, holder); v.Has(further) {
+// FirstRecord identifies the record of the first holder that sent a token.
+func FirstRecord(t ids.Token) RecordID { return RecordID{Token: t} }
+
+// FurtherRecord identifies a holder's record, if another holder had sent the token first.
+func FurtherRecord(t ids.Token, holder uint32) RecordID { return RecordID{t, true, holder} }
+
+// Key returns the record's key.
+func (id RecordID) Key() Key { return id.appendKey(make(Key, 0, 24)) }
+
+func (id RecordID) appendKey(k Key) Key {
+	k = k.Tag(TableToken).Token(id.Token)
+	if id.further {
+		return k.Holder(id.holder)
+	}
+	return k
+}
+
+// Token reads a record of a token.
+func (v *View) Token(id RecordID) (rec TokenRecord, found bool) {
+	k := id.appendKey(v.key[:0])
+	c, found := v.decoder(k)
+	if found {
+		rec.fields(&c)
+	}
+	return rec, found && v.decoded(k, &c)
+}
+
+// HasToken reports whether a record of a token exists.
+func (v *View) HasToken(id RecordID) bool { return v.Has(id.appendKey(v.key[:0])) }
+
+// PutToken stores a record of a token.
+func (tx *Tx) PutToken(id RecordID, rec TokenRecord) {
+	c := tx.encoder()
+	rec.fields(&c)
+	tx.put(id.appendKey(tx.key[:0]), c.data)
+}
+
+// DeleteToken removes a record of a token.
+func (tx *Tx) DeleteToken(id RecordID) { tx.DeleteRow(id.appendKey(tx.key[:0])) }
+
+// RecordOf identifies the record under which a holder's request was decided.
+func (v *View) RecordOf(t ids.Token, holder uint32) RecordID {
+	if further := FurtherRecord(t, holder); v.HasToken(further) {
 		return further
 	}
-	return TokenKey(t)
+	return FirstRecord(t)
+}
+
+// A ListedRecord is a record that Tokens has found.
+type ListedRecord struct {
+	ID RecordID
+	TokenRecord
+}
+
+// Tokens lists up to limit records whose keys are in [from, to).
+func (v *View) Tokens(from, to Key, limit int) (found []ListedRecord) {
+	const holderAt = 1 + len(ids.Token{})
+	v.Scan(from, to, limit, func(k Key, data []byte) {
+		e := ListedRecord{ID: RecordID{k.TokenAt(1), len(k) > holderAt, k.HolderAt(holderAt)}}
+		c := codec{data: data, reading: true}
+		e.fields(&c)
+		v.decoded(k, &c)
+		found = append(found, e)
+	})
+	return found
 }
 
 // A Forward is a token that another shard was asked to decide.

@@ -12,9 +12,6 @@ const (
 	trashYielding    = 'y' // namespace, 0, Firm; only if Firm is before Until
 )
 
-// ByTrash is the kind of a row of TableReference that belongs to a snapshot in the trash.
-const ByTrash = 3
-
 // A Trashed is a deleted snapshot that can be brought back. Its times are in Unix milliseconds.
 type Trashed struct {
 	// Snapshot is the row as it was, with its labels and its key.
@@ -36,11 +33,10 @@ func (t *Trashed) fields(c *codec) {
 	t.Snapshot.fields(c)
 }
 
-// Keys returns the keys of its reference and of its entries in the indexes.
+// Keys returns the keys of its entries in the indexes.
 func (t *Trashed) Keys() []Key {
 	serial := t.Snapshot.ID.Serial
 	keys := []Key{
-		TrashedKey(t.Snapshot.Head.Serial, serial),
 		TrashOf(t.Snapshot.Namespace).Serial(serial),
 		TrashDueAt(t.Until).Serial(serial),
 	}
@@ -53,9 +49,9 @@ func (t *Trashed) Keys() []Key {
 // TrashKey returns the key of a Trashed.
 func TrashKey(snapshot uint64) Key { return Table(TableTrash).Serial(snapshot) }
 
-// TrashedKey returns the key of the reference by which a Trashed keeps its head.
-func TrashedKey(layer, snapshot uint64) Key {
-	return Table(TableReference).Serial(layer).Tag(ByTrash).Serial(snapshot)
+// Reference returns the reference by which it keeps its head.
+func (t *Trashed) Reference() Reference {
+	return Reference{t.Snapshot.Head.Serial, ByTrash, t.Snapshot.ID.Serial}
 }
 
 // TrashOf returns the prefix of a namespace's entries in the index by namespace.

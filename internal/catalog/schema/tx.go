@@ -7,7 +7,7 @@ import (
 )
 
 // Rows are a shard's rows with every earlier decision applied, committed or
-// not. Nothing may be written during a scan. Put keeps the value.
+// not. Nothing may be written during a scan. No method keeps a slice that it is given.
 type Rows interface {
 	engine.Reader
 	Put(key, value []byte)
@@ -60,7 +60,7 @@ type Tx struct {
 
 // NewTx starts a decision.
 func NewTx(rows Rows, state *State, env Env) Tx {
-	return Tx{View: View{Shard: env.Shard, Reader: rows}, State: state, Env: env, writes: rows}
+	return Tx{View: View{Shard: env.Shard, Reader: rows, quick: engine.Quick(rows)}, State: state, Env: env, writes: rows}
 }
 
 // Abort makes the decision fail, so that it is undone.
@@ -71,31 +71,57 @@ func (tx *Tx) PutRow(k Key, r row) {
 	if s, hasStamp := r.(stamped); hasStamp {
 		s.setStamp(tx.Stamp())
 	}
-	tx.put(k, Encode(r))
+	tx.PutRowKeepingStamp(k, r)
 }
 
 // PutRowKeepingStamp is PutRow for a change that no early answer shows or depends on.
-func (tx *Tx) PutRowKeepingStamp(k Key, r row) { tx.put(k, Encode(r)) }
+func (tx *Tx) PutRowKeepingStamp(k Key, r row) {
+	c := tx.encoder()
+	r.fields(&c)
+	tx.put(k, c.data)
+}
+
+func (tx *Tx) encoder() codec { return codec{data: tx.value[:0]} }
 
 // PutKey stores a row that has no value, such as a reference or an entry of an index.
 func (tx *Tx) PutKey(k Key) { tx.put(k, nil) }
 
 func (tx *Tx) put(k Key, value []byte) {
 	tx.wrote = true
-	tx.writes.Put(k, value)
+	tx.writes.Put(tx.copyKey(k), value)
 }
 
 // DeleteRow removes a row, if it exists.
 func (tx *Tx) DeleteRow(k Key) {
 	tx.wrote = true
-	tx.writes.Delete(k)
+	tx.writes.Delete(tx.copyKey(k))
 }
 
-// Uncommitted reports whether a row with this prefix has a change that is not known to be committed.
-func (tx *Tx) Uncommitted(prefix Key) bool { return tx.writes.Uncommitted(prefix, prefix.End()) }
-
 // PutLayer stores a layer or a link.
-func (tx *Tx) PutLayer(l Layer) { tx.PutRow(LayerKey(l.ID.Serial), &l) }
+func (tx *Tx) PutLayer(l Layer) {
+	c := tx.encoder()
+	l.fields(&c)
+	tx.put(LayerKey(l.ID.Serial), c.data)
+}
+
+// ForgetLayer removes the row of a deleted layer or link.
+func (tx *Tx) ForgetLayer(serial uint64) { tx.DeleteRow(LayerKey(serial)) }
+
+// PutSnapshotRow gives a snapshot or a tombstone this decision's stamp, and stores it.
+func (tx *Tx) PutSnapshotRow(s *Snapshot) {
+	s.Stamp = tx.Stamp()
+	tx.PutSnapshotKeepingStamp(*s)
+}
+
+// PutSnapshotKeepingStamp is PutSnapshotRow for a change that no early answer shows or depends on.
+func (tx *Tx) PutSnapshotKeepingStamp(s Snapshot) {
+	c := tx.encoder()
+	s.fields(&c)
+	tx.put(SnapshotKey(s.ID.Serial), c.data)
+}
+
+// ForgetSnapshot removes a snapshot's tombstone.
+func (tx *Tx) ForgetSnapshot(serial uint64) { tx.DeleteRow(SnapshotKey(serial)) }
 
 // Now returns the wall clock, in Unix milliseconds.
 func (tx *Tx) Now() int64 { return tx.Env.Now }

@@ -14,10 +14,19 @@ type View struct {
 	Shard  ids.Shard
 	Reader engine.Reader
 	err    error
+
+	quick engine.QuickReader // the same rows
+	// Whatever is passed to an interface moves to the heap. So keys and rows
+	// are copied to these buffers, and the caller's can stay on its stack.
+	key   [48]byte
+	value [160]byte
+	walk  walk
 }
 
 // NewView returns a view of a shard's rows.
-func NewView(shard ids.Shard, rows engine.Reader) *View { return &View{Shard: shard, Reader: rows} }
+func NewView(shard ids.Shard, rows engine.Reader) *View {
+	return &View{Shard: shard, Reader: rows, quick: engine.Quick(rows)}
+}
 
 // Err returns the first failure to read.
 func (v *View) Err() error { return v.err }
@@ -31,28 +40,50 @@ func (v *View) Fail(err error) {
 
 // FailDamaged records that a row cannot be decoded, or is absent though it must exist.
 func (v *View) FailDamaged(k Key) {
-	v.Fail(fmt.Errorf("shard %d: row %q is damaged", v.Shard, []byte(k)))
+	v.Fail(fmt.Errorf("shard %d: row %q is damaged", v.Shard, string(k)))
+}
+
+// read returns a row's bytes, which are valid until the view's next read or write.
+func (v *View) read(k Key) ([]byte, bool) {
+	if v.err != nil {
+		return nil, false
+	}
+	data, found, err := v.quick.AppendValue(v.value[:0], v.copyKey(k))
+	v.err = err
+	return data, found && err == nil
+}
+
+func (v *View) copyKey(k Key) Key { return append(v.key[:0], k...) }
+
+// decoder reads a row for its fields method, and decoded must follow that. Get would move the row to the heap.
+func (v *View) decoder(k Key) (c codec, found bool) {
+	data, found := v.read(k)
+	return codec{data: data, reading: true}, found
+}
+
+// decoded reports whether a row was intact. If not, the view fails.
+func (v *View) decoded(k Key, c *codec) bool {
+	if !c.intact() {
+		v.FailDamaged(k)
+	}
+	return v.err == nil
 }
 
 // GetBytes reads a row without decoding it.
 func (v *View) GetBytes(k Key) ([]byte, bool) {
-	if v.err != nil {
-		return nil, false
-	}
-	data, found, err := v.Reader.Get(k)
-	v.Fail(err)
-	return data, found && err == nil
+	data, found := v.read(k)
+	return slices.Clone(data), found
 }
 
 // Has reports whether a row exists.
 func (v *View) Has(k Key) bool {
-	_, found := v.GetBytes(k)
+	_, found := v.read(k)
 	return found
 }
 
 // Get reads a row into r, and reports whether it exists.
 func (v *View) Get(k Key, r row) bool {
-	data, found := v.GetBytes(k)
+	data, found := v.read(k)
 	return found && v.DecodeRow(k, data, r)
 }
 
@@ -70,7 +101,8 @@ func (v *View) Scan(from, to Key, limit int, visit func(k Key, data []byte)) (n 
 	if v.err != nil || limit <= 0 {
 		return 0
 	}
-	v.Fail(v.Reader.Scan(from, to, func(k, data []byte) bool {
+	bounds := slices.Concat(from, to)
+	v.Fail(v.Reader.Scan(bounds[:len(from):len(from)], bounds[len(from):], func(k, data []byte) bool {
 		visit(k, data)
 		n++
 		return n < limit && v.err == nil
@@ -86,17 +118,26 @@ func (v *View) Keys(from, to Key, limit int) (found []Key) {
 
 // Count counts the rows under a prefix, up to a limit.
 func (v *View) Count(prefix Key, limit int) int {
-	return v.Scan(prefix, prefix.End(), limit, func(Key, []byte) {})
+	if v.err != nil || limit <= 0 {
+		return 0
+	}
+	n, err := v.quick.Count(v.copyKey(prefix), limit)
+	v.err = err
+	return n
 }
 
 // LayerID returns the ID of this shard's layer with a serial.
 func (v *View) LayerID(serial uint64) ids.Layer { return ids.Layer{Shard: v.Shard, Serial: serial} }
 
 // LayerOrLink reads a layer or a link.
-func (v *View) LayerOrLink(serial uint64) (Layer, bool) {
-	l := Layer{ID: v.LayerID(serial)}
-	found := v.Get(LayerKey(serial), &l)
-	return l, found
+func (v *View) LayerOrLink(serial uint64) (l Layer, found bool) {
+	l.ID = v.LayerID(serial)
+	k := LayerKey(serial)
+	c, found := v.decoder(k)
+	if found {
+		l.fields(&c)
+	}
+	return l, found && v.decoded(k, &c)
 }
 
 // Layer reads a layer in any state.
@@ -125,11 +166,15 @@ func (v *View) Unsealed(head ids.Layer) []Layer {
 }
 
 // Snapshot reads a snapshot that is not deleted.
-func (v *View) Snapshot(id ids.Snapshot) (Snapshot, error) {
-	s := Snapshot{ID: id}
-	found := v.Get(SnapshotKey(id.Serial), &s)
+func (v *View) Snapshot(id ids.Snapshot) (s Snapshot, gone error) {
+	s.ID = id
+	k := SnapshotKey(id.Serial)
+	c, found := v.decoder(k)
+	if found {
+		s.fields(&c)
+	}
 	switch {
-	case !found:
+	case !found, !v.decoded(k, &c):
 		return v.tombstoneFromTrash(id)
 	case s.Deleted:
 		return s, SnapshotDeleted
@@ -195,11 +240,12 @@ func (v *View) LinkTo(parent ids.Layer) (Layer, bool) {
 // the last serial seen, which may be a link's, or 0 at the end of the table.
 func (v *View) Layers(after uint64, limit int) (layers []Layer, last uint64) {
 	layers = make([]Layer, 0, limit)
-	var l Layer // This is allocated on the heap, so all rows share it.
 	seen := v.Scan(LayerKey(after+1), Table(TableLayer).End(), limit, func(k Key, data []byte) {
 		last = k.LastSerial()
-		l = Layer{ID: v.LayerID(last)}
-		decoded := v.DecodeRow(k, data, &l)
+		l := Layer{ID: v.LayerID(last)}
+		c := codec{data: data, reading: true}
+		l.fields(&c)
+		decoded := v.decoded(k, &c)
 		if decoded && !l.IsLink {
 			layers = append(layers, l)
 		}
@@ -212,7 +258,8 @@ func (v *View) Layers(after uint64, limit int) (layers []Layer, last uint64) {
 
 // LiveHold reads a holder's hold, and reports whether it is in force.
 func (v *View) LiveHold(id ids.Hold) (Hold, bool) {
-	h := Hold{ID: id}
-	found := id.Holder != LinkHolder && v.Get(HoldKey(id), &h)
-	return h, found
+	if id.Holder == LinkHolder {
+		return Hold{ID: id}, false
+	}
+	return v.Hold(id)
 }

@@ -71,7 +71,7 @@ func publish(tx *catalog.Tx, head ids.Layer) {
 	token := ids.TokenAt(0, tx.Shard, head.Serial)
 	rec := tx.PutSnapshot(schema.Snapshot{Head: head, Namespace: schema.SyntheticName, Token: token}, head.Serial)
 	copy(rec.Fingerprint[:], token[8:])
-	tx.PutRow(schema.TokenKey(token), &rec)
+	tx.PutToken(schema.FirstRecord(token), rec)
 	if tx.State.ExpiredTo.UnixMilli() == 0 {
 		tx.State.ExpiredTo = ids.TokenAt(1, 0, 0)
 	}

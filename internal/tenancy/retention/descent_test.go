@@ -24,7 +24,7 @@ func (c *testCluster) rewrite(s *api.Snapshot, change func(*schema.Snapshot)) {
 		row := must(tx.Snapshot(must(ids.ParseSnapshot(s.Id))))
 		row.Marks = nil
 		change(&row)
-		tx.PutRow(schema.SnapshotKey(row.ID.Serial), &row)
+		tx.PutSnapshotRow(&row)
 	})
 }
 

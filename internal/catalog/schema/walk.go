@@ -1,0 +1,149 @@
+package schema
+
+import (
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A walk goes from a layer up to its root, or to a link. Every pin and every publish takes one, so it
+// decodes only what it needs of each row, and allocates nothing for it (journal/lean-rules.md).
+type walk struct {
+	at        ids.Layer // the row that comes next
+	left      int       // how many more rows it may read
+	key       [9]byte
+	damaged   bool
+	published int64
+	chain     []Entry // its first left entries have yet to be filled
+}
+
+// follow takes the steps of the view's walk.
+func (v *View) follow(step func(value []byte) (next []byte)) {
+	if v.err != nil {
+		return
+	}
+	_, err := v.quick.Follow(v.walk.goTo(v.walk.at.Serial), step)
+	v.Fail(err)
+	if v.walk.damaged {
+		v.FailDamaged(LayerKey(v.walk.at.Serial))
+	}
+}
+
+// goTo returns the key of the next row, or nil at the end.
+func (w *walk) goTo(serial uint64) []byte {
+	if serial == 0 || w.left == 0 {
+		return nil
+	}
+	w.at.Serial = serial
+	return Key(w.key[:0]).Tag(TableLayer).Serial(serial)
+}
+
+// Chain reads the chain that ends in a referenced layer, root first.
+func (v *View) Chain(head ids.Layer) []Entry { return v.AppendChain(nil, head) }
+
+// AppendChain is Chain into the caller's buffer.
+func (v *View) AppendChain(buffer []Entry, head ids.Layer) []Entry {
+	var p place
+	data, found := v.read(LayerKey(head.Serial))
+	if found {
+		p.read(&codec{data: data, reading: true}, head.Serial)
+	}
+	if !p.state.Usable() {
+		v.Fail(fmt.Errorf("the chain of %v is gone", head))
+		return buffer
+	}
+	start := len(buffer)
+	buffer = append(buffer, make([]Entry, p.depth)...)
+	v.walk = walk{at: v.LayerID(head.Serial), left: int(p.depth), chain: buffer[start:]}
+	v.follow(v.walk.addToChain)
+	if v.walk.left > 0 {
+		v.Fail(fmt.Errorf("a chain is broken at %v", v.walk.at))
+	}
+	v.walk.chain = nil
+	return buffer
+}
+
+func (w *walk) addToChain(value []byte) (next []byte) {
+	c := codec{data: value, reading: true}
+	var p place
+	p.read(&c, w.at.Serial)
+	w.damaged = c.damaged
+	if !p.state.Usable() || int(p.depth) != w.left {
+		return nil
+	}
+	if p.isLink { // It has copies of every layer above it, and its depth is that of its parent.
+		copies := codec{data: p.copies, reading: true}
+		codeCopies(&copies, w.at, w.chain[:w.left])
+		w.damaged = !copies.intact()
+		w.left = 0
+		return nil
+	}
+	w.left--
+	e := &w.chain[w.left]
+	e.ID = w.at
+	if below := w.chain[w.left+1:]; len(below) > 0 {
+		e.Spec.Kind = below[0].Spec.Kind // Decoding keeps it if it is right.
+	}
+	e.Spec.fields(&c)
+	w.damaged = c.damaged
+	if w.damaged {
+		return nil
+	}
+	return w.goTo(p.parentRow)
+}
+
+// LastPublished returns the creation time of the latest snapshot of a layer or of any of its
+// ancestors, since an ancestor can be published again. Deleted snapshots count.
+// It returns 0 if there is no such snapshot.
+func (v *View) LastPublished(serial uint64) int64 {
+	v.walk = walk{at: v.LayerID(serial), left: MaxDepth + 1}
+	v.follow(v.walk.notePublished)
+	return v.walk.published
+}
+
+func (w *walk) notePublished(value []byte) (next []byte) {
+	c := codec{data: value, reading: true}
+	var p place
+	p.read(&c, w.at.Serial)
+	w.damaged = c.damaged
+	if w.damaged {
+		return nil
+	}
+	w.published = max(w.published, p.published)
+	w.left--
+	return w.goTo(p.parentRow)
+}
+
+// A place is what a Layer's row has before its Spec.
+type place struct {
+	state     LayerState
+	isLink    bool
+	depth     uint8
+	published int64
+	parentRow uint64
+	copies    []byte // part of the row
+}
+
+// read follows the beginning of Layer.fields, as TestAPlaceIsTheStartOfALayer checks.
+func (p *place) read(c *codec, serial uint64) {
+	const isLink, child, foreign, copies, skips, published = 1 << 0, 1 << 3, 1 << 4, 1 << 5, 1 << 6, 1 << 7
+	p.state = LayerState(c.uvarint())
+	flags := c.uvarint()
+	p.isLink = flags&isLink != 0
+	p.depth = uint8(c.uvarint())
+	if flags&published != 0 {
+		p.published = int64(c.uvarint())
+	}
+	if flags&child != 0 {
+		p.parentRow = serial - c.uvarint()
+	}
+	if flags&skips != 0 {
+		c.uvarint()
+	}
+	if flags&copies != 0 {
+		p.copies = c.take(c.uvarint())
+	}
+	if flags&foreign != 0 {
+		layerID(new(ids.Layer), c)
+	}
+}
