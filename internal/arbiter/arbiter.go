@@ -30,8 +30,7 @@ type Arbiter interface {
 	// cannot know whether the decision was committed, and decide may still be running. However, it
 	// never runs after the decision of a later call with the same priority.
 	//
-	// A decision with the priority Grant may be undone and run again, so it must change nothing
-	// except tx and its own results.
+	// A decision that fails is undone, so it must change nothing except tx and its own results.
 	Do(ctx context.Context, priority Priority, decide func(*catalog.Tx)) error
 
 	// Committed returns a view of the committed rows. Reading it takes no turn in the order, so

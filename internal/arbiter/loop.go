@@ -2,7 +2,6 @@ package arbiter
 
 import (
 	"context"
-	"errors"
 	"math"
 	"time"
 
@@ -41,9 +40,6 @@ type call struct {
 	ctx    context.Context
 	decide func(*catalog.Tx)
 	done   chan error
-
-	priority Priority
-	fetched  Fetched
 }
 
 // A result is the outcome of a group's commit.
@@ -57,10 +53,7 @@ type result struct {
 type Loop struct {
 	order              *Order
 	grants, background chan call
-	// fetched has the grants that are tried again after a row was read for them. They have already
-	// waited once, so they go first.
-	fetched chan call
-	stopped chan struct{}
+	stopped            chan struct{}
 
 	inFlight bool // whether a group is being committed
 	share    int  // how many background decisions the open group has
@@ -72,7 +65,6 @@ func NewLoop(order *Order) *Loop {
 		order:      order,
 		grants:     make(chan call, maxQueued),
 		background: make(chan call),
-		fetched:    make(chan call, maxQueued),
 		stopped:    make(chan struct{}),
 	}
 }
@@ -80,27 +72,12 @@ func NewLoop(order *Order) *Loop {
 // Committed implements Arbiter.
 func (l *Loop) Committed() catalog.Committed { return l.order.Committed() }
 
-// Do implements Arbiter.
+// Do implements Arbiter. A grant is refused if the queue is full. A background decision waits for room.
 func (l *Loop) Do(ctx context.Context, priority Priority, decide func(*catalog.Tx)) error {
-	c := call{ctx: ctx, decide: decide, done: make(chan error, 1), priority: priority}
-	err := l.submit(c, l.grants)
-	for {
-		cold, isCold := errors.AsType[*ColdRow](err)
-		if !isCold {
-			return err
-		}
-		c.fetched = cold.Fetch(c.fetched)
-		err = l.submit(c, l.fetched)
-	}
-}
-
-// submit queues one attempt at a decision, and waits for its outcome. A grant goes into the given
-// queue, and is refused if that is full. A background decision waits for room.
-func (l *Loop) submit(c call, queue chan call) error {
-	ctx := c.ctx
-	if c.priority == Grant {
+	c := call{ctx: ctx, decide: decide, done: make(chan error, 1)}
+	if priority == Grant {
 		select {
-		case queue <- c:
+		case l.grants <- c:
 		default:
 			return ErrOverloaded
 		}
@@ -137,11 +114,9 @@ func (l *Loop) Run(ctx context.Context) error {
 	var pausing <-chan time.Time
 	for l.order.Err() == nil {
 		grants := l.grants
-		fetched := l.fetched
 		background := l.background
 		if l.full() {
 			grants = nil
-			fetched = nil
 		}
 		// Grants go first, but a background decision may compete with them for one turn in each
 		// group, so that the collector is never starved.
@@ -152,8 +127,6 @@ func (l *Loop) Run(ctx context.Context) error {
 		case c := <-grants:
 			l.decide(c)
 			l.decideQueued(grantsAtOnce)
-		case c := <-fetched:
-			l.decide(c)
 		case c := <-background:
 			l.share++
 			l.decide(c)
@@ -187,10 +160,8 @@ func (l *Loop) Run(ctx context.Context) error {
 
 // decideQueued decides some of the queued grants, without the cost of a select for each one.
 func (l *Loop) decideQueued(most int) {
-	for _, queue := range []chan call{l.fetched, l.grants} {
-		for n := min(len(queue), most); n > 0 && !l.full(); n-- {
-			l.decide(<-queue)
-		}
+	for n := min(len(l.grants), most); n > 0 && !l.full(); n-- {
+		l.decide(<-l.grants)
 	}
 }
 
@@ -204,12 +175,7 @@ func (l *Loop) decide(c call) {
 		c.done <- err // The caller has gone, so the decision need not run.
 		return
 	}
-	answer := func(err error) { c.done <- err }
-	if c.priority == Grant {
-		l.order.DecideUnlessCold(c.fetched, c.decideOrAbort, answer)
-	} else {
-		l.order.Decide(c.decideOrAbort, answer)
-	}
+	l.order.Decide(c.decideOrAbort, func(err error) { c.done <- err })
 }
 
 // decideOrAbort runs the decision. If that panics, the order undoes it, just as it undoes one that

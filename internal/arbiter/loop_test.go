@@ -13,7 +13,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
-	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -175,53 +174,4 @@ func TestADecisionThatPanicsIsUndone(t *testing.T) {
 	if view.State().Ready || len(inspect.HoldersByNumber(view.View, []uint32{1})) > 0 {
 		t.Error("half a decision was committed")
 	}
-}
-
-// slowDisk is a shard whose reads of layers wait until the test lets them go on.
-type slowDisk struct {
-	*memory.Shard
-	arrived chan struct{}
-}
-
-func (s slowDisk) Get(key []byte) ([]byte, bool, error) {
-	if key[0] == schema.Reread[0] {
-		<-s.arrived
-	}
-	return s.Shard.Get(key)
-}
-
-func TestAGrantThatWaitsForTheDiskHoldsUpNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		rows := slowDisk{memory.New(), make(chan struct{})}
-		order, err := Begin(t.Context(), rows, Settings{Clock: &clock.System{}, TokenWindow: time.Hour})
-		if err != nil {
-			t.Fatal(err)
-		}
-		loop := NewLoop(order)
-		go loop.Run(t.Context())
-
-		cold := make(chan error, 1)
-		go func() {
-			_, err := Decide(t.Context(), loop, Grant, func(tx *catalog.Tx) (schema.Layer, error) {
-				tx.State.Counts.Holds++
-				// The cache has one slot, so each of these rows pushes the other out.
-				_, _ = tx.Layer(ids.Layer{Serial: 1})
-				return tx.Layer(ids.Layer{Serial: 2})
-			})
-			cold <- err
-		}()
-		synctest.Wait()
-		if others := ask(t, loop, 1); len(others) != 1 || len(cold) != 0 {
-			t.Errorf("%d other grants and %d cold ones were answered while the disk hung", len(others), len(cold))
-		}
-
-		close(rows.arrived)
-		if err := <-cold; !errors.Is(err, schema.UnknownLayer) {
-			t.Errorf("the cold grant ended with %v", err)
-		}
-		runs, err := Decide(t.Context(), loop, Grant, func(tx *catalog.Tx) (int64, error) { return tx.State.Counts.Holds, nil })
-		if runs != 1 || err != nil {
-			t.Errorf("%d of its runs were kept (%v)", runs, err)
-		}
-	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/tables"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -36,11 +37,10 @@ type Settings struct {
 type Order struct {
 	settings Settings
 	shard    *cache
-	warm     warmRows // reused, which saves each grant an allocation
 	epoch    uint64
 	began    time.Duration
 
-	rows         overlay
+	rows         *tables.Overlay
 	state, saved schema.State // as it is now, and as it was at the last cut
 	open         *Group
 	failed       error
@@ -51,7 +51,6 @@ type Order struct {
 // A Group has the decisions that are committed together.
 type Group struct {
 	seq     uint64
-	keys    []string
 	serials int
 	answers []func(error)
 	wait    func() error
@@ -71,7 +70,7 @@ func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, 
 	cached := newCache(shard, settings.CachedRows)
 	o := &Order{
 		settings: settings, shard: cached, epoch: epoch, began: settings.Clock.Monotonic(),
-		rows: overlay{committed: cached}, state: state, open: &Group{},
+		rows: tables.NewOverlay(cached), state: state, open: &Group{},
 	}
 	return o, nil
 }
@@ -86,7 +85,7 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 	}
 	before := o.state
 	uptime := o.uptime()
-	tx := catalog.NewTx(&o.rows, &o.state, schema.Env{
+	tx := catalog.NewTx(o.rows, &o.state, schema.Env{
 		Shard:        o.settings.Shard,
 		Now:          o.settings.Clock.Wall().UnixMilli(),
 		Uptime:       uptime.Milliseconds(),
@@ -102,7 +101,7 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 		tx.Abort(ErrOverloaded)
 	}
 	if tx.Err() != nil {
-		o.rows.rollBack()
+		o.rows.RollBack()
 		o.state = before
 		answer(tx.Err())
 		return
@@ -110,18 +109,9 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 	tx.NoteWrites(&before)
 	o.uncommitted += tx.Issued()
 	o.open.serials += tx.Issued()
-	o.open.keys = o.rows.keep(o.open.keys)
+	o.rows.Keep()
 	o.open.answers = append(o.open.answers, answer)
 	o.backlog.add(1, uptime)
-}
-
-// DecideUnlessCold is Decide, but a decision that might have to wait for the disk is
-// undone, and answered with a *ColdRow.
-func (o *Order) DecideUnlessCold(fetched Fetched, decide func(*catalog.Tx), answer func(error)) {
-	o.warm = warmRows{o.shard, fetched}
-	o.rows.committed = &o.warm
-	o.Decide(decide, answer)
-	o.rows.committed = o.shard
 }
 
 func (o *Order) storeTime() int64 {
@@ -141,13 +131,13 @@ func (o *Order) storeLag() int64 {
 func (o *Order) uptime() time.Duration { return o.settings.Clock.Monotonic() - o.began }
 
 // Open returns how many decisions and writes are waiting for Cut.
-func (o *Order) Open() (decisions, writes int) { return len(o.open.answers), len(o.open.keys) }
+func (o *Order) Open() (decisions, writes int) { return len(o.open.answers), o.rows.Writes() }
 
 // Cut starts to commit the open group. Later decisions go into the next one.
 func (o *Order) Cut() *Group {
 	g := o.open
 	var batch engine.Batch
-	o.rows.cut(g.keys, &batch)
+	o.rows.Cut(&batch)
 	if o.state != o.saved {
 		o.state.Save(&batch)
 		o.saved = o.state
@@ -173,7 +163,7 @@ func (o *Order) Finish(g *Group, err error) (answer func()) {
 		o.Abandon(fmt.Errorf("%w after a commit failed: %v", ErrEnded, err))
 	}
 	if o.failed == nil {
-		o.rows.forget(g.keys, g.seq)
+		o.rows.Forget()
 		o.uncommitted -= g.serials
 		o.backlog.add(-len(g.answers), o.uptime())
 	}

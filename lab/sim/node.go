@@ -256,13 +256,13 @@ func (n *node) Committed() catalog.Committed { return n.order.Committed() }
 
 // Do runs a decision. As the interface allows, it may return an error before the decision has even
 // run.
-func (n *node) Do(_ context.Context, priority arbiter.Priority, decide func(*catalog.Tx)) error {
+func (n *node) Do(_ context.Context, _ arbiter.Priority, decide func(*catalog.Tx)) error {
 	w := n.w
 	if w.chance(w.faults.Impatient / 4) {
 		return arbiter.ErrOverloaded
 	}
 	return await(&w.scheduler, func(done func(error)) {
-		w.after(w.delay(), func() { n.decide(priority, decide, done) })
+		w.after(w.delay(), func() { n.decide(decide, done) })
 		if w.chance(w.faults.Impatient / 2) {
 			w.after(w.hop(), func() { done(context.DeadlineExceeded) })
 		}
@@ -289,11 +289,11 @@ func (n *node) missesOnlyWhatTheWinnerDeleted() bool {
 
 // decide runs a decision, tells the oracle about any alarm that it leaves, and schedules the commit
 // of its group.
-func (n *node) decide(priority arbiter.Priority, decide func(*catalog.Tx), done func(error)) {
+func (n *node) decide(decide func(*catalog.Tx), done func(error)) {
 	var paused string
 	var onlyLosses bool // missing layers are the only cause of the pause
 	n.w.oracle.deciding(n)
-	n.decideInOrder(priority, func(tx *catalog.Tx) {
+	n.order.Decide(func(tx *catalog.Tx) {
 		decide(tx)
 		paused = tx.State.Pauses.Alarm
 		if tx.State.Losses.Alarms > 0 {
@@ -311,28 +311,6 @@ func (n *node) decide(priority arbiter.Priority, decide func(*catalog.Tx), done 
 		n.w.after(n.w.hop(), func() {
 			n.cutDue = false
 			n.cut()
-		})
-	}
-}
-
-// decideInOrder runs a decision as arbiter.Loop does. A grant that needs a row which is not cached
-// is undone, and runs again once the row has been read.
-func (n *node) decideInOrder(priority arbiter.Priority, decide func(*catalog.Tx), answer func(error)) {
-	if priority != arbiter.Grant {
-		n.order.Decide(decide, answer)
-		return
-	}
-	var fetched arbiter.Fetched
-	for again := true; again; {
-		again = false
-		n.order.DecideUnlessCold(fetched, decide, func(err error) {
-			cold, isCold := errors.AsType[*arbiter.ColdRow](err)
-			if !isCold {
-				answer(err)
-				return
-			}
-			fetched = cold.Fetch(fetched)
-			again = true
 		})
 	}
 }
