@@ -42,6 +42,7 @@ type Order struct {
 
 	rows         *tables.Overlay
 	state, saved schema.State // as it is now, and as it was at the last cut
+	tx           catalog.Tx   // reused, which saves each decision an allocation
 	open         *Group
 	failed       error
 	backlog      backlog
@@ -85,7 +86,8 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 	}
 	before := o.state
 	uptime := o.uptime()
-	tx := catalog.NewTx(o.rows, &o.state, schema.Env{
+	tx := &o.tx
+	tx.Reset(o.rows, &o.state, schema.Env{
 		Shard:        o.settings.Shard,
 		Now:          o.settings.Clock.Wall().UnixMilli(),
 		Uptime:       uptime.Milliseconds(),
