@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -13,32 +15,45 @@ import (
 
 // Pin grants a hold on a snapshot's head or on a sealed layer.
 func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
-	if req.GetSandbox() != "" || req.TakeOver != 0 {
+	if opensSandbox(req) {
 		return s.openSandbox(ctx, req)
 	}
+	return run[*api.PinResponse](ctx, s, &pinCall{s: s, req: req})
+}
+
+func opensSandbox(req *api.PinRequest) bool { return req.GetSandbox() != "" || req.TakeOver != 0 }
+
+type pinCall struct {
+	s   *Shard
+	req *api.PinRequest
+
+	pin     catalog.Pin
+	turn    turns
+	decided func() // from limitHolds
+	hold    schema.Hold
+}
+
+func (c *pinCall) Prepare(ctx context.Context) (err error) {
+	s, req, pin := c.s, c.req, &c.pin
 	f := newForm("pin")
-	pin := catalog.Pin{
-		Snapshot: optional(f, "snapshot", req.GetSnapshot(), ids.ParseSnapshot),
-		Layer:    optional(f, "layer", req.GetLayer(), ids.ParseLayer),
-		Request:  f.request(req.Token, req.Holder),
-	}
+	pin.Snapshot = optional(f, "snapshot", req.GetSnapshot(), ids.ParseSnapshot)
+	pin.Layer = optional(f, "layer", req.GetLayer(), ids.ParseLayer)
+	pin.Request = f.request(req.Token, req.Holder)
 	if f.err != nil {
-		return nil, f.err
+		return f.err
 	}
 	if err := s.checkNumber(ctx, pin.Holder); err != nil {
-		return nil, err
+		return err
 	}
-	key, err := s.offer(req.EncryptionKey)
+	pin.Key, err = s.offer(req.EncryptionKey)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	pin.Key = key
 	pin.Caller, err = s.callerOf(pin.Holder.Number, req)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	pin.SameMachine = s.sameMachineAs(pin.Holder, req.Grant)
-	s.Arbiter.Committed().PrefetchPin(pin)
 	permit, denied := authorise(ctx, s, s.Grants.Pin, req)
 	lacksHold := api.ReasonOf(denied) == api.NotGranted || errors.Is(denied, grants.ErrCitedHoldInDoubt)
 	if lacksHold && s.replacesLostHold(req, pin.Layer) {
@@ -46,19 +61,33 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 		denied = nil
 	}
 	applyPermit(&pin.Request, permit, denied)
-	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied, pinCost(req))
+	c.turn, err = s.Admission.admit(ctx, req.Caller, permit, denied, pinCost(req))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer turn.end()
-	decided := s.limitHolds(req.Caller, &pin.Request)
-	defer decided()
-	s.replacements.beforePinning(pin.Snapshot, s.Admission.readersWait)
-	hold, err := decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) { return tx.Pin(pin) }))
-	if err != nil {
-		return nil, err
+	c.decided = s.limitHolds(req.Caller, &pin.Request)
+	s.replacements.beforePinning(ctx, pin.Snapshot, s.Admission.readersWait)
+	return nil
+}
+
+func (c *pinCall) Decide(tx *catalog.Tx) (err error) {
+	tx.AllowEarly()
+	c.hold, err = tx.Pin(c.pin)
+	return err
+}
+
+func (c *pinCall) Reply(_ context.Context, decided error) (proto.Message, error) {
+	if decided != nil {
+		return nil, decided
 	}
-	return s.pinReply(req, hold)
+	return c.s.pinReply(c.req, c.hold)
+}
+
+func (c *pinCall) End() {
+	if c.decided != nil {
+		c.decided()
+	}
+	c.turn.end()
 }
 
 func (s *Shard) pinReply(req *api.PinRequest, hold schema.Hold) (_ *api.PinResponse, err error) {
@@ -118,33 +147,51 @@ func (s *Shard) pinReply(req *api.PinRequest, hold schema.Hold) (_ *api.PinRespo
 
 // Release ends a hold.
 func (s *Shard) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
-	f := newForm("release")
-	hold := field(f, "hold", req.Hold, ids.ParseHold)
-	if f.err != nil {
-		return nil, f.err
-	}
-	receipt, err := s.openReceipt(hold, req.Receipt)
-	if err != nil {
-		return nil, err
-	}
-	s.Arbiter.Committed().PrefetchRelease(hold)
-	stamp, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) {
-		tx.AllowEarly()
-		tx.Release(hold)
-		if receipt != nil {
-			tx.ReleaseToken(*receipt)
-		}
-		if req.Durable {
-			tx.StandsInOutage = true
-			tx.RestsOn(max(tx.LastWrite(), hold.Serial)) // A deposed group finds nothing to release of a later one's hold.
-		}
-		return tx.LastWrite(), nil
-	})
-	if err != nil || len(req.Ticket) == 0 {
-		return &api.ReleaseResponse{}, err
-	}
-	return &api.ReleaseResponse{Settlement: s.settlement(stamp)}, nil
+	return run[*api.ReleaseResponse](ctx, s, &releaseCall{s: s, req: req})
 }
+
+type releaseCall struct {
+	s   *Shard
+	req *api.ReleaseRequest
+
+	hold    ids.Hold
+	receipt *schema.Receipt
+	stamp   uint64
+}
+
+func (c *releaseCall) Prepare(context.Context) (err error) {
+	f := newForm("release")
+	c.hold = field(f, "hold", c.req.Hold, ids.ParseHold)
+	if f.err != nil {
+		return f.err
+	}
+	c.receipt, err = c.s.openReceipt(c.hold, c.req.Receipt)
+	return err
+}
+
+func (c *releaseCall) Decide(tx *catalog.Tx) error {
+	hold := c.hold
+	tx.AllowEarly()
+	tx.Release(hold)
+	if c.receipt != nil {
+		tx.ReleaseToken(*c.receipt)
+	}
+	if c.req.Durable {
+		tx.StandsInOutage = true
+		tx.RestsOn(max(tx.LastWrite(), hold.Serial)) // A deposed group finds nothing to release of a later one's hold.
+	}
+	c.stamp = tx.LastWrite()
+	return nil
+}
+
+func (c *releaseCall) Reply(_ context.Context, decided error) (proto.Message, error) {
+	if decided != nil || len(c.req.Ticket) == 0 {
+		return &api.ReleaseResponse{}, decided
+	}
+	return &api.ReleaseResponse{Settlement: c.s.settlement(c.stamp)}, nil
+}
+
+func (c *releaseCall) End() {}
 
 // ListShardHolds lists a holder's holds on this shard. The scan may have to skip many that have
 // ended, so it runs outside the arbiter's order, where no grant waits for it.

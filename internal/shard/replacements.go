@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -88,20 +89,23 @@ func (r *replacements) has(id ids.Snapshot) bool {
 // beforeShowing ends the attempts on a snapshot, or on any snapshot of a namespace. It first gives them
 // some time to finish, or else frequent readers could keep a snapshot from ever being deleted.
 func (r *replacements) beforeShowing(id ids.Snapshot, namespace string, patience time.Duration) {
-	r.endAttempts(id, namespace, patience, patience<<maxOverruns)
+	r.endAttempts(context.Background(), id, namespace, patience, patience<<maxOverruns)
 }
 
 // beforePinning is beforeShowing with less patience, because a VM is waiting to start. The attempt may be
 // slow since the successor's shard hangs, and then this snapshot is the newest that can be had.
-func (r *replacements) beforePinning(id ids.Snapshot, patience time.Duration) {
-	r.endAttempts(id, "", patience, 4*patience)
+func (r *replacements) beforePinning(ctx context.Context, id ids.Snapshot, patience time.Duration) {
+	r.endAttempts(ctx, id, "", patience, 4*patience)
 }
 
-func (r *replacements) endAttempts(id ids.Snapshot, namespace string, usual, longest time.Duration) {
+func (r *replacements) endAttempts(ctx context.Context, id ids.Snapshot, namespace string, usual, longest time.Duration) {
 	var deadline time.Time
 	for _, attempt := range r.list() {
 		if attempt.namespace != namespace && !slices.Contains(attempt.snapshots, id) {
 			continue
+		}
+		if batch.WouldWait(ctx) {
+			return
 		}
 		if deadline.IsZero() {
 			deadline = time.Now().Add(min(attempt.patience(usual), longest))

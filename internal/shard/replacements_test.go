@@ -54,7 +54,7 @@ func TestAPinWaitsOnlyBrieflyForASlowDeletion(t *testing.T) {
 		for range 10 {
 			attempt := r.begin("slow", []ids.Snapshot{doomed})
 			began := time.Now()
-			r.beforePinning(doomed, time.Second)
+			r.beforePinning(t.Context(), doomed, time.Second)
 			if waited := time.Since(began); waited > 4*time.Second || !attempt.hasEnded() {
 				t.Fatalf("a pin waited for %v, and the attempt has ended: %v", waited, attempt.hasEnded())
 			}
