@@ -236,6 +236,12 @@ type Testing struct {
 	// Faults can then strike during a rebuild: at 64, rebuilds took from 5 s to over a minute. It is off because
 	// it leaves a shard short of a replica for that long. Set it only in fault tests. See journal/rebuilds.md.
 	RebuildKiB int `toml:"rebuild_kib,omitzero"`
+	// ColdRows makes a node behave as if it were short of memory: it takes checkpoints every few
+	// hundred commits, and moves tombstones and all tokens' records to its disk.
+	//
+	// Faults can then strike during those moves, which is not a gain that was measured. It is off because every
+	// retry then reads the disk. Set it only in fault tests. See journal/checkpoints.md.
+	ColdRows bool `toml:"cold_rows,omitempty"`
 }
 
 // Default returns the settings that a file need not state.

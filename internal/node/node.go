@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/postgres"
@@ -169,7 +170,7 @@ func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error)
 	replicas, err := raft.Open(raft.Options{
 		Config: n.config, Dir: filepath.Join(n.config.Dir, "catalog"), Log: n.log, Credential: n.credential,
 		Repository: n.layers.Cluster(), Health: &n.health,
-		Archive: heads{n}, PollEvery: n.question.every,
+		Archive: heads{n}, Ended: n.endedRows(), PollEvery: n.question.every,
 	})
 	if err != nil {
 		return nil, err
@@ -177,6 +178,17 @@ func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error)
 	n.engine = replicas
 	mux.Handle("/cluster/", replicas.Handler())
 	return replicas.Rejoined, nil
+}
+
+// endedRows describes the rows that the engine may move out of memory.
+func (n *node) endedRows() engine.Ended {
+	ended := schema.Ended
+	if n.config.Testing.ColdRows {
+		ended.Is = func(key, value []byte, now time.Time) bool {
+			return schema.Ended.Is(key, value, now.Add(schema.FreshTokens))
+		}
+	}
+	return ended
 }
 
 // listenSoon waits a little for an address that is in use. A node that has just been killed

@@ -361,11 +361,7 @@ func (r *replica) apply(stop <-chan struct{}) error {
 		r.toApply = empty
 		r.mu.Unlock()
 		for _, t := range tasks {
-			var data []byte
-			if t.entry.GetType() == pb.EntryNormal {
-				data = t.entry.GetData()
-			}
-			result, err := r.rows.Apply(positionOf(t.entry), data)
+			result, err := r.applyEntry(t.entry)
 			if err != nil {
 				return err
 			}

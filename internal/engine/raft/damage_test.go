@@ -71,7 +71,8 @@ func TestDamagedReplicasAreRebuilt(t *testing.T) {
 		harm    func(string) error
 	}{
 		{"log/*.log", flipBit}, {"log/*.log", cutInHalf}, {"log/*.log", os.Remove}, {"log/*.log", flipFirstBit}, {"log", os.RemoveAll},
-		{"rows/*.sst", flipBit}, {"rows/*.sst", os.Remove}, {"rows/MANIFEST*", flipBit}, {"rows", os.RemoveAll},
+		{"rows/checkpoint", flipBit}, {"rows/checkpoint", cutInHalf}, {"rows/checkpoint", os.Remove}, {"rows", os.RemoveAll},
+		{"rows/cold/*.sst", flipBit}, {"rows/cold/*.sst", os.Remove}, {"rows/cold/MANIFEST*", flipBit}, {"rows/cold", os.RemoveAll},
 	}
 	c := newCluster(t, 3, len(damages), 3)
 	value := noise(100 << 10)
@@ -98,6 +99,11 @@ func TestDamagedReplicasAreRebuilt(t *testing.T) {
 	}
 	c.awaitBalance(3)
 	c.eventually(everywhere)
+	for id, damage := range damages {
+		if strings.HasPrefix(damage.pattern, "rows/cold") {
+			n.makeCold(ids.Shard(id))
+		}
+	}
 	n.stop()
 	for id, damage := range damages {
 		n.spoil(ids.Shard(id), damage.pattern, damage.harm)
@@ -116,8 +122,9 @@ func TestDamageIsFoundWithoutARead(t *testing.T) {
 	c.start(c.nodes...)
 	n := c.others(c.write(0, "k", value))[0]
 	n.awaitRow("k", value)
+	n.makeCold(0)
 	n.stop()
-	n.spoil(0, "rows/*.sst", flipBit)
+	n.spoil(0, "rows/cold/*.sst", flipBit)
 	var witness string
 	n.spoil(0, "rows", func(path string) error {
 		witness = path + ".witness"
@@ -137,7 +144,7 @@ func TestDamageIsFoundWithoutARead(t *testing.T) {
 func TestACertainLossWaitsForTheOperator(t *testing.T) {
 	t.Parallel()
 	cl, a, b, c := oneSurvivor(t)
-	a.spoil(0, "rows/*.sst", os.Remove)
+	a.spoil(0, "rows/checkpoint", cutInHalf)
 	cl.start(a, b, c)
 	b.wantStalled("was committed")
 }

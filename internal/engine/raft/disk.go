@@ -27,7 +27,7 @@ import (
 //	wal                        the last seconds of all replicas' logs; empty after a clean stop
 //	probe-3                    for a moment, when the replica of shard 3 has failed
 //	shard-3/replica-2/log      a replica's log
-//	shard-3/replica-2/rows     and its rows
+//	shard-3/replica-2/rows     and its rows: a checkpoint, and any cold rows
 //	shard-3/replica-2/refill   how far its log must get to count as a copy, if it began empty
 //	shard-3/replica-2/differs  the nodes whose rows differ from those, if any ever did
 //	shard-3/aside              a replica that was dropped, while its files are being deleted
@@ -98,13 +98,15 @@ func (k *supervisor) openDisk(id uint64) (*disk, error) {
 	applied := uint64(math.MaxUint64)
 	var rowsErr, err error
 	d.rows, rowsErr = breaker.Get(d.breaker, func() (*rows.Rows, error) {
-		return rows.Open(rows.Options{Dir: dir, Cache: k.e.cache, Buffer: k.e.bufferSize(), Breaker: d.breaker, Log: k.log})
+		return rows.Open(k.rowsOptions(dir, d.breaker))
 	})
+	var apply func(*pb.Entry) error
 	if rowsErr == nil {
-		applied = d.rows.Applied()
+		applied, apply = d.rows.Applied(), d.replay
 	}
 	d.log, err = raftlog.Open(raftlog.Options{
 		Dir: dir, ID: id, WAL: k.e.wal, Applied: applied, Segment: k.e.tuning.segment(), Breaker: d.breaker, Log: k.log,
+		Apply: apply,
 		Learn: func(members cluster.Members) { k.e.peers.Learn(k.shard, members) },
 	})
 	err = errors.Join(rowsErr, err)
@@ -114,11 +116,23 @@ func (k *supervisor) openDisk(id uint64) (*disk, error) {
 	return d, err
 }
 
-// bufferSize shares out half of cache_mib, for two buffers in each replica.
-func (e *Engine) bufferSize() int {
-	cfg := e.opts.Config
-	replicas := max(1, cfg.Shards*min(cfg.Replicas, len(cfg.Founders))/len(cfg.Founders))
-	return min(max(cfg.CacheMiB<<20/(4*replicas), 1<<20), 64<<20)
+func (k *supervisor) rowsOptions(dir string, fuse *breaker.Breaker) rows.Options {
+	return rows.Options{Dir: dir, Ended: k.e.opts.Ended, Cache: k.e.cache, Room: rowsRoom{k}, Breaker: fuse, Log: k.log}
+}
+
+// applyEntry applies a committed entry to the rows.
+func (d *disk) applyEntry(entry *pb.Entry) (rows.Result, error) {
+	var data []byte
+	if entry.GetType() == pb.EntryNormal {
+		data = entry.GetData()
+	}
+	return d.rows.Apply(positionOf(entry), data)
+}
+
+// replay is applyEntry for an entry whose result nobody waits for.
+func (d *disk) replay(entry *pb.Entry) error {
+	_, err := d.applyEntry(entry)
+	return err
 }
 
 func (d *disk) status() (status cluster.Replica) {
@@ -153,8 +167,11 @@ func (d *disk) close() error {
 	defer d.breaker.Close()
 	var rowsErr, logErr error
 	if d.rows != nil {
-		if d.breaker.Err() == nil {
+		if d.breaker.Err() == nil && d.rows.CheckpointSize() <= smallCheckpoint {
 			rowsErr = d.breaker.Do(d.rows.Flush) // spares the next start a replay
+		}
+		if errors.Is(rowsErr, errNoRoomForRows) {
+			rowsErr = nil // the log still has it all
 		}
 		rowsErr = errors.Join(rowsErr, d.breaker.Finish(d.rows.Close))
 	}
@@ -231,6 +248,7 @@ func (e *Engine) measureRoom() {
 	}
 	room := int32(ample)
 	reserve := reserveOf(total)
+	e.usable.Store(free - min(free, reserve/4))
 	if free < reserve/4 || free < reserve && e.room.Load() == exhausted {
 		room = exhausted
 	} else if free < reserve {

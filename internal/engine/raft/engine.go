@@ -1,5 +1,5 @@
 // Package raft is the built-in engine: each shard is a group of etcd's Raft, with its
-// rows in Pebble. Package cluster makes the decisions, and docs/internals/replication.md explains them.
+// rows in memory. Package cluster makes the decisions, and docs/internals/replication.md explains them.
 //
 // A node's replicas share one write-ahead log, one timer, and the connections to each other
 // node. Each has a directory to itself, so it can fail, wait at the start gate and be
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,6 +43,7 @@ type Options struct {
 	Repository ids.Repository
 	Credential *certs.Credential // or nil
 	Archive    Archive
+	Ended      engine.Ended
 	// PollEvery is how often every node polls the question. The default is a second.
 	PollEvery time.Duration
 	Log       *slog.Logger
@@ -54,6 +56,10 @@ type tuning struct {
 	// log for followers that lag.
 	checkpointBytes, checkpointEntries uint64
 	keptCheckpoints                    int
+	// It also waits for as much log as its checkpoint is larger than smallCheckpoint.
+	smallCheckpoint uint64
+	// freesMemory moves the ended rows to the disk at every checkpoint, as if memory were short.
+	freesMemory bool
 	// A replica keeps up to maxUnshipped bytes of log that the bucket lacks.
 	maxUnshipped uint64
 	// rebuildRate is how many bytes of rows a node sends a second.
@@ -71,11 +77,12 @@ type tuning struct {
 
 var defaults = tuning{
 	checkpointBytes: 64 << 20, checkpointEntries: 100_000, keptCheckpoints: 4,
-	maxUnshipped: 1 << 30,
-	rebuildRate:  48 << 20,
-	space:        diskSpace,
-	hangAfter:    10 * time.Second,
-	stuckAfter:   time.Minute,
+	smallCheckpoint: smallCheckpoint,
+	maxUnshipped:    1 << 30,
+	rebuildRate:     48 << 20,
+	space:           diskSpace,
+	hangAfter:       10 * time.Second,
+	stuckAfter:      time.Minute,
 
 	silence:       silenceBounds{shortestSilence, longestSilence},
 	quorumTimeout: quorumTimeout,
@@ -102,23 +109,25 @@ const tick = 100 * time.Millisecond
 
 // An Engine is one node's replicas.
 type Engine struct {
-	opts     Options
-	tuning   tuning
-	self     gossip.Caller
-	lock     *os.File
-	wal      *wal.WAL
-	network  *network
-	opened   time.Time
-	peers    *gossip.Peers
-	cache    *pebble.Cache
-	rebuilds *rate.Limiter
-	intake   intake
-	throttle throttle
-	room     atomic.Int32
-	stopping atomic.Bool
-	stopped  atomic.Bool
-	rejoined atomic.Bool
-	stuck    chan error // takes the failure of a replica that cannot be stopped
+	opts          Options
+	tuning        tuning
+	self          gossip.Caller
+	lock          *os.File
+	wal           *wal.WAL
+	network       *network
+	opened        time.Time
+	peers         *gossip.Peers
+	cache         *pebble.Cache
+	rebuilds      *rate.Limiter
+	intake        intake
+	checkpointing chan struct{} // has a value while a replica takes a large checkpoint
+	throttle      throttle
+	room          atomic.Int32
+	usable        atomic.Uint64 // how much can be written before the disk is exhausted
+	stopping      atomic.Bool
+	stopped       atomic.Bool
+	rejoined      atomic.Bool
+	stuck         chan error // takes the failure of a replica that cannot be stopped
 	// lastFailing is when a replica was last seen to have been stopped for replace_after.
 	lastFailing atomic.Pointer[time.Time]
 	elected     [ids.MaxShards]atomic.Pointer[newLeader]
@@ -144,6 +153,13 @@ func Open(opts Options) (*Engine, error) {
 	if kib := opts.Config.Testing.RebuildKiB; kib > 0 {
 		tuning.rebuildRate = rate.Limit(kib << 10)
 		tuning.checkpointEntries = 300
+		tuning.smallCheckpoint = math.MaxUint64
+	}
+	if opts.Config.Testing.ColdRows {
+		tuning.freesMemory = true
+		tuning.keptCheckpoints *= int(tuning.checkpointEntries / 300)
+		tuning.checkpointEntries = 300
+		tuning.checkpointBytes = 1 << 20
 	}
 	return open(opts, tuning)
 }
@@ -159,11 +175,12 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	opts.Health = cmp.Or(opts.Health, new(health.Registry))
 	opts.PollEvery = cmp.Or(opts.PollEvery, time.Second)
 	e := &Engine{
-		claims: map[ids.Shard]gossipedClaim{},
-		opts:   opts, tuning: tuning, lock: lock, opened: time.Now(), stuck: make(chan error, 1),
+		claims: map[ids.Shard]gossipedClaim{}, checkpointing: make(chan struct{}, 1),
+		opts: opts, tuning: tuning, lock: lock, opened: time.Now(), stuck: make(chan error, 1),
 		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository, HTTP: gossip.NewHTTP(opts.Credential.ClientTLS())},
 		rebuilds: rate.NewLimiter(tuning.rebuildRate, int(tuning.rebuildRate/8)),
 	}
+	e.usable.Store(math.MaxUint64)
 	e.supervisors.Store(&map[ids.Shard]*supervisor{})
 	e.network = newNetwork(wire.Dialer{Header: e.self.Header(), TLS: opts.Credential.ClientTLS()})
 	e.peers, err = gossip.Open(gossip.Options{
@@ -177,7 +194,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	e.background.ctx, e.background.cancel = context.WithCancel(context.Background())
-	e.cache = pebble.NewCache(int64(opts.Config.CacheMiB) << 20 / 2) // the other half buffers writes
+	e.cache = pebble.NewCache(int64(opts.Config.CacheMiB) << 20 / 2)
 	// Shard 0 is placed by the configuration, and its leader places the others.
 	founders := slices.Sorted(slices.Values(opts.Config.Founders))
 	e.peers.Learn(0, cluster.BootstrapConfig(founders[:min(opts.Config.Replicas, len(founders))]))

@@ -201,14 +201,20 @@ func TestAFailedSyncOfADirectoryEndsNoProcess(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
 	n := c.nodes[0]
 	n.dir = filepath.Join(disk.dir, "engine")
-	disk.trigger.Store(new("marker.manifest.000002"))
+	c.coldRows()
+	c.tuning.checkpointEntries = 1
+	disk.trigger.Store(new("marker.manifest."))
 	n.start()
+	c.eventually(func() error {
+		c.write(0, "k", "v")
+		if disk.trigger.Load() != nil {
+			return errors.New("no sync has failed")
+		}
+		return nil
+	})
 	c.write(0, "k", "v")
 	c.restart(n)
 	c.want(0, "k", "v")
-	if disk.trigger.Load() != nil {
-		t.Error("no sync has failed")
-	}
 }
 
 // fillManifest makes the writes to the node's open manifest fail with ENOSPC. A file that is opened
@@ -234,10 +240,12 @@ func (n *testNode) fillManifest() {
 func TestAFullDiskDuringAScanStopsNoReplicaForGood(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1, 1)
-	c.shortLog() // so that the rows are soon flushed
+	c.shortLog() // so that rows are soon moved
+	c.coldRows()
 	n := c.nodes[0]
 	n.start()
 	c.write(0, "k", "v")
+	n.makeCold(0)
 	first := n.engine.Load().running(0)
 	shard, _ := c.begin()
 	scanning := make(chan struct{})
@@ -253,7 +261,9 @@ func TestAFullDiskDuringAScanStopsNoReplicaForGood(t *testing.T) {
 	n.fillManifest()
 	c.eventually(func() error {
 		if len(scanned) == 0 {
-			return fmt.Errorf("the scan has not returned; a commit gave %v", c.try(0, func(*testLead, engine.Guard) error { return nil }))
+			return fmt.Errorf("the scan has not returned; a commit gave %v", c.try(0, func(lead *testLead, guard engine.Guard) error {
+				return lead.Commit(guard, put("k", "v"))()
+			}))
 		}
 		return nil
 	})

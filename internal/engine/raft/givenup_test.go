@@ -23,7 +23,7 @@ func (n *testNode) wantGivenUp(want ...string) {
 		defer fuse.Close()
 		copied := c.TempDir()
 		c.must(os.CopyFS(copied, os.DirFS(dir)))
-		r, err := rows.Open(rows.Options{Dir: copied, Cache: n.engine.Load().cache, Buffer: 1 << 20, Breaker: fuse, Log: n.options().Log})
+		r, err := rows.Open(rows.Options{Dir: copied, Cache: n.engine.Load().cache, Breaker: fuse, Log: n.options().Log})
 		c.must(err)
 		value, _, err := r.Get([]byte("k"))
 		c.must(err)

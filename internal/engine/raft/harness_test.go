@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster/gossip"
+	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -79,6 +80,20 @@ func (c *testCluster) shortLog() {
 	c.tuning.checkpointEntries = 5
 	c.tuning.keptCheckpoints = 1
 	c.bucket.eager.Store(true)
+}
+
+// coldRows makes every checkpoint move the rows to Pebble.
+func (c *testCluster) coldRows() { c.tuning.freesMemory = true }
+
+// allEnded lets the rows that tests write be cold.
+var allEnded = engine.Ended{Tables: "knr", Is: func(_, _ []byte, _ time.Time) bool { return true }}
+
+// makeCold leaves the rows of a running replica only in Pebble.
+func (n *testNode) makeCold(id ids.Shard) {
+	n.c.Helper()
+	for range 2 { // the first checkpoint still has them
+		n.c.must(n.engine.Load().running(id).rows.Checkpoint(rows.Plan{Pace: func() error { return nil }, FreeMemory: true}))
+	}
 }
 
 // steadyLeaders is for tests that take an election for a failure. It keeps a busy machine's pauses
@@ -151,7 +166,7 @@ func (n *testNode) options() Options {
 	return Options{
 		Config: cfg, Dir: n.dir, Repository: "test",
 		Log:     slog.New(slog.NewTextHandler(n.c.Output(), nil)).With("at", n.url),
-		Archive: n.archive(), PollEvery: n.c.pollEvery,
+		Archive: n.archive(), Ended: allEnded, PollEvery: n.c.pollEvery,
 	}
 }
 

@@ -106,7 +106,7 @@ func (k *supervisor) loadRows(ctx context.Context, version string) error {
 	}
 	fuse := breaker.New()
 	defer fuse.Close()
-	opts := rows.Options{Dir: dir, Cache: k.e.cache, Buffer: k.e.bufferSize(), Breaker: fuse, Log: k.log}
+	opts := k.rowsOptions(dir, fuse)
 	return fuse.Finish(func() error {
 		return rows.Build(opts, head.Head().End, func(base, commit func(*engine.Batch) error) (engine.Guard, error) {
 			return head.Load(ctx, whileRoom(base), whileRoom(commit))

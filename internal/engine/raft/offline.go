@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
@@ -85,16 +83,16 @@ type storedReplica struct {
 }
 
 func (r storedReplica) open(d *disk, ahead *wal.WAL, log *slog.Logger) (err error) {
-	const buffer = 16 << 20
+	const segment = 16 << 20
 	d.rows, err = breaker.Get(d.breaker, func() (*rows.Rows, error) {
-		return rows.Open(rows.Options{Dir: r.dir, Buffer: buffer, Breaker: d.breaker, Log: log})
+		return rows.Open(rows.Options{Dir: r.dir, Breaker: d.breaker, Log: log})
 	})
 	if err != nil {
 		return err
 	}
 	d.log, err = raftlog.Open(raftlog.Options{
-		Dir: r.dir, ID: r.id, WAL: ahead, Applied: d.rows.Applied(), Segment: raftlog.Size{Bytes: buffer, Entries: buffer},
-		Breaker: d.breaker, Log: log, Learn: func(cluster.Members) {},
+		Dir: r.dir, ID: r.id, WAL: ahead, Applied: d.rows.Applied(), Segment: raftlog.Size{Bytes: segment, Entries: segment},
+		Breaker: d.breaker, Log: log, Apply: d.replay, Learn: func(cluster.Members) {},
 	})
 	if err == nil && d.rows.Applied() < d.log.NeedsRows() {
 		err = fmt.Errorf("the rows are at entry %d, but the log begins after %d", d.rows.Applied(), d.log.NeedsRows())
@@ -104,11 +102,7 @@ func (r storedReplica) open(d *disk, ahead *wal.WAL, log *slog.Logger) (err erro
 
 func (d *disk) replayAndVisit(shard ids.Shard, visit VisitReplica) error {
 	for _, entry := range d.log.Recent() {
-		var data []byte
-		if entry.GetType() == pb.EntryNormal {
-			data = entry.GetData()
-		}
-		if _, err := d.rows.Apply(engine.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}, data); err != nil {
+		if err := d.replay(entry); err != nil {
 			return err
 		}
 	}

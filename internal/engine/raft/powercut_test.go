@@ -263,8 +263,9 @@ func TestMachine(t *testing.T) {
 	tuning := defaults
 	tuning.checkpointEntries = 100
 	tuning.keptCheckpoints = 1
+	tuning.freesMemory = true // so the counted rows are cold, and the counter is not
 	e, err := open(Options{
-		Config: cfg, Dir: filepath.Join(m.Disk, "engine"), Repository: "test",
+		Config: cfg, Ended: allEnded, Dir: filepath.Join(m.Disk, "engine"), Repository: "test",
 		Log:     slog.New(slog.NewTextHandler(complaints{}, &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", m.URL),
 		Archive: testArchive{new(testBucket), new(atomic.Bool)},
 	}, tuning)

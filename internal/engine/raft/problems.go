@@ -17,6 +17,7 @@ func (e *Engine) watchReplicas(elapsed time.Duration) {
 		k.countStoppedTime(elapsed)
 		k.reportFailure()
 		k.reportStall()
+		k.reportCheckpoints()
 	}
 	e.reportRoom()
 }

@@ -118,8 +118,7 @@ func (r *replica) run(lead engine.Lead) error {
 			}
 		})
 	}
-	flushed := r.rows.Applied()
-	onRows(func() error { return r.keepLog(r.ctx, flushed) })
+	onRows(func() error { return r.keepLog(r.ctx) })
 	onRows(func() error { return r.apply(r.ctx.Done()) })
 	workers.Go(func() { r.follow(r.ctx, lead) })
 	r.drive(func() { wake(r.committed) }) // begins the replay

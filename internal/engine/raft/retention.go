@@ -3,7 +3,6 @@ package raft
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -16,13 +15,6 @@ const (
 	// rows that it was sent.
 	rebuildGrace       = time.Minute
 	rebuildCheckpoints = 128
-
-	// The rows are made durable after a checkpoint's worth of log. They are also made durable after
-	// a random time between half of flushEvery and all of it, which bounds the replay after a
-	// crash. That is skipped if the log has grown by less than both flushEntries and flushBytes.
-	flushEvery   = 20 * time.Second
-	flushEntries = 500
-	flushBytes   = 1 << 20
 )
 
 // retention is what decides how much of the log a replica keeps.
@@ -33,28 +25,9 @@ type retention struct {
 	catchingUp atomic.Bool   // some replica of the shard is catching up
 	due        chan struct{} // wakes keepLog
 
-	// Only keepLog uses the remaining fields. The rows were last made durable at this index and
-	// size of the log.
-	flushedIndex, flushedBytes uint64
-	nextFlush                  time.Time
-	// random extra bytes before the next flush, so that a shard's replicas do not all flush at once
-	extra uint64
-}
+	noRoom atomic.Bool // the last checkpoint was left out for lack of room
 
-func (t *retention) flushDue(now time.Time, applied, written uint64, checkpoint raftlog.Size) bool {
-	grown := raftlog.Size{Bytes: written - t.flushedBytes, Entries: applied - t.flushedIndex}
-	if grown.Entries == 0 {
-		return false
-	}
-	worthIt := grown.Entries >= flushEntries || grown.Bytes >= flushBytes
-	return grown.Bytes >= checkpoint.Bytes+t.extra || grown.Entries >= checkpoint.Entries || worthIt && now.After(t.nextFlush)
-}
-
-func (t *retention) noteFlush(now time.Time, applied, written uint64, checkpoint raftlog.Size) {
-	t.flushedIndex = applied
-	t.flushedBytes = written
-	t.nextFlush = now.Add(flushEvery/2 + rand.N(flushEvery/2))
-	t.extra = rand.N(checkpoint.Bytes / 4)
+	schedule // only keepLog uses it
 }
 
 // rebuilding reports whether a rebuilt replica may still need the log. After a long rebuild,
@@ -71,25 +44,22 @@ func (t *retention) rebuilding(now time.Time, catchingUp bool) bool {
 	return true
 }
 
-// keepLog makes the rows durable from time to time and drops the oldest part of the log, until ctx ends.
+// keepLog takes checkpoints from time to time and drops the oldest part of the log, until ctx ends.
 // It has a goroutine of its own, because it waits for the disk.
-func (r *replica) keepLog(ctx context.Context, flushed uint64) error {
+func (r *replica) keepLog(ctx context.Context) error {
 	t := &r.retention
-	checkpoint := r.k.e.tuning.checkpoint()
-	t.noteFlush(time.Now(), flushed, 0, checkpoint)
+	t.noteFlush(time.Now(), r.rows.Durable(), 0)
 	for {
 		select {
 		case <-t.due:
 		case <-ctx.Done():
 			return nil
 		}
-		applied := r.rows.Applied()
-		written := r.log.Written()
-		if t.flushDue(time.Now(), applied, written, checkpoint) {
-			if err := r.rows.Flush(); err != nil {
-				return err
-			}
-			t.noteFlush(time.Now(), applied, written, checkpoint)
+		if rebuilt := r.rows.Durable(); rebuilt > t.flushedIndex {
+			t.noteFlush(time.Now(), rebuilt, r.log.Written())
+		}
+		if err := r.checkpointIfDue(ctx); err != nil {
+			return err
 		}
 		if err := r.shortenLog(); err != nil {
 			return err

@@ -26,7 +26,7 @@ var (
 
 // A shard is a replica during one term in which it leads.
 type shard struct {
-	engine.Reader
+	engine.QuickReader
 	r     *replica
 	term  uint64
 	began time.Time
@@ -43,7 +43,7 @@ type shard struct {
 }
 
 func newShard(ctx context.Context, r *replica, term uint64) *shard {
-	s := &shard{Reader: r.rows, r: r, term: term, began: time.Now()}
+	s := &shard{QuickReader: r.rows, r: r, term: term, began: time.Now()}
 	s.tenure = cluster.Tenure(r.changes.recent(s.began))
 	s.ctx, s.end = context.WithCancel(ctx)
 	return s
@@ -78,7 +78,7 @@ func (s *shard) Voters() int { return len(s.r.k.members().Voters) }
 // Commit implements engine.Shard. On a full disk it still takes empty batches,
 // so that reads can be confirmed.
 func (s *shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
-	err := rows.Check(batch)
+	err := s.r.rows.Check(batch)
 	if s.r.k.e.room.Load() != ample && len(batch.Bytes()) > 0 {
 		err = ErrFull
 	}

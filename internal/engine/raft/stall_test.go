@@ -84,7 +84,7 @@ func TestALeaderWhoseReadsHangMakesWay(t *testing.T) {
 		c.write(0, fmt.Sprint("k", i), string(value))
 	}
 	c.awaitBalance(3)
-	c.must(faulty.engine.Load().running(0).rows.Flush())
+	faulty.makeCold(0)
 	c.eventually(func() error {
 		leader := c.write(0, "k", "v")
 		if leader == faulty {

@@ -100,6 +100,27 @@ func (l *Log) replay() error {
 		} else if err != nil {
 			return err
 		}
+		if err := l.applyCommitted(); err != nil {
+			return err
+		}
+		if s := l.segments[i]; i < len(l.segments)-1 && s.base.Index <= l.opts.Applied {
+			l.releaseBefore(s)
+		}
+	}
+	return nil
+}
+
+// applyCommitted brings the rows up to the commit index that has been read so far, unless they are
+// from before the log's beginning.
+func (l *Log) applyCommitted() error {
+	if l.opts.Apply == nil || l.opts.Applied < l.recent.after.Index {
+		return nil
+	}
+	for l.opts.Applied < min(l.state.Commit, l.recent.end().Index) {
+		if err := l.opts.Apply(l.recent.from(l.opts.Applied + 1)[0]); err != nil {
+			return err
+		}
+		l.opts.Applied++
 	}
 	return nil
 }

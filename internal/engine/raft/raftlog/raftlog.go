@@ -27,6 +27,9 @@ type Options struct {
 	Segment Size   // a new segment begins when the last has reached either limit
 	Breaker *breaker.Breaker
 	Log     *slog.Logger
+	// Apply, if set, is given the committed entries after Applied while Open reads them, so that a
+	// long log need not fit in memory.
+	Apply func(*pb.Entry) error
 	// Learn is told of each committed member list, before Status shows it.
 	Learn func(cluster.Members)
 }

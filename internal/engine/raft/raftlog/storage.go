@@ -175,9 +175,16 @@ func (l *Log) Release(applied uint64) {
 	}
 	for i := len(l.segments) - 2; i >= 0 && l.segments[i].base.Index > l.recent.after.Index; i-- {
 		if s := l.segments[i]; s.base.Index <= applied && s.End <= l.durable {
-			l.recent = span{s.base, s.members, slices.Clone(l.recent.from(s.base.Index + 1))}
+			l.releaseBefore(s)
 			return
 		}
+	}
+}
+
+// releaseBefore takes the entries before a segment out of memory. The caller holds mu.
+func (l *Log) releaseBefore(s segment) {
+	if s.base.Index > l.recent.after.Index {
+		l.recent = span{s.base, s.members, slices.Clone(l.recent.from(s.base.Index + 1))}
 	}
 }
 
@@ -195,9 +202,7 @@ func (l *Log) Shorten(flushed uint64, keep Size) error {
 	}
 	l.segments = l.segments[drop:]
 	first := l.segments[0]
-	if first.base.Index > l.recent.after.Index {
-		l.recent = span{first.base, first.members, slices.Clone(l.recent.from(first.base.Index + 1))}
-	}
+	l.releaseBefore(first)
 	// Files before the first segment are also left by a rebuild, and by damage.
 	due := first.Start > l.dropped && first.base.Index <= flushed && first.Start < l.durable
 	if due {

@@ -2,11 +2,10 @@ package rows
 
 import (
 	"errors"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
-	"github.com/tidemark/tidemark/internal/engine/raft/writeback"
 )
 
 // A Source gives base the rows of a base, in the order of their keys, and then gives commit the
@@ -14,63 +13,71 @@ import (
 type Source func(base, commit func(*engine.Batch) error) (engine.Guard, error)
 
 // Build makes the rows as of a position in an empty directory. They are durable when it succeeds.
-func Build(opts Options, at engine.Position, source Source) (err error) {
-	r := &Rows{opts: opts}
-	pacer := new(writeback.Pacer)
-	b := builder{Options: opts, pacer: pacer, loader: loader{opts: r.options(pacer), dir: r.path(currentDir)}}
-	b.loader.db, err = pebble.Open(b.loader.dir, b.loader.opts)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, b.close()) }()
-	guard, err := source(b.addSorted, b.commit)
-	if err != nil {
-		return err
-	}
-	var own engine.Batch
-	own.Add(engine.Put, stateKey, appendState(nil, at, guard))
-	if err := b.write(&own); err != nil {
-		return err
-	}
-	return b.buffered.Flush()
+func Build(opts Options, at engine.Position, source Source) error {
+	r := newRows(opts)
+	_, err := r.build(currentDir, func(b *builder) error {
+		checked := func(add func(op engine.Op, key, value []byte) error) func(*engine.Batch) error {
+			return func(writes *engine.Batch) error {
+				if err := r.Check(writes); err != nil {
+					return err
+				}
+				return writes.Each(add)
+			}
+		}
+		guard, err := source(checked(b.addSorted), checked(b.file.add))
+		if err != nil {
+			return err
+		}
+		b.file.Index = at.Index
+		return b.file.add(engine.Put, stateKey, appendState(nil, at, guard))
+	})
+	return err
 }
 
+// A builder writes the files of a new database. It keeps no rows in memory, where the database that
+// is to be replaced still has its own.
 type builder struct {
-	Options
-	pacer    *writeback.Pacer
-	loader   loader
-	buffered *writeback.DB // nil until the base is whole
+	file       *checkpointWriter
+	cold       *loader
+	ended      *endedRows
+	endedBytes uint64
 }
 
-func (b *builder) addSorted(rows *engine.Batch) error {
-	if err := Check(rows); err != nil {
-		return err
+// build makes a database in a new directory, durably, and returns the index that it is at.
+func (r *Rows) build(dir string, fill func(*builder) error) (index uint64, _ error) {
+	if err := errors.Join(r.remove(dir), dirs.Make(r.path(dir))); err != nil {
+		return 0, err
 	}
-	return rows.Each(b.loader.add)
-}
-
-func (b *builder) commit(writes *engine.Batch) error {
-	if err := Check(writes); err != nil {
-		return err
+	file, err := r.createCheckpoint(r.path(dir, checkpointFile), fullSpeed)
+	if err != nil {
+		return 0, err
 	}
-	return b.write(writes)
+	b := &builder{file: file, cold: r.newLoader(r.path(dir, coldDir), nil), ended: r.endedAt(time.Now())}
+	err = fill(b)
+	cold, err := b.cold.finish(file.Index, err)
+	if cold != nil {
+		file.Moved = cold.moved
+		err = errors.Join(err, cold.disk.Close())
+	}
+	if err := file.finish(err); err != nil {
+		return 0, err
+	}
+	return file.Index, dirs.Sync(r.path(dir))
 }
 
-func (b *builder) write(writes *engine.Batch) (err error) {
-	if b.buffered == nil {
-		if err := b.loader.finish(); err != nil {
-			return err
+// addSorted adds a row whose key is after all that it has been given.
+func (b *builder) addSorted(_ engine.Op, key, value []byte) error {
+	if len(key) == 0 {
+		return errors.New("a row has no key")
+	}
+	size := uint64(len(key) + len(value))
+	if b.ended.has(key, value) {
+		b.endedBytes += size
+		if b.endedBytes > fewEndedBytes {
+			return b.cold.add(engine.Put, key, value)
 		}
-		if b.buffered, err = writeback.New(b.loader.db, b.Buffer, b.pacer, b.Breaker); err != nil {
-			return err
-		}
 	}
-	return b.buffered.Write(writes)
-}
-
-func (b *builder) close() error {
-	if b.buffered != nil {
-		return b.buffered.Close()
-	}
-	return errors.Join(b.loader.closeFile(), b.loader.db.Close())
+	b.file.Memory += size
+	b.file.noteState(key, value)
+	return b.file.add(engine.Put, key, value)
 }

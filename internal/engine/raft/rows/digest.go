@@ -39,25 +39,23 @@ func (r *Rows) Digests() []Digest {
 // startDigest checksums the rows as they are now, in the background. A replica that is replaying
 // its log skips some.
 func (r *Rows) startDigest(index uint64, from []byte) {
-	db, err := r.use()
-	if err != nil {
-		return
-	}
 	if !r.digests.busy.TryLock() {
-		db.release()
 		return
 	}
-	view := db.Snapshot() // Pebble wants nil for no bound
+	view, err := r.View()
+	if err != nil {
+		r.digests.busy.Unlock()
+		return
+	}
 	digest := Digest{From: append([]byte(nil), from...)}
 	go func() {
 		defer r.opts.Breaker.Catch()
 		defer r.digests.busy.Unlock()
-		defer db.release()
 		defer view.Close()
 		sum := xxhash.New()
 		size := 0
 		sizes := make([]byte, 0, 2*binary.MaxVarintLen64)
-		err := r.scan(db, view, digest.From, nil, func(key, value []byte) bool {
+		err := view.scan(digest.From, func(key, value []byte) bool {
 			if size >= digestBytes {
 				digest.Next = bytes.Clone(key)
 				return false

@@ -3,12 +3,12 @@ package rows
 import (
 	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
-	"github.com/tidemark/tidemark/internal/engine/raft/writeback"
 )
 
 // fencedFS stops a Pebble instance that could not be closed from touching the files of the instance
@@ -21,7 +21,6 @@ import (
 type fencedFS struct {
 	vfs.FS
 	breaker *breaker.Breaker
-	pacer   *writeback.Pacer
 	reads   *readTimer
 }
 
@@ -40,7 +39,7 @@ func (fs fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		if err != nil {
 			return nil, err
 		}
-		return fs.pacer.File(f), nil
+		return &pacedFile{f, time.Now()}, nil
 	}
 	haltOn(err, fs.breaker)
 	f = haltingFile{f, fs.breaker}

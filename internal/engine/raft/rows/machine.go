@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -128,22 +129,17 @@ func (r *Rows) Apply(at engine.Position, entry []byte) (Result, error) {
 	if at.Index <= r.Applied() {
 		return Result{}, nil
 	}
-	db, err := r.use()
-	if err != nil {
-		return Result{}, err
-	}
-	defer db.release()
 	if len(entry) == 0 {
 		entry = Barrier()
 	}
-	result, err := r.apply(db, at, entry)
+	result, err := r.apply(at, entry)
 	if err != nil {
 		return Result{}, fmt.Errorf("entry %d: %w", at.Index, err)
 	}
 	return result, nil
 }
 
-func (r *Rows) apply(db *database, at engine.Position, entry []byte) (Result, error) {
+func (r *Rows) apply(at engine.Position, entry []byte) (Result, error) {
 	var own engine.Batch
 	commit := new(engine.Batch)
 	var err error
@@ -174,9 +170,7 @@ func (r *Rows) apply(db *database, at engine.Position, entry []byte) (Result, er
 	if err != nil {
 		return result, err
 	}
-	var state [stateWithoutTerm + 8]byte
-	own.Add(engine.Put, stateKey, appendState(state[:0], at, r.guard))
-	if err := db.Write(commit, &own); err != nil {
+	if err := r.write(at, commit, &own); err != nil {
 		return result, err
 	}
 	r.applied.Store(&at)
@@ -186,11 +180,28 @@ func (r *Rows) apply(db *database, at engine.Position, entry []byte) (Result, er
 	return result, nil
 }
 
+// write applies an entry's writes and the new state, all at once.
+func (r *Rows) write(at engine.Position, commit, own *engine.Batch) error {
+	db := r.current.Load()
+	data, err := db.appendWrites(append(r.scratch[:0], own.Bytes()...), commit)
+	if err != nil {
+		return err
+	}
+	var state [stateWithoutTerm + 8]byte
+	all := engine.BatchOf(data)
+	all.Add(engine.Put, stateKey, appendState(state[:0], at, r.guard))
+	r.scratch = all.Bytes()
+	return db.hot.Apply(all)
+}
+
 // Check returns an error if a batch must not enter the log, where it would stop every replica.
-func Check(batch *engine.Batch) error {
-	return batch.Each(func(_ engine.Op, key, _ []byte) error {
-		if len(key) == 0 || key[0] < firstKey[0] {
+func (r *Rows) Check(batch *engine.Batch) error {
+	return batch.Each(func(_ engine.Op, key, value []byte) error {
+		if len(key) == 0 || key[0] < firstKey[0] || key[0] == endKey[0] {
 			return fmt.Errorf("the key %q does not start with a printable character", key)
+		}
+		if string(value) == erased && strings.IndexByte(r.opts.Ended.Tables, key[0]) >= 0 {
+			return fmt.Errorf("the value of %q is the mark of a deletion", key)
 		}
 		return nil
 	})

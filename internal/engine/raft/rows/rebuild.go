@@ -3,14 +3,11 @@ package rows
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
-	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
-	"github.com/tidemark/tidemark/internal/engine/raft/writeback"
 )
 
 // A rebuild fills partialDir, and takes effect when that is renamed to
@@ -45,8 +42,10 @@ func (r *Rows) Export(send func(page []byte) error) error {
 }
 
 // Size returns about how much disk a copy of the rows takes.
-func (r *Rows) Size() (size uint64) {
-	files, _ := os.ReadDir(r.path(currentDir)) // Export will report the same error
+func (r *Rows) Size() uint64 { return r.CheckpointSize() + sizeOfDir(r.path(currentDir, coldDir)) }
+
+func sizeOfDir(dir string) (size uint64) {
+	files, _ := os.ReadDir(dir) // whoever reads the files will report any error that matters
 	for _, file := range files {
 		info, err := file.Info()
 		if err == nil { // an error means that a compaction has just removed the file
@@ -63,42 +62,39 @@ func (r *Rows) Install(next func() (page []byte, err error)) error {
 		return errors.New("another rebuild is under way")
 	}
 	defer r.rebuilding.Unlock()
-	if r.current.Load().closing.Load() {
-		return breaker.ErrClosed
+	if err := r.stopped(); err != nil {
+		return err
 	}
 	applied, err := r.fill(next)
 	if err == nil {
 		err = r.swap(applied)
 	}
-	r.opts.Breaker.Fence()
-	if err := errors.Join(err, r.remove(partialDir)); err != nil {
+	if err := errors.Join(err, r.remove(partialDir)); err != nil || r.Durable() >= applied {
 		return err
 	}
 	return r.Flush()
 }
 
 func (r *Rows) fill(next func() ([]byte, error)) (applied uint64, err error) {
-	l := loader{opts: r.options(new(writeback.Pacer)), dir: r.path(partialDir)}
-	l.db, err = pebble.Open(l.dir, l.opts)
-	if err != nil {
-		return 0, err
-	}
-	defer func() { err = errors.Join(err, l.db.Close()) }()
-	if err := l.load(next); err != nil {
-		return 0, err
-	}
-	state, closer, err := l.db.Get(stateKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	at, _ := parseState(state)
-	return at.Index, closer.Close()
+	return r.build(partialDir, func(b *builder) error {
+		for {
+			page, err := next()
+			if err == io.EOF {
+				return nil
+			} else if err == nil {
+				err = engine.BatchOf(page).Each(b.addSorted)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	})
 }
 
 // swap puts the new rows in place, unless the old have overtaken them.
 func (r *Rows) swap(applied uint64) error {
+	r.saving.Lock()
+	defer r.saving.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if applied <= r.Applied() {
@@ -132,7 +128,10 @@ func (r *Rows) finishInstall() error {
 	return r.rename(wholeDir, currentDir)
 }
 
-func (r *Rows) remove(name string) error { return dirs.RemoveAll(context.Background(), r.path(name)) }
+func (r *Rows) remove(names ...string) error {
+	r.opts.Breaker.Fence()
+	return dirs.RemoveAll(context.Background(), r.path(names...))
+}
 
 func (r *Rows) rename(from, to string) error {
 	r.opts.Breaker.Fence()

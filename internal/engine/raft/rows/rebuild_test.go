@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/engine"
-	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 )
 
 func must(t *testing.T, err error) {
@@ -21,7 +19,7 @@ func must(t *testing.T, err error) {
 }
 
 func openRows(t *testing.T, dir string) *Rows {
-	r, err := Open(Options{Dir: dir, Buffer: 1 << 20, Breaker: breaker.New(), Log: slog.New(slog.DiscardHandler)})
+	r, err := Open(testOptions(dir))
 	must(t, err)
 	t.Cleanup(func() { must(t, r.Close()) })
 	return r
