@@ -77,6 +77,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [The benchmarks of earlier commits](earlier-benchmarks.md), and [the full records of later runs](runs/)
 - [What a reference costs, and how to make that a tenth](ten-times.md)
 - [Rules that cost microseconds](lean-rules.md)
+- [A committee of witnesses, and batches of seals](witness-committee.md)
 - [The disk, on one machine](log-sync.md)
 - [Young rows stay in memory](write-back.md)
 - [Compaction, and what else a node spends its time on](compaction.md)

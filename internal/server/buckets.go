@@ -3,8 +3,11 @@ package server
 import (
 	"context"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
@@ -28,21 +31,48 @@ func (c calls) Witness(ctx context.Context, req *api.WitnessRequest) (*api.Witne
 }
 
 // BucketPeers returns the nodes with which this one compares its buckets.
-func (r *Router) BucketPeers() store.Peers { return bucketPeers{r} }
+func (r *Router) BucketPeers() store.Peers { return &bucketPeers{router: r} }
 
-type bucketPeers struct{ router *Router }
+// zonesLast is how long the nodes' zones are remembered, since a view of the whole cluster is too dear for each seal.
+const zonesLast = time.Second
 
-func (p bucketPeers) Others() []string {
-	isSelf := func(url string) bool { return url == p.router.config.URL }
-	return slices.DeleteFunc(slices.Clone(p.router.engine.Nodes()), isSelf)
+type bucketPeers struct {
+	router *Router
+
+	mu        sync.Mutex
+	zones     map[string]string
+	zonesRead time.Time
 }
 
-func (p bucketPeers) AnswerProbe(ctx context.Context, url, probe string) (store.ProbeAnswer, error) {
+func (p *bucketPeers) Others() []string {
+	ring := slices.Sorted(slices.Values(p.router.engine.Nodes()))
+	own, listed := slices.BinarySearch(ring, p.router.config.URL)
+	if listed {
+		ring = slices.Delete(ring, own, own+1)
+	}
+	return slices.Concat(ring[own:], ring[:own])
+}
+
+func (p *bucketPeers) Zones() (own string, others map[string]string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	replicated, hasZones := p.router.engine.(interface{ View() cluster.View })
+	if hasZones && time.Since(p.zonesRead) > zonesLast {
+		p.zones = map[string]string{}
+		for url, node := range replicated.View().Nodes {
+			p.zones[url] = node.Zone
+		}
+		p.zonesRead = time.Now()
+	}
+	return p.router.config.Zone, p.zones
+}
+
+func (p *bucketPeers) AnswerProbe(ctx context.Context, url, probe string) (store.ProbeAnswer, error) {
 	reply, err := p.router.peer(url).AnswerProbe(ctx, &api.AnswerProbeRequest{Probe: probe})
 	return store.ProbeAnswer{Value: reply.GetValue(), InUse: reply.GetInUse(), Stale: reply.GetStale()}, err
 }
 
-func (p bucketPeers) Witness(ctx context.Context, url string, sought store.Sought) (bool, error) {
+func (p *bucketPeers) Witness(ctx context.Context, url string, sought store.Sought) (bool, error) {
 	reply, err := p.router.peer(url).Witness(ctx, &api.WitnessRequest{Keys: sought.Keys, Shard: uint32(sought.Shard), Record: sought.Record})
 	if api.ReasonOf(err) == api.Overloaded {
 		return false, store.ErrBusy

@@ -58,8 +58,10 @@ type ProbeAnswer struct {
 
 // Peers are the other nodes of the cluster.
 type Peers interface {
-	// Others returns their URLs, in a slice that the caller may change.
+	// Others returns their URLs, in a slice that the caller may change. All nodes form a ring, and the slice begins with this node's successor.
 	Others() []string
+	// Zones returns this node's zone, and the zones of the others by their URLs.
+	Zones() (own string, others map[string]string)
 	// AnswerProbe calls Layers.AnswerProbe on one of them.
 	AnswerProbe(ctx context.Context, url, name string) (ProbeAnswer, error)
 	// Witness calls Layers.Witness on one of them. It returns ErrBusy if that one is overloaded.
@@ -84,7 +86,7 @@ type Comparison struct {
 	// Only step uses these fields.
 	confirmed bool // a majority of all nodes has these buckets
 	rechecked time.Time
-	nextPeer  int // the one to ask at the next recheck
+	nextPeer  int // how many successors have had no say in this recheck
 	// objections are the votes by which this node has failed, by the peer's URL. They stand while
 	// their peers are silent, or this node would begin to write whenever it is cut off.
 	objections map[string]vote
@@ -186,15 +188,19 @@ func (c *Comparison) remember(verdict error) error {
 	return c.Remember(passed)
 }
 
-// recheck compares the buckets with one peer's now and then, and reports whether they differ.
+// recheck compares the buckets with those of the next node in the ring that is at work, and reports whether they differ.
+// So all nodes' buckets are compared once a period, and what that costs a node does not grow with the cluster.
 func (c *Comparison) recheck(ctx context.Context) (differs bool) {
 	urls := c.peers.Others()
 	if time.Since(c.rechecked) < recheckEvery || len(urls) == 0 {
 		return false
 	}
-	c.rechecked = time.Now()
-	c.nextPeer++
 	result, err := c.exchange(ctx, urls[c.nextPeer%len(urls)])
+	c.nextPeer++
+	if err != nil || result.inUse || c.nextPeer >= len(urls) {
+		c.rechecked = time.Now()
+		c.nextPeer = 0
+	}
 	return err == nil && result.cast && !result.same
 }
 

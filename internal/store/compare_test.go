@@ -25,6 +25,8 @@ import (
 type comparingCluster struct {
 	t              *testing.T
 	names          []string
+	zones          map[string]string // by name
+	questions      atomic.Int64      // to witnesses
 	repository     ids.Repository
 	original, twin *memoryBucket
 	running        sync.Map      // name → *comparingNode
@@ -53,7 +55,12 @@ type comparingNode struct {
 }
 
 func (n *comparingNode) Others() []string {
-	return slices.DeleteFunc(slices.Clone(n.cluster.names), func(name string) bool { return name == n.name })
+	own := slices.Index(n.cluster.names, n.name)
+	return slices.Concat(n.cluster.names[own+1:], n.cluster.names[:own])
+}
+
+func (n *comparingNode) Zones() (string, map[string]string) {
+	return n.cluster.zones[n.name], n.cluster.zones
 }
 
 func (n *comparingNode) AnswerProbe(ctx context.Context, name, probe string) (ProbeAnswer, error) {
@@ -65,6 +72,7 @@ func (n *comparingNode) AnswerProbe(ctx context.Context, name, probe string) (Pr
 }
 
 func (n *comparingNode) Witness(ctx context.Context, name string, sought Sought) (bool, error) {
+	n.cluster.questions.Add(1)
 	peer, running := n.cluster.running.Load(name)
 	if !running {
 		return false, errDown

@@ -68,7 +68,7 @@ func TestADenialIsBelievedOnlyOnceItIsConfirmed(t *testing.T) {
 				bucket := c.bucket
 				bucket.meagre = objects
 				bucket.written = time.Now().Add(-c.age)
-				layers.buckets[0] = &bucket
+				layers.guards[0].Bucket = &bucket
 				verdicts, err := ask(layers, t.Context(), []schema.Layer{layer})
 				got := "unknown"
 				if intact, answered := verdicts[layer.ID]; intact {

@@ -54,6 +54,7 @@ type guard struct {
 	recognised atomic.Bool
 	ballast    ballast
 	deletes    hedge.Hedger
+	heads      hedge.Hedger
 
 	raced atomic.Pointer[time.Time] // when the bucket last passed a probe with races
 }
@@ -89,8 +90,10 @@ func (f *fault) after(d time.Duration) error {
 
 // guard gives Layers its buckets, each behind a guard.
 func (l *Layers) guard(buckets []s3.Bucket) {
+	l.seals.Run = l.verifyBatch
 	for i, bucket := range buckets {
 		g := &guard{Bucket: bucket, layers: l, index: i}
+		g.heads.Rationed = true
 		g.ballast.bucket = bucket
 		g.unchecked.set(errUnchecked)
 		l.buckets = append(l.buckets, g)
@@ -288,9 +291,16 @@ func (g *guard) head(ctx context.Context, key string) (s3.Head, error) {
 	if err := g.mayRead(key); err != nil {
 		return s3.Head{}, err
 	}
-	head, err := g.Bucket.Head(ctx, key)
-	g.noteUnclear(key, err)
-	return head, err
+	type reply struct {
+		head s3.Head
+		err  error
+	}
+	first := hedge.Do(ctx, &g.heads, func(ctx context.Context) (r reply) {
+		r.head, r.err = g.Bucket.Head(ctx, key)
+		return r
+	})
+	g.noteUnclear(key, first.err)
+	return first.head, first.err
 }
 
 func (g *guard) Open(ctx context.Context, key string) (io.ReadCloser, error) {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/gather"
 	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -35,6 +36,7 @@ type Layers struct {
 	buckets    []s3.Bucket // each is the guard with the same index
 	guards     []*guard
 	witnesses  *witnesses
+	seals      gather.Batcher[*seal]
 
 	// beforeRecords has, for each shard, the signingDates from before this node last wrote its record.
 	beforeRecords sync.Map
@@ -52,6 +54,8 @@ func (l *Layers) Credentials() credentials.Records { return credentials.In(l.buc
 func (l *Layers) Key(id ids.Layer) string { return l.repository.Key(id) }
 
 func (l *Layers) bucket(id ids.Layer) s3.Bucket { return l.buckets[id.Bucket(len(l.buckets))] }
+
+func (l *Layers) guardOf(id ids.Layer) *guard { return l.guards[id.Bucket(len(l.guards))] }
 
 // PresignPut allows the upload of exactly the declared bytes, once. It takes
 // the checksum of each of the layer's objects, and returns a request for each.

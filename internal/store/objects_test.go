@@ -70,7 +70,10 @@ func (*meagre) ClockOffset() time.Duration { return 0 }
 
 func meagreLayers() (*Layers, *meagre) {
 	m := &meagre{objects: map[string][]byte{}, page: 3, perRead: 100}
-	return &Layers{repository: "r", buckets: []s3.Bucket{m}}, m
+	l := &Layers{repository: "r"}
+	l.guard([]s3.Bucket{m})
+	l.guards[0].unchecked.set(nil)
+	return l, m
 }
 
 // add stores a layer, in parts of 1 KiB if it is larger than that.

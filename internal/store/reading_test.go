@@ -29,7 +29,7 @@ func (r rotting) OpenFrom(ctx context.Context, key string, offset int64) (io.Rea
 
 func rottingLayers() (*Layers, *meagre) {
 	layers, bucket := meagreLayers()
-	layers.buckets[0] = rotting{bucket}
+	layers.guards[0].Bucket = rotting{bucket}
 	return layers, bucket
 }
 
@@ -58,7 +58,7 @@ func TestAnUnreadableLayerHidesNoDamageInAnother(t *testing.T) {
 	layers, bucket := rottingLayers()
 	chain := []schema.Layer{bucket.add(1, 50), bucket.add(2, 150)}
 	bucket.perRead = 50
-	layers.buckets[0] = hanging{rotting{bucket}, layers.repository.PartKey(chain[0].ID, 0), 0}
+	layers.guards[0].Bucket = hanging{rotting{bucket}, layers.repository.PartKey(chain[0].ID, 0), 0}
 	if verdicts, err := layers.ReadAll(t.Context(), chain); !verdicts[chain[0].ID] || err == nil {
 		t.Fatalf("the first call got %v, %v", verdicts, err)
 	}
@@ -92,7 +92,7 @@ func TestOneCallLeavesStreamsForOthers(t *testing.T) {
 		for serial := range uint64(64) {
 			chain = append(chain, bucket.add(serial+2, 8<<10))
 		}
-		layers.buckets[0] = hanging{rotting{bucket}, layers.repository.PartKey(sealed.ID, 0), time.Minute}
+		layers.guards[0].Bucket = hanging{rotting{bucket}, layers.repository.PartKey(sealed.ID, 0), time.Minute}
 		var reader sync.WaitGroup
 		defer reader.Wait()
 		reader.Go(func() { _, _ = layers.ReadAll(t.Context(), chain) })
@@ -131,13 +131,13 @@ func TestAStuckReadingHidesNoLaterDamage(t *testing.T) {
 		if _, err := layers.ReadAll(t.Context(), chain); !errors.Is(err, ErrUnfinished) {
 			t.Fatalf("the first call got %v", err)
 		}
-		layers.buckets[0] = hanging{rotting: rotting{bucket}}
+		layers.guards[0].Bucket = hanging{rotting: rotting{bucket}}
 		for range 24 * 60 {
 			time.Sleep(time.Minute)
 			_, _ = layers.ReadAll(t.Context(), chain)
 		}
 		bucket.objects[layers.repository.PartKey(chain[0].ID, 0)][0]++
-		layers.buckets[0] = rotting{bucket}
+		layers.guards[0].Bucket = rotting{bucket}
 		if verifyToTheEnd(t, layers, chain...)[chain[0].ID] {
 			t.Error("the damage is not found")
 		}

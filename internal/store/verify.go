@@ -32,11 +32,7 @@ const (
 // A layer whose object the bucket lists as just uploaded is never called missing, however long
 // the store denies it, because the refusal of a seal is final. Nor is any layer in a context from AfterUpload.
 func (l *Layers) Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
-	heads, answers := l.heads(ctx, layers, func(ctx context.Context, id ids.Layer, n int) (s3.Head, error) {
-		head, err := l.head(ctx, id, n)
-		return head, doubtIfUploaded(ctx, err)
-	})
-	l.confirmLayers(ctx, layers, answers)
+	heads, answers := l.witnessedHeads(ctx, layers)
 	streams := newCallStreams()
 	return l.readAndJudge(layers, answers, func(i int) error {
 		if hasChecksums(heads[i]) {
@@ -44,6 +40,20 @@ func (l *Layers) Verify(ctx context.Context, layers []schema.Layer) (catalog.Ver
 		}
 		return doubtIfUploaded(ctx, doubtIfNew(l.read(ctx, layers[i], heads[i], streams)))
 	})
+}
+
+// witnessedHeads is heads for a seal. Only the layers that a batch does not simply find are asked about by themselves.
+func (l *Layers) witnessedHeads(ctx context.Context, layers []schema.Layer) (heads [][]s3.Head, answers []error) {
+	heads, objection := l.awaitBatch(ctx, layers)
+	if heads != nil {
+		return heads, slices.Repeat([]error{objection}, len(layers))
+	}
+	heads, answers = l.heads(ctx, layers, func(ctx context.Context, id ids.Layer, n int) (s3.Head, error) {
+		head, err := l.head(ctx, id, n)
+		return head, doubtIfUploaded(ctx, err)
+	})
+	l.confirmLayers(ctx, layers, answers)
+	return heads, answers
 }
 
 // ReadAll is like Verify, but reads every byte even if the store keeps checksums. It calls

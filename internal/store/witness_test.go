@@ -132,8 +132,9 @@ func TestWitnesses(t *testing.T) {
 				}
 			}
 		},
-		"NoMinorityOfALargeClusterVouchesForItself": func(t *testing.T, c *comparingCluster) {
+		"NoZoneOfALargeClusterVouchesForItself": func(t *testing.T, c *comparingCluster) {
 			c.names = strings.Split("abcdefghi", "")
+			c.setZones("xxxxyyyyy")
 			nodes, addresses := c.startRedirectable()
 			if !nodes[0].confirmsRecord(1) {
 				t.Fatal("the node confirms nothing in the right bucket")

@@ -57,6 +57,8 @@ func Check(model, changed string) Result {
 		return explore(newStale(), staleNext, staleClean)
 	case "number":
 		return explore(number{}, numberNext, func(number) bool { return true })
+	case "committee":
+		return explore(committee{}, committeeNext, func(committee) bool { return true })
 	case "group":
 		return explore(group{}, groupNext, func(group) bool { return true })
 	case "block":

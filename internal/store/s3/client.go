@@ -30,9 +30,8 @@ const (
 	// PageSize is the most keys that S3 lists or deletes in one request.
 	PageSize       = 1000
 	checksumHeader = "X-Amz-Checksum-Sha256"
+	lengthHeader   = "Content-Length"
 )
-
-var errUnmentioned = errors.New("the store's reply does not mention the key")
 
 type Client struct {
 	core        *minio.Core
@@ -44,7 +43,9 @@ type Client struct {
 	prefix      string // of every key; it is empty, or ends with a slash
 	region      string
 	where       string // for errors
-	isAmazon    bool
+	// uploadHeaders has blanks for the size and the checksum.
+	uploadHeaders map[string]string
+	glances       glanceConns
 
 	etagForm  atomic.Int32 // the form of If-Match that the store has accepted
 	suspended atomic.Bool  // CheckVersioning has accepted suspended versioning
@@ -72,14 +73,14 @@ func New(c config.Store) (Bucket, error) {
 		DisableCompression:  true,
 	}}
 	s := &Client{transport: transport, bucket: c.Bucket, prefix: c.KeyPrefix(), region: region, where: c.URL + "/" + c.Bucket}
-	s.isAmazon = s3utils.IsAmazonEndpoint(*u)
+	s.uploadHeaders = uploadHeaders(s3utils.IsAmazonEndpoint(*u))
 	s.credentials = newCredentialCache(c, region, s.ClockOffset)
 	options := minio.Options{
 		Creds:        credentials.New(s.credentials),
 		Secure:       u.Scheme == "https",
 		Region:       region,
 		MaxRetries:   1, // this counts the first attempt
-		Transport:    backdatingTransport{s},
+		Transport:    transport,
 		BucketLookup: lookups[c.Addressing],
 	}
 	s.core, err = minio.NewCore(u.Host, &options)
@@ -87,6 +88,7 @@ func New(c config.Store) (Bucket, error) {
 		return nil, fmt.Errorf("store %s: %w", c.URL, err)
 	}
 	s.place = sync.OnceValues(func() (bucketURL, error) { return locate(u.Host, options, c.Bucket) })
+	s.glances.origin = sync.OnceValue(s.directOrigin)
 	return s, nil
 }
 
@@ -282,66 +284,27 @@ func (s *Client) verifyBytes(ctx context.Context, key string, size int64, sum [3
 	return s.failed("verify", key, err)
 }
 
-func (s *Client) Delete(ctx context.Context, keys []string) []error {
-	objects := make(chan minio.ObjectInfo, len(keys))
-	for _, key := range keys {
-		objects <- minio.ObjectInfo{Key: s.prefix + key}
-	}
-	close(objects)
-
-	said := make(map[string]error, len(keys))
-	for result := range s.core.RemoveObjectsWithResult(ctx, s.bucket, objects, minio.RemoveObjectsOptions{}) {
-		// A status means that the error is the whole request's, not this key's.
-		if e := minio.ToErrorResponse(result.Err); e.Code == minio.NoSuchKey && e.StatusCode == 0 {
-			result.Err = nil
-		}
-		if result.Err == nil {
-			result.Err = s.deleted(result)
-		}
-		if said[result.ObjectName] == nil {
-			said[result.ObjectName] = result.Err
-		}
-	}
-	errs := make([]error, len(keys))
-	for i, key := range keys {
-		err, mentioned := said[s.prefix+key]
-		if !mentioned {
-			err = errors.Join(errUnmentioned, said[""]) // the client reports an unreadable reply under the empty key
-		}
-		errs[i] = s.failed("delete", key, err)
-	}
-	return errs
-}
-
-func (s *Client) List(ctx context.Context, prefix, after string) (objects []Object, more bool, err error) {
-	noOwners := false
-	if after != "" {
-		after = s.prefix + after
-	}
-	options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, StartAfter: after, Recursive: true, MaxKeys: PageSize, FetchOwner: &noOwners}
-	for info := range s.core.ListObjectsIter(ctx, s.bucket, options) {
-		if info.Err != nil {
-			return nil, false, s.failed("list", prefix, info.Err)
-		}
-		objects = append(objects, Object{Key: strings.TrimPrefix(info.Key, s.prefix), Size: info.Size, Written: info.LastModified.UnixMilli()})
-		if len(objects) == PageSize {
-			return objects, true, nil
-		}
-	}
-	// The iterator ends silently when it is cancelled, and that is not the end of the keys.
-	if err := ctx.Err(); err != nil {
-		return nil, false, s.failed("list", prefix, err)
-	}
-	return objects, false, nil
-}
-
 func (s *Client) PresignPut(key string, size int64, sum [32]byte, valid time.Duration) (Transfer, error) {
-	headers := boundTo(size, sum)
-	headers["If-None-Match"] = "*"
-	if !s.isAmazon {
+	signer, err := s.signer()
+	if err != nil {
+		return Transfer{}, s.failed("presign", key, err)
+	}
+	length := strconv.FormatInt(size, 10)
+	checksum := base64.StdEncoding.EncodeToString(sum[:])
+	headers := maps.Clone(s.uploadHeaders)
+	headers[lengthHeader] = length
+	headers[checksumHeader] = checksum
+	t := signer.recent(&signer.puts, http.MethodPut, s.uploadHeaders, valid, s.signingTime())
+	return Transfer{URL: t.url(s.prefix+key, length, checksum), Headers: headers}, nil
+}
+
+// uploadHeaders returns the headers that make a store refuse any other bytes than those declared, and any overwrite.
+func uploadHeaders(isAmazon bool) map[string]string {
+	headers := map[string]string{lengthHeader: blank, checksumHeader: blank, "If-None-Match": "*"}
+	if !isAmazon {
 		maps.Copy(headers, onlyAnUpload)
 	}
-	return s.presign(http.MethodPut, key, nil, headers, valid)
+	return headers
 }
 
 // onlyAnUpload are headers that are signed into a host's PUT, so that the host cannot give them
@@ -356,7 +319,7 @@ var onlyAnUpload = map[string]string{
 
 // boundTo returns the headers that make a store refuse any other bytes.
 func boundTo(size int64, sum [32]byte) map[string]string {
-	return map[string]string{"Content-Length": strconv.FormatInt(size, 10), checksumHeader: base64.StdEncoding.EncodeToString(sum[:])}
+	return map[string]string{lengthHeader: strconv.FormatInt(size, 10), checksumHeader: base64.StdEncoding.EncodeToString(sum[:])}
 }
 
 func (s *Client) PresignGet(key string, valid time.Duration) (Transfer, error) {

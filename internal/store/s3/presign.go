@@ -27,7 +27,8 @@ type presigner struct {
 	credentials *aws.Credentials
 	region      string
 	today       atomic.Pointer[signingDay]
-	gets        atomic.Pointer[template]
+	// These have the latest template of each frequent request.
+	gets, heads, puts atomic.Pointer[template]
 }
 
 // A bucketURL says where a bucket is. Its path ends with a slash.
@@ -78,25 +79,33 @@ func (p *presigner) url(now time.Time, method, key string, query url.Values, hea
 	if method != http.MethodGet || len(query) > 0 || len(headers) > 0 {
 		return p.template(method, query, headers, valid, now).url(key)
 	}
-	// A pin signs up to 60 plain GETs, which within a second differ only in their keys.
-	t := p.gets.Load()
-	if t == nil || t.second != now.Unix() || t.valid != valid {
-		t = p.template(method, nil, nil, valid, now)
-		p.gets.Store(t)
-	}
-	return t.url(key)
+	return p.recent(&p.gets, method, nil, valid, now).url(key)
 }
 
-// A template has everything of a signed request except its key.
+// recent returns the template that is kept for one sort of request, which changes once a second.
+func (p *presigner) recent(kept *atomic.Pointer[template], method string, headers map[string]string, valid time.Duration, now time.Time) *template {
+	t := kept.Load()
+	if t == nil || t.second != now.Unix() || t.valid != valid {
+		t = p.template(method, nil, headers, valid, now)
+		kept.Store(t)
+	}
+	return t
+}
+
+// blank, as the value of a template's header, leaves that value to each request.
+const blank = "\x00"
+
+// A template has everything of a signed request except its key and its blanks.
 type template struct {
 	second int64
 	valid  time.Duration
 	day    *signingDay
 
 	// The text on each side of the key, in the URL and in S3's canonical request.
-	urlBefore, urlAfter         string
-	requestBefore, requestAfter string
-	signedBefore                string // what the MAC covers before the request's hash
+	urlBefore, urlAfter string
+	requestBefore       string
+	requestAfter        []string // split at the blanks
+	signedBefore        string   // what the MAC covers before the request's hash
 }
 
 func (p *presigner) template(method string, query url.Values, headers map[string]string, valid time.Duration, now time.Time) *template {
@@ -126,7 +135,7 @@ func (p *presigner) template(method string, query url.Values, headers map[string
 		urlBefore:     p.origin + p.path,
 		urlAfter:      "?" + parameters + "&X-Amz-Signature=",
 		requestBefore: method + "\n" + p.path,
-		requestAfter:  "\n" + parameters + "\n" + lines.String() + "\n" + strings.Join(names, ";") + "\nUNSIGNED-PAYLOAD",
+		requestAfter:  strings.Split("\n"+parameters+"\n"+lines.String()+"\n"+strings.Join(names, ";")+"\nUNSIGNED-PAYLOAD", blank),
 		signedBefore:  "AWS4-HMAC-SHA256\n" + stamp + "\n" + day.scope + "\n",
 	}
 }
@@ -137,18 +146,26 @@ const scratchSize = 4 << 10
 // scratches are buffers for signing, which would otherwise make most of a pin's garbage.
 var scratches = sync.Pool{New: func() any { return new([scratchSize]byte) }}
 
-func (t *template) url(key string) string {
+// url takes a value for each blank, in the order of the headers' names.
+func (t *template) url(key string, values ...string) string {
 	scratch := scratches.Get().(*[scratchSize]byte)
 	defer scratches.Put(scratch)
+	key = escape(key)
+	signature := t.sign(scratch, key, values)
+	return string(hex.AppendEncode(appendAll(scratch[:0], t.urlBefore, key, t.urlAfter), signature[:]))
+}
+
+func (t *template) sign(scratch *[scratchSize]byte, escapedKey string, values []string) [sha256.Size]byte {
 	mac := t.day.macs.Get().(hash.Hash)
 	defer t.day.macs.Put(mac)
-
-	key = escape(key)
-	request := sha256.Sum256(appendAll(scratch[:0], t.requestBefore, key, t.requestAfter))
+	canonical := appendAll(scratch[:0], t.requestBefore, escapedKey, t.requestAfter[0])
+	for i, value := range values {
+		canonical = appendAll(canonical, value, t.requestAfter[i+1])
+	}
+	request := sha256.Sum256(canonical)
 	mac.Reset()
 	mac.Write(hex.AppendEncode(append(scratch[:0], t.signedBefore...), request[:]))
-	signature := [sha256.Size]byte(mac.Sum(scratch[:0]))
-	return string(hex.AppendEncode(appendAll(scratch[:0], t.urlBefore, key, t.urlAfter), signature[:]))
+	return [sha256.Size]byte(mac.Sum(scratch[:0]))
 }
 
 func appendAll(to []byte, texts ...string) []byte {

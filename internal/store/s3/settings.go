@@ -160,11 +160,11 @@ func versioned(version string) error {
 
 // deleted returns nil if an entry in the reply to a deletion means that the bytes will really be
 // freed.
-func (s *Client) deleted(result minio.RemoveObjectResult) error {
-	if result.DeleteMarker && !s.suspended.Load() {
+func (s *Client) deleted(entry deletion) error {
+	if entry.isMarker && !s.suspended.Load() {
 		return ErrVersioned
 	}
-	return versioned(result.DeleteMarkerVersionID)
+	return versioned(entry.markerVersion)
 }
 
 // Rules returns the lifecycle rules that are in force.

@@ -1,0 +1,64 @@
+// Package gather puts the questions of many calls into batches, so that they share their messages.
+package gather
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// Spacing is the time from one batch to the next, while questions come faster than they are answered.
+	// It is small beside the wait for the bucket's log, which callers have at such rates anyway (P2).
+	Spacing = 10 * time.Millisecond
+	// MaxBatch is the most items in one batch. Further ones get batches of their own, at the same time.
+	MaxBatch = 256
+)
+
+// A Batcher passes items to a function in batches. An item that comes alone does not wait, and no batch waits
+// for an earlier one to end. A batch begins after all its items were added, so it gives them no stale answer.
+type Batcher[T any] struct {
+	// Run gets each batch, in a goroutine of its own.
+	Run func([]T)
+
+	mu      sync.Mutex
+	waiting []T
+	running int
+	crowded bool      // the last batch had several items
+	began   time.Time // of the last batch
+}
+
+// Add puts an item into the next batch. It does not block. The caller bounds the items that are under way.
+func (b *Batcher[T]) Add(item T) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.waiting = append(b.waiting, item)
+	switch {
+	case len(b.waiting) > 1:
+	case b.running > 0, b.crowded:
+		time.AfterFunc(Spacing-time.Since(b.began), b.begin)
+	default:
+		go b.begin()
+	}
+}
+
+func (b *Batcher[T]) begin() {
+	b.mu.Lock()
+	batches := slices.Collect(slices.Chunk(b.waiting, MaxBatch))
+	b.crowded = len(b.waiting) > 1
+	b.waiting = nil
+	b.began = time.Now()
+	b.running += len(batches)
+	b.mu.Unlock()
+	for _, batch := range batches[1:] {
+		go b.run(batch)
+	}
+	b.run(batches[0])
+}
+
+func (b *Batcher[T]) run(batch []T) {
+	b.Run(batch)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.running--
+}

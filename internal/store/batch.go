@@ -1,0 +1,191 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidemark/tidemark/internal/base/gather"
+	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/store/hedge"
+	"github.com/tidemark/tidemark/internal/store/s3"
+)
+
+// Nearly every seal finds its layers just as they were declared. A node looks for those of all its present seals
+// together, and asks each witness one question about them. A batch proves only that layers are there. Whatever
+// else it meets is left to that one seal, so nobody's missing layer is another's failure.
+
+const (
+	// maxBatchedObjects is the most objects that a seal in a batch may have.
+	maxBatchedObjects = maxSought / gather.MaxBatch
+	// batchPatience is how many of the hedger's delays a batch waits for an object, before it goes on without.
+	batchPatience = 4
+)
+
+// A seal is one call's part of a batch.
+type seal struct {
+	layers []schema.Layer
+	// done gets nil unless the node has found all the layers as they were declared. The objection is the witnesses'.
+	done func(heads [][]s3.Head, objection error)
+}
+
+func (l *Layers) addToBatch(s *seal) {
+	objects := 0
+	for _, layer := range s.layers {
+		objects += layer.Spec.Objects()
+	}
+	if objects == 0 || objects > maxBatchedObjects {
+		s.done(nil, nil)
+		return
+	}
+	l.seals.Add(s)
+}
+
+// awaitBatch returns what the next batch passes to a seal, or nil if ctx ends first.
+func (l *Layers) awaitBatch(ctx context.Context, layers []schema.Layer) (_ [][]s3.Head, objection error) {
+	type outcome struct {
+		heads     [][]s3.Head
+		objection error
+	}
+	ended := make(chan outcome, 1)
+	l.addToBatch(&seal{layers, func(heads [][]s3.Head, objection error) { ended <- outcome{heads, objection} }})
+	select {
+	case o := <-ended:
+		return o.heads, o.objection
+	case <-ctx.Done():
+		return nil, nil
+	}
+}
+
+func (l *Layers) verifyBatch(seals []*seal) {
+	heads := make([][][]s3.Head, len(seals))
+	objection := l.findBatch(seals, heads)
+	for i, s := range seals {
+		s.done(heads[i], objection)
+	}
+}
+
+// findBatch sets the heads of each seal whose layers it finds, and returns the witnesses' objection to those.
+func (l *Layers) findBatch(seals []*seal, heads [][][]s3.Head) (objection error) {
+	defer panics.Recover("looking for new layers", &objection)
+	var keys []string
+	var guards []*guard
+	for _, s := range seals {
+		for _, layer := range s.layers {
+			keys = l.appendKeys(keys, layer)
+			for len(guards) < len(keys) {
+				guards = append(guards, l.guardOf(layer.ID))
+			}
+		}
+	}
+	asking, stopAsking := context.WithCancel(context.Background())
+	defer stopAsking()
+	early := make(chan error, 1)
+	go func() {
+		var err error
+		defer func() { early <- err }()
+		defer panics.Recover("asking witnesses", &err)
+		err = l.witnesses.confirmEarly(asking, Sought{Keys: keys})
+	}()
+
+	found := l.glance(keys, guards)
+	foundKeys := make([]string, 0, len(keys))
+	next := 0
+	for i, s := range seals {
+		var objects int
+		heads[i], objects = asDeclared(s.layers, found[next:])
+		if heads[i] != nil {
+			foundKeys = append(foundKeys, keys[next:next+objects]...)
+		}
+		next += objects
+	}
+	var denial earlyDenial
+	if len(foundKeys) == len(keys) {
+		err := <-early
+		denial, _ = errors.AsType[earlyDenial](err)
+		if denial == "" {
+			return err
+		}
+	}
+	stopAsking()
+	if len(foundKeys) == 0 {
+		return nil
+	}
+	return l.witnesses.confirmAfter(context.Background(), Sought{Keys: foundKeys}, denial)
+}
+
+// asDeclared takes the heads of some layers' objects from the start of found. It returns nil unless all agree with the rows.
+func asDeclared(layers []schema.Layer, found []*s3.Head) (heads [][]s3.Head, objects int) {
+	heads = make([][]s3.Head, len(layers))
+	agree := true
+	for i, layer := range layers {
+		heads[i] = make([]s3.Head, layer.Spec.Objects())
+		for n := range heads[i] {
+			head := found[objects]
+			objects++
+			if head == nil || head.Size != layer.Spec.ObjectSize(n) {
+				agree = false
+				continue
+			}
+			heads[i][n] = *head
+		}
+		if sum, stored := storedChecksum(layer.Spec, heads[i]); stored && sum != layer.Spec.SHA256 {
+			agree = false
+		}
+	}
+	if !agree {
+		return nil, objects
+	}
+	return heads, objects
+}
+
+// glance returns the head of each upload that is found promptly, and nil for the others.
+func (l *Layers) glance(keys []string, guards []*guard) []*s3.Head {
+	found := make([]*s3.Head, len(keys))
+	runs := l.planRuns(keys, guards)
+	inParallel(len(runs), func(r int) {
+		run := runs[r]
+		ctx, cancel := context.WithTimeout(context.Background(), batchPatience*run.guard.heads.Delay())
+		defer cancel()
+		for k, head := range run.glance(ctx) {
+			found[run.places[k]] = head
+			if head != nil {
+				run.guard.ballast.arrived(head.Size)
+			}
+		}
+	})
+	return found
+}
+
+// A run is the keys that are asked for on one connection to a bucket.
+type run struct {
+	guard  *guard
+	keys   []string
+	places []int // of those keys among all
+}
+
+// planRuns takes the guard of each key's bucket.
+func (l *Layers) planRuns(keys []string, guards []*guard) (runs []run) {
+	for _, g := range l.guards {
+		all := run{guard: g}
+		for i, key := range keys {
+			if guards[i] == g {
+				all.keys = append(all.keys, key)
+				all.places = append(all.places, i)
+			}
+		}
+		length := s3.RunLength(g.Bucket)
+		for from := 0; from < len(all.keys); from += length {
+			to := min(from+length, len(all.keys))
+			runs = append(runs, run{g, all.keys[from:to], all.places[from:to]})
+		}
+	}
+	return runs
+}
+
+func (r run) glance(ctx context.Context) []*s3.Head {
+	if r.guard.layers.mayUseLayers() != nil {
+		return make([]*s3.Head, len(r.keys))
+	}
+	return hedge.Do(ctx, &r.guard.heads, func(ctx context.Context) []*s3.Head { return s3.Glance(ctx, r.guard.Bucket, r.keys) })
+}

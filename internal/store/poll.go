@@ -1,0 +1,207 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/panics"
+)
+
+const (
+	// witnessLate is the longest that a witness has before others are asked as well.
+	witnessLate = 250 * time.Millisecond
+	// witnessTimeout is how long the peers have once all are asked, before a node goes on without their votes.
+	// Each gets that time, however it has fared before, because it may just have come back.
+	witnessTimeout = 3 * time.Second
+	// lateAnswers is how long a node still listens to a witness that it has stopped waiting for.
+	lateAnswers = 10 * time.Second
+)
+
+// An earlyDenial is the URL of a witness that has denied something which this node had yet to find.
+type earlyDenial string
+
+func (d earlyDenial) Error() string { return string(d) + " must be asked again" }
+
+// A testimony is one witness's answer.
+type testimony struct {
+	url   string
+	found bool
+	err   error
+}
+
+func (t testimony) agrees() bool { return t.err == nil && t.found }
+func (t testimony) denies() bool { return t.err == nil && !t.found }
+
+// A poll puts one question to a committee, and to all peers if that is not enough.
+type poll struct {
+	committee
+	witnesses *witnesses
+	sought    Sought
+	// early says that this node has yet to find the objects itself. A denial then means nothing, because they may never have been uploaded.
+	early     atomic.Bool
+	listening context.Context
+	answers   chan testimony
+
+	hedged           bool // the committee's spare members have been asked
+	awaited, deniers []string
+	found, busy      int
+	foundElsewhere   bool
+}
+
+// confirm returns nil once enough peers have found something. If too few can look, it is enough
+// that no more of them deny it than have found it. A busy peer is at work, so the caller must try again
+// when it has time to look. A nil witnesses has no peers.
+func (w *witnesses) confirm(ctx context.Context, sought Sought) error {
+	return w.confirmAfter(ctx, sought, "")
+}
+
+// confirmAfter is confirm, but begins with the witness of an early denial.
+func (w *witnesses) confirmAfter(ctx context.Context, sought Sought, denial earlyDenial) error {
+	if w == nil {
+		return nil
+	}
+	p := &poll{committee: w.choose(), witnesses: w, sought: sought}
+	if i := slices.Index(p.unasked, string(denial)); i >= 0 {
+		p.unasked = slices.Insert(slices.Delete(p.unasked, i, i+1), 0, string(denial))
+	}
+	return p.run(ctx)
+}
+
+// confirmEarly is confirm for objects that this node is still looking for, which saves a round trip to the store.
+// After an earlyDenial, or if this node does not find them all, the caller must ask again.
+func (w *witnesses) confirmEarly(ctx context.Context, sought Sought) error {
+	if w == nil {
+		return nil
+	}
+	p := &poll{committee: w.choose(), witnesses: w, sought: sought}
+	p.early.Store(true)
+	return p.run(ctx)
+}
+
+func (p *poll) run(ctx context.Context) error {
+	var stopListening func()
+	p.listening, stopListening = context.WithCancel(context.Background())
+	p.answers = make(chan testimony, len(p.unasked))
+	err := p.collect(ctx)
+	if len(p.awaited) == 0 || err != nil && p.early.Load() {
+		stopListening()
+	} else {
+		time.AfterFunc(lateAnswers, stopListening)
+	}
+	if err != nil {
+		return err
+	}
+	p.early.Store(false) // The caller would have ended the poll by now if an object were missing.
+	deniers := append(p.deniers, p.witnesses.recentDeniers(p.awaited)...)
+	switch {
+	case p.hasEnough():
+	case len(deniers) > p.found:
+		return fmt.Errorf("%w; it differs from %s", errUnwitnessed, strings.Join(deniers, ", "))
+	case len(deniers)+p.busy > p.found:
+		return ErrBusy
+	}
+	return nil
+}
+
+func (p *poll) hasEnough() bool {
+	if p.found >= p.majority {
+		return true
+	}
+	return p.found >= p.needed && p.foundElsewhere
+}
+
+// collect asks peers until enough have agreed, or all have had their time.
+func (p *poll) collect(ctx context.Context) error {
+	late := time.NewTimer(p.delay)
+	defer late.Stop()
+	// The waits are counted in ticks, so that a pause of this node does not use up its witnesses' time.
+	ticker := time.NewTicker(witnessLate)
+	defer ticker.Stop()
+	var waited, waitedForAll time.Duration
+	p.ask(p.first)
+	for !p.hasEnough() && len(p.awaited) > 0 && waitedForAll <= witnessTimeout {
+		select {
+		case answer := <-p.answers:
+			if answer.denies() && p.early.Load() {
+				return earlyDenial(answer.url)
+			}
+			p.count(answer)
+		case <-late.C:
+			p.hedge()
+		case <-ticker.C:
+			p.hedge()
+			waited += witnessLate
+			if waited >= p.delay { // A store that is always slow is no reason to ask everybody.
+				p.ask(len(p.unasked))
+			}
+			if len(p.unasked) == 0 {
+				waitedForAll += witnessLate
+			}
+		case <-ctx.Done():
+			return fmt.Errorf("other nodes have yet to look in their buckets: %w", ctx.Err())
+		}
+	}
+	return nil
+}
+
+// count takes one answer, and asks as many more peers as that makes necessary.
+func (p *poll) count(answer testimony) {
+	p.awaited = slices.DeleteFunc(p.awaited, func(url string) bool { return url == answer.url })
+	switch {
+	case answer.agrees():
+		p.found++
+		p.foundElsewhere = p.foundElsewhere || p.isElsewhere(answer.url)
+	case answer.denies():
+		p.deniers = append(p.deniers, answer.url)
+		p.needed = p.majority
+	case errors.Is(answer.err, ErrBusy):
+		p.busy++
+	}
+	if p.hasEnough() {
+		return
+	}
+	more := p.needed - p.found - len(p.awaited)
+	if !answer.agrees() || len(p.awaited) == 0 {
+		more = max(more, 1)
+	}
+	p.ask(max(more, 0))
+}
+
+func (p *poll) hedge() {
+	if !p.hedged {
+		p.hedged = true
+		p.witnesses.noteLate(p.awaited)
+		p.ask(p.needed)
+	}
+}
+
+// ask asks the next n peers. The questions outlive the poll, so that a late denial still counts.
+func (p *poll) ask(n int) {
+	n = min(n, len(p.unasked))
+	for _, url := range p.unasked[:n] {
+		go func() { p.answers <- p.question(url) }()
+	}
+	p.awaited = append(p.awaited, p.unasked[:n]...)
+	p.unasked = p.unasked[n:]
+}
+
+func (p *poll) question(url string) (answer testimony) {
+	answer.url = url
+	defer panics.Recover("asking a witness", &answer.err)
+	began := time.Now()
+	answer.found, answer.err = p.witnesses.peers.Witness(p.listening, url, p.sought)
+	if answer.err != nil && !errors.Is(answer.err, ErrBusy) && p.listening.Err() == nil {
+		// The connection may have been closed because the peer was silent before this call.
+		answer.found, answer.err = p.witnesses.peers.Witness(p.listening, url, p.sought)
+	}
+	blameless := answer.denies() || p.listening.Err() != nil
+	if !blameless || !p.early.Load() {
+		p.witnesses.note(answer, time.Since(began), min(p.delay, witnessLate))
+	}
+	return answer
+}
