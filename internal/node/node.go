@@ -37,15 +37,16 @@ import (
 )
 
 type node struct {
-	config config.Node
-	log    *slog.Logger
-	clock  clock.System
-	layers *store.Layers
-	keys   *keyring.Cache
-	engine engine.Engine
-	router *server.Router
-	health health.Registry
-	hosts  auth.HostList
+	config  config.Node
+	log     *slog.Logger
+	clock   clock.System
+	layers  *store.Layers
+	keys    *keyring.Cache
+	engine  engine.Engine
+	router  *server.Router
+	batches *shard.Batches
+	health  health.Registry
+	hosts   auth.HostList
 
 	comparison *store.Comparison
 	question   *questionPoll
@@ -99,6 +100,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	}
 	n.router = server.NewRouter(c, n.layers.Repository(), n.engine, n.credential)
 	n.router.Store = n.layers
+	n.batches = &shard.Batches{VerifySoon: n.layers.VerifySoon, Peers: n.router.Peers()}
 	n.router.Buckets = n.layers
 	n.comparison = n.compareBuckets()
 	n.router.Clock = &n.clock

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -310,17 +309,4 @@ func (l *Local) Check(ctx context.Context, req *api.CheckRequest) (*api.CheckRes
 		return nil, err
 	}
 	return report, l.Owner.CheckLog(ctx, func(problem string) { collector.Note(report, problem) })
-}
-
-// Publish confirms a snapshot only once its date has passed, if descendants on other shards cannot learn that date.
-func (l *Local) Publish(ctx context.Context, req *api.PublishRequest) (*api.PublishResponse, error) {
-	reply, err := l.Shard.Publish(ctx, req)
-	if err != nil {
-		return nil, err
-	}
-	wait := l.WaitBeforeConfirming(reply.Snapshot)
-	if wait > 0 && !clock.Sleep(ctx, wait) {
-		return nil, ctx.Err()
-	}
-	return reply, nil
 }

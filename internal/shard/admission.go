@@ -129,18 +129,9 @@ func tenantOf(caller *api.Caller, permit grants.Permit) string {
 // missing or wrong, the call keeps its places for a while afterwards. Asking to seal layers that
 // were never uploaded costs a caller nothing, so it could otherwise flood the store with requests.
 func (s *Shard) verifyInTurn(ctx context.Context, caller *api.Caller, layers []schema.Layer) (catalog.Verdicts, error) {
-	const (
-		mostPlaces     = 32 // so that one large layer does not stop its host's other checkpoints
-		wrongPerSecond = 32
-	)
-	objects := 0
-	for _, l := range layers {
-		objects += l.Spec.Objects()
-	}
-	if objects == 0 {
-		return s.Store.Verify(ctx, layers)
-	}
-	turn, err := s.Admission.verifying.Enter(ctx, limitedName(caller), min(objects, mostPlaces))
+	const wrongPerSecond = 32
+	objects := countObjects(layers)
+	turn, err := s.Admission.turnToVerify(ctx, caller, objects)
 	if err != nil {
 		return nil, err
 	}
@@ -155,6 +146,21 @@ func (s *Shard) verifyInTurn(ctx context.Context, caller *api.Caller, layers []s
 	}
 	turn.End()
 	return verdicts, err
+}
+
+func countObjects(layers []schema.Layer) (objects int) {
+	for _, l := range layers {
+		objects += l.Spec.Objects()
+	}
+	return objects
+}
+
+func (a Admission) turnToVerify(ctx context.Context, caller *api.Caller, objects int) (*fair.Turn, error) {
+	const mostPlaces = 32 // so that one large layer does not stop its host's other checkpoints
+	if objects == 0 {
+		return nil, nil
+	}
+	return a.verifying.Enter(ctx, limitedName(caller), min(objects, mostPlaces))
 }
 
 // listInTurn reads a page of a listing. That can keep a core busy for many milliseconds, so the share's next page must wait.

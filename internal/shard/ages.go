@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -69,7 +70,10 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 var errLookUpLate = errors.New("a shard has not answered in time")
 
 // lookUp asks a shard, which may be this one, and waits for a limited time.
-func lookUp[Req, Reply any](ctx context.Context, limit time.Duration, ask func(context.Context, Req) (Reply, error), req Req) (Reply, error) {
+func lookUp[Req, Reply any](ctx context.Context, limit time.Duration, ask func(context.Context, Req) (Reply, error), req Req) (none Reply, _ error) {
+	if batch.WouldWait(ctx) {
+		return none, ctx.Err()
+	}
 	deadline := time.Now().Add(limit)
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -113,18 +117,26 @@ func (s *Shard) follow(ctx context.Context, publish *catalog.Publish, follows st
 	}
 }
 
-// WaitBeforeConfirming returns how long the answer to a publish must wait. A snapshot's date may be a little in the future.
+// awaitDate holds the answer to a publish back. A snapshot's date may be a little in the future.
 // Descendants on this shard are dated after it all the same, but those on other shards go by their clocks. So if there may
 // be any, the caller hears of the snapshot only once its date has passed.
-func (s *Shard) WaitBeforeConfirming(published *api.Snapshot) time.Duration {
+func (s *Shard) awaitDate(ctx context.Context, published *schema.Snapshot) error {
 	const margin = 100 * time.Millisecond // each ancestor may have added a millisecond
-	view := s.Arbiter.Committed()
-	head, _ := ids.ParseLayer(published.Head)
-	layer, _ := view.LayerOrLink(head.Serial)
-	if view.State().Shards < 2 || layer.Published != published.CreatedUnixMs || !policy.MayHaveForeignDescendants(view.View, head) {
-		return 0
+	if s.Sleep == nil {
+		return nil
 	}
-	return policy.MostAhead + margin
+	view := s.Arbiter.Committed()
+	if !policy.MayHaveForeignDescendants(view.View, published.Head) {
+		return nil
+	}
+	layer, _ := view.LayerOrLink(published.Head.Serial)
+	if view.State().Shards < 2 || layer.Published != published.Created {
+		return nil
+	}
+	if !batch.WouldWait(ctx) {
+		s.Sleep(ctx, policy.MostAhead+margin)
+	}
+	return ctx.Err()
 }
 
 // original looks up the snapshot that a publish claims to copy. What it finds
@@ -177,18 +189,16 @@ func (f *form) origin(req *api.PublishRequest) schema.Origin {
 // lookUpHoldings finds out what a publisher's holds say about its writer. See policy/origin.go.
 func (s *Shard) lookUpHoldings(ctx context.Context, publish *catalog.Publish, follows string) (policy.Holdings, error) {
 	view := s.Arbiter.Committed()
-	_ = policy.LastPublished(view.View, publish.Head) // prefetch the chain, so that the arbiter does not wait for it
 	held := policy.Holdings{Holder: publish.Holder}
 	held.Head, _ = policy.OldestHold(view.View, publish.Holder.Number, publish.Head)
 	if publish.Origin.Began != 0 {
 		return held, view.Err()
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
-	defer cancel()
+	deadline := time.Now().Add(lookUpTimeout)
 	head, _ := view.LayerOrLink(publish.Head.Serial)
 	followed, _ := ids.ParseLayer(follows) // it is zero for a snapshot's ID
 	for _, layer := range []ids.Layer{publish.Head, head.Parent, followed} {
-		if since := s.heldSince(ctx, view, publish.Holder, layer); since != 0 {
+		if since := s.heldSince(ctx, time.Until(deadline), view, publish.Holder, layer); since != 0 {
 			held.Since = min(since, cmp.Or(held.Since, since))
 		}
 	}
@@ -197,14 +207,14 @@ func (s *Shard) lookUpHoldings(ctx context.Context, publish *catalog.Publish, fo
 
 // heldSince is policy.HeldSince for a layer of any shard, or for none. A publish does not fail
 // if that shard is down. It then displaces no other push.
-func (s *Shard) heldSince(ctx context.Context, view catalog.Committed, holder ids.Holder, layer ids.Layer) int64 {
+func (s *Shard) heldSince(ctx context.Context, limit time.Duration, view catalog.Committed, holder ids.Holder, layer ids.Layer) int64 {
 	if layer.Serial == 0 {
 		return 0
 	}
 	if layer.Shard == s.ID {
 		return policy.HeldSince(view.View, holder.Number, layer)
 	}
-	age, err := lookUp(ctx, lookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: layer.String(), HolderNumber: holder.Number})
+	age, err := lookUp(ctx, limit, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: layer.String(), HolderNumber: holder.Number})
 	if err != nil {
 		return policy.LongAgo
 	}

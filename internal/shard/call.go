@@ -45,6 +45,20 @@ func (s *Shard) NewCall(request proto.Message) Call {
 		}
 	case *api.ReleaseRequest:
 		return &releaseCall{s: s, req: req}
+	case *api.AddLayersRequest:
+		if req.Hold == "" {
+			return &addCall{s: s, req: req}
+		}
+	case *api.AddForwardedRequest:
+		return &addCall{s: s, req: req.Request, forwarded: req}
+	case *api.SealRequest:
+		return s.newSealCall(req)
+	case *api.PublishRequest:
+		return s.newPublishCall(req)
+	case *api.DeleteSnapshotRequest:
+		if len(req.Names) == 0 {
+			return &deleteCall{s: s, req: req}
+		}
 	}
 	return nil
 }
@@ -60,7 +74,7 @@ func run[Reply proto.Message](ctx context.Context, s *Shard, call Call) (none Re
 			return none, err
 		}
 	}
-	_, decided := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, call.Decide(tx) })
+	_, decided := decide(ctx, s, withoutResult(call.Decide))
 	reply, err := call.Reply(ctx, decided)
 	if err != nil {
 		return none, err

@@ -3,25 +3,28 @@ package shard
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
 )
-
-// verifyTimeout leaves a call time to decide when the store hangs. If the bytes
-// must be read and that takes longer, each retry goes on where the last one stopped.
-const verifyTimeout = 10 * time.Second
 
 // AddLayers adds open layers on this shard, or forwards the request to the shard that the catalog
 // has chosen.
 func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
+	if req.Hold != "" {
+		return s.renewAdd(ctx, req)
+	}
+	return run[*api.AddLayersResponse](ctx, s, &addCall{s: s, req: req})
+}
+
+func (s *Shard) renewAdd(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
 	add, err := s.parseAdd(req)
 	if err != nil {
 		return nil, err
@@ -29,39 +32,108 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	if err := s.checkNumber(ctx, add.Holder); err != nil {
 		return nil, err
 	}
-	if req.Hold != "" {
-		return s.renewUploads(ctx, req, add)
-	}
-	if add.Parent.Serial != 0 {
-		add.FewSiblings = !s.isBusyParent(add.Parent)
-		_, _ = s.Arbiter.Committed().Layer(add.Parent) // prefetch the row, so that the arbiter does not wait for it
-	}
-	permit, denied := authorise(ctx, s, s.Grants.AddLayers, req)
-	applyPermit(&add.Request, permit, denied)
-	s.setPayer(ctx, &add, permit)
-	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied, len(add.Specs))
+	return s.renewUploads(ctx, req, add)
+}
+
+// AddForwarded stacks layers under a link to their parent, or as a new chain.
+func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
+	return run[*api.AddLayersResponse](ctx, s, &addCall{s: s, req: req.Request, forwarded: req})
+}
+
+type addCall struct {
+	s   *Shard
+	req *api.AddLayersRequest
+	// forwarded is nil, unless another shard has authorised the request and sent it on.
+	forwarded *api.AddForwardedRequest
+
+	add     catalog.Add
+	permit  grants.Permit
+	denied  error
+	turn    turns
+	decided func() // from limitHolds
+	added   catalog.Added
+}
+
+func (c *addCall) Prepare(ctx context.Context) (err error) {
+	s, req, add := c.s, c.req, &c.add
+	*add, err = s.parseAdd(req)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer turn.end()
-	decided := s.limitHolds(req.Caller, &add.Request)
-	defer decided()
-	added, err := s.addHere(ctx, add, req.Beside)
-	if err != nil {
-		return nil, err
-	}
-	if added.Forwarded {
-		view := s.Arbiter.Committed()
-		published := policy.LastPublished(view.View, add.Parent)
-		if view.Err() != nil {
-			return nil, view.Err()
+	if c.forwarded != nil {
+		add.ParentPublished = c.forwarded.ParentPublishedUnixMs
+		c.permit, c.denied = s.forwardedPermit(c.forwarded)
+	} else {
+		if err := s.checkNumber(ctx, add.Holder); err != nil {
+			return err
 		}
-		forward := &api.AddForwardedRequest{Shard: uint32(added.To), Request: req, ParentPublishedUnixMs: published}
-		forwardPermit(forward, permit, denied)
-		turn.end() // the request takes a new turn on the other shard
-		return s.forwardAdd(ctx, forward)
+		if add.Parent.Serial != 0 {
+			add.FewSiblings = !s.isBusyParent(add.Parent)
+		}
+		add.FewSiblings = add.FewSiblings || req.Beside != "" // so it is not forwarded
+		c.permit, c.denied = authorise(ctx, s, s.Grants.AddLayers, req)
 	}
-	return s.addedReply(ctx, req, added)
+	applyPermit(&add.Request, c.permit, c.denied)
+	s.setPayer(ctx, add, c.permit)
+	c.turn, err = s.Admission.admit(ctx, req.Caller, c.permit, c.denied, len(add.Specs))
+	if err != nil {
+		return err
+	}
+	c.decided = s.limitHolds(req.Caller, &add.Request)
+	return nil
+}
+
+// isPlaced reports whether the layers must be on this shard although their parent is not, as must those of a sandbox's checkpoint.
+func (c *addCall) isPlaced() bool {
+	if c.forwarded != nil {
+		return true
+	}
+	parentIsElsewhere := c.add.Parent.Serial != 0 && c.add.Parent.Shard != c.s.ID
+	return c.req.Beside != "" && parentIsElsewhere
+}
+
+func (c *addCall) Decide(tx *catalog.Tx) error { return c.s.beginLinking(tx, c.decide) }
+
+func (c *addCall) decide(tx *catalog.Tx) (err error) {
+	tx.AllowEarly()
+	if c.isPlaced() {
+		c.added, err = tx.AddForwarded(c.add, tx.LinkAnswer)
+	} else {
+		c.added, err = tx.Add(c.add)
+	}
+	return err
+}
+
+func (c *addCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
+	linksFor := firm
+	if c.isPlaced() {
+		linksFor = c.add.Caller
+	}
+	if err := c.s.finishLinking(ctx, linksFor, c.decide, decided); err != nil {
+		return nil, err
+	}
+	if !c.added.Forwarded || c.forwarded != nil {
+		return c.s.addedReply(ctx, c.req, c.added)
+	}
+	if batch.WouldWait(ctx) {
+		return nil, ctx.Err()
+	}
+	view := c.s.Arbiter.Committed()
+	published := policy.LastPublished(view.View, c.add.Parent)
+	if view.Err() != nil {
+		return nil, view.Err()
+	}
+	forward := &api.AddForwardedRequest{Shard: uint32(c.added.To), Request: c.req, ParentPublishedUnixMs: published}
+	forwardPermit(forward, c.permit, c.denied)
+	c.turn.end() // the request takes a new turn on the other shard
+	return c.s.forwardAdd(ctx, forward)
+}
+
+func (c *addCall) End() {
+	if c.decided != nil {
+		c.decided()
+	}
+	c.turn.end()
 }
 
 func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
@@ -120,48 +192,6 @@ func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added
 		}
 	}
 	return reply, err
-}
-
-// Seal verifies a layer and its open ancestors, and makes them pinnable.
-func (s *Shard) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {
-	f := newForm("seal")
-	id := field(f, "layer", req.Layer, ids.ParseLayer)
-	if f.err != nil {
-		return nil, f.err
-	}
-	return sealing(ctx, s, req, id, func(tx *catalog.Tx, verdicts catalog.Verdicts) (*api.SealResponse, error) {
-		return &api.SealResponse{}, tx.Seal(id, verdicts)
-	})
-}
-
-// A sealRequest is a request that seals a chain.
-type sealRequest interface {
-	GetCaller() *api.Caller
-	GetUploaded() bool
-}
-
-// sealing asks the store about the open part of a chain, and then decides.
-// It decides even if the store has failed, because a retry must get its first
-// answer whatever has happened to the layer or the store since (I8).
-func sealing[T any](ctx context.Context, s *Shard, req sealRequest, head ids.Layer, f func(*catalog.Tx, catalog.Verdicts) (T, error)) (T, error) {
-	storeCtx, cancel := context.WithTimeout(ctx, verifyTimeout)
-	defer cancel()
-	if req.GetUploaded() {
-		storeCtx = store.AfterUpload(storeCtx)
-	}
-	var verdicts catalog.Verdicts
-	storeErr := s.Owner.Outage()
-	if storeErr == nil {
-		verdicts, storeErr = s.verifyInTurn(storeCtx, req.GetCaller(), s.Arbiter.Committed().Unsealed(head))
-	}
-	result, err := linking(ctx, s, firm, func(tx *catalog.Tx) (T, error) { return f(tx, verdicts) })
-	if errors.Is(err, schema.ErrUnchecked) && api.ReasonOf(storeErr) == api.Overloaded {
-		return result, storeErr
-	}
-	if errors.Is(err, schema.ErrUnchecked) && storeErr != nil {
-		err = fmt.Errorf("%w: %v", err, storeErr)
-	}
-	return result, err
 }
 
 // GetLayer reads a layer in any state.

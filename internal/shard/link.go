@@ -7,8 +7,11 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -22,51 +25,72 @@ func (s *Shard) forwardAdd(ctx context.Context, req *api.AddForwardedRequest) (*
 	return nil, cmp.Or(s.do(ctx, (*catalog.Tx).RestsOnItself), err)
 }
 
-// AddForwarded stacks layers under a link to their parent, or as a new chain.
-func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
-	add, err := s.parseAdd(req.Request)
-	if err != nil {
-		return nil, err
-	}
-	add.ParentPublished = req.ParentPublishedUnixMs
-	permit, denied := s.forwardedPermit(req)
-	applyPermit(&add.Request, permit, denied)
-	s.setPayer(ctx, &add, permit)
-	turn, err := s.Admission.admit(ctx, req.Request.Caller, permit, denied, len(add.Specs))
-	if err != nil {
-		return nil, err
-	}
-	defer turn.end()
-	decided := s.limitHolds(req.Request.Caller, &add.Request)
-	defer decided()
-	added, err := s.addForwarded(ctx, add)
-	if err != nil {
-		return nil, err
-	}
-	return s.addedReply(ctx, req.Request, added)
-}
-
-func (s *Shard) addForwarded(ctx context.Context, add catalog.Add) (catalog.Added, error) {
-	return linking(ctx, s, add.Caller, early(func(tx *catalog.Tx) (catalog.Added, error) { return tx.AddForwarded(add, tx.LinkAnswer) }))
-}
-
 // firm is the argument of linking for a decision that stands only on a firm link (L2).
 var firm = catalog.Caller{Durable: true}
 
 // linking decides a request that may need a link. Each time the decision names a link that is
 // pending or tentative, it makes that link's pin, and decides again. A durable pin makes the link firm.
 func linking[T any](ctx context.Context, s *Shard, caller catalog.Caller, f func(*catalog.Tx) (T, error)) (T, error) {
+	return linkingFrom(ctx, s, caller, catalog.LinkAnswer{}, f)
+}
+
+// beginLinking is the first decision of linking, for a Call. Pass its error to finishLinking.
+func (s *Shard) beginLinking(tx *catalog.Tx, f func(*catalog.Tx) error) error {
+	s.allowMakingRoom(tx)
+	return answerPendingLinkEarly(tx, f(tx))
+}
+
+// finishLinking is the rest of linking. It waits only if the first decision needs a link, or room in a quota.
+func (s *Shard) finishLinking(ctx context.Context, caller catalog.Caller, f func(*catalog.Tx) error, decided error) (err error) {
+	need, pending := errors.AsType[catalog.NeedLink](decided)
+	if !pending && !needsRoom(decided) {
+		return decided
+	}
+	if batch.WouldWait(ctx) {
+		return ctx.Err()
+	}
+	var answer catalog.LinkAnswer
+	if pending {
+		answer, err = s.askForLink(ctx, need, caller)
+	}
+	if err != nil {
+		return linkFailure(need, err)
+	}
+	_, err = linkingFrom(ctx, s, caller, answer, withoutResult(f))
+	return err
+}
+
+func needsRoom(decided error) bool {
+	_, mustReserve := errors.AsType[*tenants.NeedRoom](decided)
+	_, mustEmpty := errors.AsType[policy.NeedEmptying](decided)
+	return mustReserve || mustEmpty
+}
+
+func withoutResult(f func(*catalog.Tx) error) func(*catalog.Tx) (struct{}, error) {
+	return func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, f(tx) }
+}
+
+func answerPendingLinkEarly(tx *catalog.Tx, decided error) error {
+	if _, pending := errors.AsType[catalog.NeedLink](decided); pending {
+		tx.AllowEarly() // The link's pin rests on nothing that this shard has written.
+	}
+	return decided
+}
+
+// linkFailure uses %v, so that the reason of the link's error is not mistaken for the request's final answer.
+func linkFailure(need catalog.NeedLink, err error) error {
+	return fmt.Errorf("linking to %v: %v", need.Parent, err)
+}
+
+// linkingFrom is linking, given the answer to the last pin.
+func linkingFrom[T any](ctx context.Context, s *Shard, caller catalog.Caller, last catalog.LinkAnswer, f func(*catalog.Tx) (T, error)) (T, error) {
 	const attempts = 4 // more than two only if links are condemned meanwhile
-	var last catalog.LinkAnswer
 	for attempt := 1; ; attempt++ {
 		answer := last
 		result, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (T, error) {
 			tx.LinkAnswer = answer
 			result, err := f(tx)
-			if _, pending := errors.AsType[catalog.NeedLink](err); pending {
-				tx.AllowEarly() // The link's pin rests on nothing that this shard has written.
-			}
-			return result, err
+			return result, answerPendingLinkEarly(tx, err)
 		})
 		need, pending := errors.AsType[catalog.NeedLink](err)
 		if !pending || attempt == attempts {
@@ -74,9 +98,7 @@ func linking[T any](ctx context.Context, s *Shard, caller catalog.Caller, f func
 		}
 		last, err = s.askForLink(ctx, need, caller)
 		if err != nil {
-			// Use %v, so that the reason of the link's error is not mistaken for the request's
-			// final answer.
-			return result, fmt.Errorf("linking to %v: %v", need.Parent, err)
+			return result, linkFailure(need, err)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -22,8 +21,6 @@ import (
 
 const (
 	lossInterval = time.Second
-	// lossPatience is how long a publish waits for other shards to say whether they have lost a part of its chain.
-	lossPatience = 250 * time.Millisecond
 	// lossPage is how many layers one message names.
 	lossPage = 10_000
 )
@@ -36,45 +33,6 @@ func (s *Shard) lostElsewhere(view *schema.View, head ids.Layer) bool {
 	return slices.ContainsFunc(view.Chain(head), func(e schema.Entry) bool {
 		return e.ID.Shard != s.ID && view.Has(schema.ForeignLossKey(e.ID))
 	})
-}
-
-// askAboutLosses reports whether a part of a chain that is on other shards may be lost, since their reports take a while.
-// A fork's checkpoints must go on while its template's shard is down, so the store answers for a shard that does not.
-func (s *Shard) askAboutLosses(ctx context.Context, head ids.Layer) (lost bool) {
-	view := s.Arbiter.Committed()
-	foreign := map[ids.Shard][]schema.Layer{}
-	if view.State().Shards > 1 {
-		for _, e := range view.Chain(head) {
-			if e.ID.Shard != s.ID {
-				foreign[e.ID.Shard] = append(foreign[e.ID.Shard], schema.Layer{ID: e.ID, Spec: e.Spec})
-			}
-		}
-	}
-	if len(foreign) == 0 || view.Err() != nil { // the decision answers for a chain that is gone
-		return false
-	}
-	asking, cancel := context.WithTimeout(ctx, lossPatience)
-	defer cancel()
-	var unanswered []schema.Layer
-	for _, other := range slices.Sorted(maps.Keys(foreign)) {
-		req := &api.ConfirmLossesRequest{Shard: uint32(other)}
-		for _, l := range foreign[other] {
-			req.Layers = append(req.Layers, l.ID.String())
-		}
-		reply, err := s.Peers.ConfirmLosses(asking, req)
-		if err != nil {
-			unanswered = append(unanswered, foreign[other]...)
-		} else if len(reply.Layers) > 0 {
-			return true
-		}
-	}
-	if len(unanswered) == 0 {
-		return false
-	}
-	reading, stop := context.WithTimeout(ctx, verifyTimeout)
-	defer stop()
-	verdicts, _ := s.Store.ReadTails(reading, unanswered)
-	return slices.ContainsFunc(unanswered, func(l schema.Layer) bool { return !verdicts[l.ID] })
 }
 
 // findingIn is View.FindingIn, for the parts of a chain that are on other shards too.
@@ -143,11 +101,14 @@ func (s *Shard) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest
 		return nil, err
 	}
 	return peek(ctx, s, func(view catalog.Committed) (*api.ConfirmLossesResponse, error) {
-		hasDropped := view.State().Drop.Version != 0
+		state := view.State()
+		hasDropped := state.Drop.Version != 0
+		hasMissing := state.Losses.Missing+state.Losses.Alarms > 0
 		// A dropped layer stays until the other shards have deleted its descendants.
 		lost := slices.DeleteFunc(asked, func(id ids.Layer) bool {
 			dropped := hasDropped && view.IsDropped(id.Serial)
-			return !dropped && !view.Has(schema.MissingKey(id))
+			missing := hasMissing && view.Has(schema.MissingKey(id))
+			return !dropped && !missing
 		})
 		return &api.ConfirmLossesResponse{Layers: formatLayers(lost)}, nil
 	})

@@ -182,12 +182,3 @@ func (s *Shard) openedBy(req *api.SandboxCheckpoint, snapshot ids.Snapshot) *api
 	}
 	return opened
 }
-
-// addHere decides an AddLayers on the shard that it was routed to.
-func (s *Shard) addHere(ctx context.Context, add catalog.Add, beside string) (catalog.Added, error) {
-	if beside != "" && add.Parent.Serial != 0 && add.Parent.Shard != s.ID {
-		return s.addForwarded(ctx, add)
-	}
-	add.FewSiblings = add.FewSiblings || beside != "" // so it is not forwarded
-	return linking(ctx, s, firm, early(func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) }))
-}

@@ -76,6 +76,10 @@ type Shard struct {
 	Reserver Reserver
 	// SideBySide runs the calls to several shards. It may be nil.
 	SideBySide task.Runner
+	// Batches may be nil. Each publish then asks its own questions.
+	Batches *Batches
+	// Sleep is clock.Sleep. If it is nil, no publish waits for its snapshot's date.
+	Sleep func(context.Context, time.Duration) bool
 	// BucketFull reports whether a bucket refuses uploads for lack of room. It may be nil.
 	BucketFull func() bool
 

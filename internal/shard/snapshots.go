@@ -3,13 +3,12 @@ package shard
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/names"
-	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/server/auth/grants"
@@ -17,8 +16,27 @@ import (
 
 // Publish seals a head and makes it a snapshot.
 func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.PublishResponse, error) {
+	return run[*api.PublishResponse](ctx, s, s.newPublishCall(req))
+}
+
+type publishCall struct {
+	sealing
+	req *api.PublishRequest
+
+	publish   catalog.Publish
+	publisher string
+	admitted  turns
+	snapshot  schema.Snapshot
+}
+
+func (s *Shard) newPublishCall(req *api.PublishRequest) *publishCall {
+	return &publishCall{sealing: sealing{s: s, caller: req.Caller, uploaded: req.Uploaded}, req: req}
+}
+
+func (c *publishCall) Prepare(ctx context.Context) error {
+	s, req, publish := c.s, c.req, &c.publish
 	f := newForm("publish")
-	publish := catalog.Publish{
+	*publish = catalog.Publish{
 		Head:      field(f, "head", req.Head, ids.ParseLayer),
 		Namespace: f.namespace(req.Namespace),
 		Labels:    f.labels(req.Labels),
@@ -38,14 +56,14 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	checkpoint := f.checkpoint(req, publish.Head)
 	publish.Request = f.request(req.Token, req.Holder)
 	if f.err != nil {
-		return nil, f.err
+		return f.err
 	}
 	if err := s.checkNumber(ctx, publish.Holder); err != nil {
-		return nil, err
+		return err
 	}
 	key, err := s.offer(req.EncryptionKey)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	publish.Key = key
 	publish.LostElsewhere = s.lostElsewhere
@@ -53,27 +71,18 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	applyPermit(&publish.Request, permit, denied)
 	publish.Sequencer, err = s.sequencer(checkpoint, req, publish.Holder, permit)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	publisher := publisherOf(req, permit.Terms)
-	decision := func(tx *catalog.Tx, verdicts catalog.Verdicts) (schema.Snapshot, error) {
-		tx.Actor = publisher
-		return tx.Publish(publish, verdicts)
+	c.publisher = publisherOf(req, permit.Terms)
+	c.head = publish.Head
+	c.decision = c.decidePublish
+	c.fearsLosses = true
+	c.onlyRetry = denied != nil // only a retry can succeed, and that needs neither the store nor other shards
+	c.admitted, err = s.Admission.admit(ctx, req.Caller, permit, denied, 1)
+	if err != nil || c.onlyRetry {
+		return err
 	}
-	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied, 1)
-	if err != nil {
-		return nil, err
-	}
-	defer turn.end()
-	if denied != nil { // only a retry can succeed, and that needs neither the store nor other shards
-		snapshot, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) { return decision(tx, nil) })
-		return s.publishReply(req, snapshot, err)
-	}
-	if err := s.completePublish(ctx, &publish, req, permit); err != nil {
-		return nil, err
-	}
-	snapshot, err := sealing(ctx, s, req, publish.Head, decision)
-	return s.publishReply(req, snapshot, err)
+	return s.completePublish(ctx, publish, req, permit)
 }
 
 // completePublish fills in what the permit decides, and what other shards know. None of
@@ -90,116 +99,30 @@ func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, r
 	if err != nil {
 		return err
 	}
-	publish.SaidToBeLost = s.askAboutLosses(ctx, publish.Head)
 	publish.CopyOf, err = s.original(ctx, req.CopyOf, publish.Namespace, permit.Labels)
 	s.follow(ctx, publish, permit.Follows, inheritsMarks(req))
 	return err
 }
 
-func (s *Shard) publishReply(req *api.PublishRequest, snapshot schema.Snapshot, err error) (*api.PublishResponse, error) {
-	if err != nil {
+func (c *publishCall) decidePublish(tx *catalog.Tx, found findings) (err error) {
+	tx.Actor = c.publisher
+	c.publish.SaidToBeLost = found.saidToBeLost
+	c.snapshot, err = tx.Publish(c.publish, found.verdicts)
+	return err
+}
+
+func (c *publishCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
+	if err := c.conclude(ctx, decided); err != nil {
 		return nil, err
 	}
-	return &api.PublishResponse{Snapshot: snapshotReply(snapshot), Opened: s.openedBy(req.Checkpoint, snapshot.ID)}, nil
+	c.End()
+	if err := c.s.awaitDate(ctx, &c.snapshot); err != nil {
+		return nil, err
+	}
+	return &api.PublishResponse{Snapshot: snapshotReply(c.snapshot), Opened: c.s.openedBy(c.req.Checkpoint, c.snapshot.ID)}, nil
 }
 
-// DeleteSnapshot deletes a snapshot. It needs shard 0 only if the snapshot has ever been named.
-func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	reply, err := s.deleteSnapshot(ctx, req, 0)
-	if !errors.Is(err, schema.SnapshotNamed) || len(req.Names) == 0 {
-		return reply, err
-	}
-	// Only the names stand in the way, so they will seldom have to be put back.
-	reply, err = s.Peers.DeleteNamedSnapshot(ctx, req)
-	if api.ReasonOf(err).Retryable() {
-		return nil, fmt.Errorf("asking shard 0 to remove the snapshot's names: %v", err)
-	}
-	return reply, err
-}
-
-// deleteSnapshot removes no names. Unnaming is the serial of shard 0's record, if shard 0 has removed them and sends the request.
-func (s *Shard) deleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest, unnaming uint64) (*api.DeleteSnapshotResponse, error) {
-	f := newForm("delete")
-	stay := f.stay(req)
-	needsUnnaming := len(req.Names) > 0 && unnaming == 0
-	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
-	replacement := optional(f, "replaced_by", req.ReplacedBy, ids.ParseSnapshot)
-	if replacement == id {
-		f.reject("replaced_by", "a snapshot cannot replace itself")
-	}
-	kept := f.successors("in_favour_of", req.InFavourOf)
-	if len(kept) > 0 && req.ReplacedBy != "" {
-		f.reject("in_favour_of", "give this or replaced_by, and not both")
-	}
-	if f.err != nil {
-		return nil, f.err
-	}
-	_, _ = s.Arbiter.Committed().Snapshot(id) // prefetch the row, so that the arbiter does not wait for it
-	if denied := s.Grants.DeleteSnapshot(ctx, lookUps{s, neededLookUpTimeout}, req); denied != nil {
-		return nil, cmp.Or(s.do(ctx, func(*catalog.Tx) {}), denied) // a refusal waits for its commit too (I2)
-	}
-	d := &deletion{id: id, replacement: replacement, kept: kept, pruning: req.Pruning && req.ReplacedBy == ""}
-	var last uint64
-	for range raceAttempts {
-		cleared := last
-		checkSuccessors, done := s.prepareDeletion(ctx, d) // again each time, since shard 0 may have been slow
-		intent, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) {
-			if err := sandbox.MayDelete(&tx.View, id, req.ReplacedBy != ""); err != nil {
-				return 0, err
-			}
-			if err := tx.CheckUndeletions(id, req.GetUndeletions(), d.pruning); err != nil {
-				return 0, err
-			}
-			if err := checkSuccessors(tx); err != nil {
-				return 0, err
-			}
-			if _, gone := tx.Snapshot(id); gone == nil && needsUnnaming {
-				return 0, schema.SnapshotNamed
-			}
-			tx.Actor = actorOf(req.Caller)
-			tx.Stay = stay
-			toClear := tx.ReplaceSnapshot(id, replacement, cleared)
-			if req.TrashMode == api.TrashMode_TRASH_MODE_PURGE {
-				tx.Purge(id.Serial)
-			}
-			if toClear == 0 {
-				tx.RestsOnItself() // A deposed group may find nothing to delete.
-			}
-			return toClear, nil
-		})
-		done()
-		if errors.Is(err, errSpared) {
-			return &api.DeleteSnapshotResponse{Spared: true}, nil
-		}
-		if err != nil {
-			return nil, err
-		}
-		if intent == 0 {
-			return s.deletedReply(id)
-		}
-		if _, err := s.Peers.ClearSnapshot(ctx, &api.Intent{Snapshot: req.Snapshot, Intent: intent, Unnaming: unnaming}); api.ReasonOf(err) == api.SnapshotNamed {
-			return nil, schema.SnapshotNamed
-		} else if err != nil {
-			return nil, fmt.Errorf("asking shard 0 for the snapshot's names: %v", err)
-		}
-		last = intent
-	}
-	return nil, errors.New("the snapshot is being named")
-}
-
-// deletedReply reads what remains of a snapshot that has just been deleted.
-func (s *Shard) deletedReply(id ids.Snapshot) (*api.DeleteSnapshotResponse, error) {
-	view := s.Arbiter.Committed()
-	tombstone, err := view.Snapshot(id)
-	reply := &api.DeleteSnapshotResponse{Unknown: err == schema.UnknownSnapshot}
-	if tombstone.ReplacedBy.Serial != 0 {
-		reply.ReplacedBy = tombstone.ReplacedBy.String()
-	}
-	if t, found := view.Trashed(id.Serial); found {
-		reply.TrashedUntilUnixMs = t.Until
-	}
-	return reply, view.Err()
-}
+func (c *publishCall) End() { c.admitted.end() }
 
 // GetSnapshot reads a snapshot and its chain in one decision.
 func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error) {

@@ -34,7 +34,7 @@ type Reserver interface {
 // A namespace that is full first loses the trash that may go early.
 func decideWithinQuota[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
 	result, err := decideWithRoom(ctx, s, func(tx *catalog.Tx) (T, error) {
-		tx.MayMakeRoom = func(namespace string) bool { return !s.foundNoRoom.has(namespace, tx.Env.Uptime) }
+		s.allowMakingRoom(tx)
 		return f(tx)
 	})
 	need, undecided := errors.AsType[policy.NeedEmptying](err)
@@ -248,4 +248,8 @@ func (s *Shard) changePolicy(ctx context.Context, f *form, token string, setting
 		return struct{}{}, registry.ChangePolicy(tx, request, setting, func(tenants.Tx) { change(tx) })
 	})
 	return err
+}
+
+func (s *Shard) allowMakingRoom(tx *catalog.Tx) {
+	tx.MayMakeRoom = func(namespace string) bool { return !s.foundNoRoom.has(namespace, tx.Env.Uptime) }
 }

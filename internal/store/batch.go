@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/gather"
 	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/store/hedge"
 	"github.com/tidemark/tidemark/internal/store/s3"
@@ -26,29 +28,48 @@ const (
 type seal struct {
 	layers []schema.Layer
 	// done gets nil unless the node has found all the layers as they were declared. The objection is the witnesses'.
-	done func(heads [][]s3.Head, objection error)
+	done func(b *batch.Batch, heads [][]s3.Head, objection error)
 }
 
-func (l *Layers) addToBatch(s *seal) {
+func fitsBatch(layers []schema.Layer) bool {
 	objects := 0
-	for _, layer := range s.layers {
+	for _, layer := range layers {
 		objects += layer.Spec.Objects()
 	}
-	if objects == 0 || objects > maxBatchedObjects {
-		s.done(nil, nil)
+	return 0 < objects && objects <= maxBatchedObjects
+}
+
+// VerifySoon is a Verify that does not wait. It calls done once, perhaps before it returns. Done must not block.
+// It gets no verdicts unless all the layers are plainly intact, and the caller must then use Verify.
+func (l *Layers) VerifySoon(b *batch.Batch, layers []schema.Layer, done func(*batch.Batch, catalog.Verdicts)) {
+	if !fitsBatch(layers) {
+		done(b, nil)
 		return
 	}
-	l.seals.Add(s)
+	l.seals.Add(&seal{layers, func(b *batch.Batch, heads [][]s3.Head, objection error) {
+		verdicts := make(catalog.Verdicts, len(heads))
+		for i := range heads {
+			if objection != nil || !hasChecksums(heads[i]) {
+				verdicts = nil
+				break
+			}
+			verdicts[layers[i].ID] = true
+		}
+		done(b, verdicts)
+	}})
 }
 
 // awaitBatch returns what the next batch passes to a seal, or nil if ctx ends first.
 func (l *Layers) awaitBatch(ctx context.Context, layers []schema.Layer) (_ [][]s3.Head, objection error) {
+	if !fitsBatch(layers) {
+		return nil, nil
+	}
 	type outcome struct {
 		heads     [][]s3.Head
 		objection error
 	}
 	ended := make(chan outcome, 1)
-	l.addToBatch(&seal{layers, func(heads [][]s3.Head, objection error) { ended <- outcome{heads, objection} }})
+	l.seals.Add(&seal{layers, func(_ *batch.Batch, heads [][]s3.Head, objection error) { ended <- outcome{heads, objection} }})
 	select {
 	case o := <-ended:
 		return o.heads, o.objection
@@ -60,9 +81,11 @@ func (l *Layers) awaitBatch(ctx context.Context, layers []schema.Layer) (_ [][]s
 func (l *Layers) verifyBatch(seals []*seal) {
 	heads := make([][][]s3.Head, len(seals))
 	objection := l.findBatch(seals, heads)
+	var b batch.Batch
 	for i, s := range seals {
-		s.done(heads[i], objection)
+		s.done(&b, heads[i], objection)
 	}
+	b.End()
 }
 
 // findBatch sets the heads of each seal whose layers it finds, and returns the witnesses' objection to those.

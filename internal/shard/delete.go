@@ -1,0 +1,159 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/batch"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/sandbox"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// DeleteSnapshot deletes a snapshot. It needs shard 0 only if the snapshot has ever been named.
+func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+	reply, err := s.deleteSnapshot(ctx, req, 0)
+	if !errors.Is(err, schema.SnapshotNamed) || len(req.Names) == 0 {
+		return reply, err
+	}
+	// Only the names stand in the way, so they will seldom have to be put back.
+	reply, err = s.Peers.DeleteNamedSnapshot(ctx, req)
+	if api.ReasonOf(err).Retryable() {
+		return nil, fmt.Errorf("asking shard 0 to remove the snapshot's names: %v", err)
+	}
+	return reply, err
+}
+
+// deleteSnapshot removes no names. Unnaming is the serial of shard 0's record, if shard 0 has removed them and sends the request.
+func (s *Shard) deleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest, unnaming uint64) (*api.DeleteSnapshotResponse, error) {
+	return run[*api.DeleteSnapshotResponse](ctx, s, &deleteCall{s: s, req: req, unnaming: unnaming})
+}
+
+type deleteCall struct {
+	s        *Shard
+	req      *api.DeleteSnapshotRequest
+	unnaming uint64
+
+	deletion
+	stay catalog.Stay
+	// These are from prepareDeletion, for the present attempt.
+	checkSuccessors func(*catalog.Tx) error
+	attempted       func()
+	// cleared is the last intent to name the snapshot that shard 0 has cancelled, and toClear one that still stands.
+	cleared, toClear uint64
+}
+
+func (c *deleteCall) Prepare(ctx context.Context) error {
+	s, req := c.s, c.req
+	f := newForm("delete")
+	c.stay = f.stay(req)
+	c.id = field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
+	c.replacement = optional(f, "replaced_by", req.ReplacedBy, ids.ParseSnapshot)
+	if c.replacement == c.id {
+		f.reject("replaced_by", "a snapshot cannot replace itself")
+	}
+	c.kept = f.successors("in_favour_of", req.InFavourOf)
+	if len(c.kept) > 0 && req.ReplacedBy != "" {
+		f.reject("in_favour_of", "give this or replaced_by, and not both")
+	}
+	c.pruning = req.Pruning && req.ReplacedBy == ""
+	if f.err != nil {
+		return f.err
+	}
+	denied := s.Grants.DeleteSnapshot(ctx, lookUps{s, neededLookUpTimeout}, req)
+	hasSuccessors := req.ReplacedBy != "" || len(c.kept) > 0
+	if denied != nil || hasSuccessors {
+		if batch.WouldWait(ctx) {
+			return ctx.Err()
+		}
+	}
+	if denied != nil {
+		return cmp.Or(s.do(ctx, func(*catalog.Tx) {}), denied) // a refusal waits for its commit too (I2)
+	}
+	c.checkSuccessors, c.attempted = s.prepareDeletion(ctx, &c.deletion)
+	return nil
+}
+
+func (c *deleteCall) Decide(tx *catalog.Tx) error {
+	req, id := c.req, c.id
+	if err := sandbox.MayDelete(&tx.View, id, req.ReplacedBy != ""); err != nil {
+		return err
+	}
+	if err := tx.CheckUndeletions(id, req.GetUndeletions(), c.pruning); err != nil {
+		return err
+	}
+	if err := c.checkSuccessors(tx); err != nil {
+		return err
+	}
+	if needsUnnaming := len(req.Names) > 0 && c.unnaming == 0; needsUnnaming {
+		if _, gone := tx.Snapshot(id); gone == nil {
+			return schema.SnapshotNamed
+		}
+	}
+	tx.Actor = actorOf(req.Caller)
+	tx.Stay = c.stay
+	c.toClear = tx.ReplaceSnapshot(id, c.replacement, c.cleared)
+	if req.TrashMode == api.TrashMode_TRASH_MODE_PURGE {
+		tx.Purge(id.Serial)
+	}
+	if c.toClear == 0 {
+		tx.RestsOnItself() // A deposed group may find nothing to delete.
+	}
+	return nil
+}
+
+func (c *deleteCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
+	for attempt := 1; ; attempt++ {
+		c.End()
+		switch {
+		case errors.Is(decided, errSpared):
+			return &api.DeleteSnapshotResponse{Spared: true}, nil
+		case decided != nil:
+			return nil, decided
+		case c.toClear == 0:
+			return c.s.deletedReply(c.id)
+		case batch.WouldWait(ctx):
+			return nil, ctx.Err()
+		}
+		_, err := c.s.Peers.ClearSnapshot(ctx, &api.Intent{Snapshot: c.req.Snapshot, Intent: c.toClear, Unnaming: c.unnaming})
+		switch {
+		case api.ReasonOf(err) == api.SnapshotNamed:
+			return nil, schema.SnapshotNamed
+		case err != nil:
+			return nil, fmt.Errorf("asking shard 0 for the snapshot's names: %v", err)
+		case attempt == raceAttempts:
+			return nil, errors.New("the snapshot is being named")
+		}
+		c.cleared = c.toClear
+		c.checkSuccessors, c.attempted = c.s.prepareDeletion(ctx, &c.deletion) // again, since shard 0 may have been slow
+		_, decided = decide(ctx, c.s, withoutResult(c.Decide))
+	}
+}
+
+// End ends the present attempt.
+func (c *deleteCall) End() {
+	if c.attempted != nil {
+		c.attempted()
+		c.attempted = nil
+	}
+}
+
+// deletedReply reads what remains of a snapshot that has just been deleted.
+func (s *Shard) deletedReply(id ids.Snapshot) (*api.DeleteSnapshotResponse, error) {
+	view := s.Arbiter.Committed()
+	tombstone, err := view.Snapshot(id)
+	reply := &api.DeleteSnapshotResponse{Unknown: err == schema.UnknownSnapshot}
+	if tombstone.ReplacedBy.Serial != 0 {
+		reply.ReplacedBy = tombstone.ReplacedBy.String()
+	}
+	if t, found := view.Trashed(id.Serial); found {
+		reply.TrashedUntilUnixMs = t.Until
+	}
+	return reply, view.Err()
+}

@@ -1,0 +1,173 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/batch"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/server/fair"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// verifyTimeout leaves a call time to decide when the store hangs. If the bytes
+// must be read and that takes longer, each retry goes on where the last one stopped.
+const verifyTimeout = 10 * time.Second
+
+// Seal verifies a layer and its open ancestors, and makes them pinnable.
+func (s *Shard) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {
+	return run[*api.SealResponse](ctx, s, s.newSealCall(req))
+}
+
+type sealCall struct {
+	sealing
+	layer string
+}
+
+func (s *Shard) newSealCall(req *api.SealRequest) *sealCall {
+	return &sealCall{sealing{s: s, caller: req.Caller, uploaded: req.Uploaded}, req.Layer}
+}
+
+func (c *sealCall) Prepare(context.Context) error {
+	f := newForm("seal")
+	c.head = field(f, "layer", c.layer, ids.ParseLayer)
+	c.decision = func(tx *catalog.Tx, found findings) error { return tx.Seal(c.head, found.verdicts) }
+	return f.err
+}
+
+func (c *sealCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
+	return &api.SealResponse{}, c.conclude(ctx, decided)
+}
+
+func (c *sealCall) End() {}
+
+// A sealing is the part of a call that asks the store about the open part of a chain, and then decides.
+// It decides even if the store has failed, because a retry must get its first
+// answer whatever has happened to the layer or the store since (I8).
+type sealing struct {
+	s        *Shard
+	caller   *api.Caller
+	uploaded bool
+
+	// The call's Prepare sets these.
+	head     ids.Layer
+	decision func(*catalog.Tx, findings) error
+	// fearsLosses has it ask the other shards about their parts of the chain too. With onlyRetry it asks nobody.
+	fearsLosses, onlyRetry bool
+
+	found    findings
+	storeErr error
+
+	// These are for StartGather.
+	next    batch.Step
+	turn    *fair.Turn
+	awaited atomic.Int32
+	// unclear says that some answer was not a plain yes. The call then has yet to gather, and to decide.
+	unclear atomic.Bool
+}
+
+// findings are what a sealing has learnt from outside its shard.
+type findings struct {
+	verdicts     catalog.Verdicts
+	saidToBeLost bool
+}
+
+func (c *sealing) Gather(ctx context.Context) error {
+	c.found = findings{}
+	if c.onlyRetry {
+		return nil
+	}
+	s := c.s
+	if c.fearsLosses {
+		c.found.saidToBeLost = s.askAboutLosses(ctx, c.head)
+	}
+	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
+	defer cancel()
+	if c.uploaded {
+		ctx = store.AfterUpload(ctx)
+	}
+	c.storeErr = s.Owner.Outage()
+	if c.storeErr == nil {
+		c.found.verdicts, c.storeErr = s.verifyInTurn(ctx, c.caller, s.Arbiter.Committed().Unsealed(c.head))
+	}
+	return nil
+}
+
+func (c *sealing) StartGather(b *batch.Batch, next batch.Step) bool {
+	s := c.s
+	switch {
+	case s.Batches == nil, c.onlyRetry, s.Owner.Outage() != nil:
+		return false
+	}
+	layers := s.Arbiter.Committed().Unsealed(c.head)
+	var err error
+	c.turn, err = s.Admission.turnToVerify(new(batch.Hurry), c.caller, countObjects(layers))
+	if err != nil {
+		return false
+	}
+	var foreign []foreignPart
+	if c.fearsLosses {
+		foreign = s.foreignParts(c.head)
+	}
+	c.next = next
+	c.awaited.Store(int32(1 + len(foreign)))
+	for _, part := range foreign {
+		s.Batches.askAboutLosses(lossQuestion{part, func(b *batch.Batch, lost bool, err error) { c.answered(b, err == nil && !lost) }})
+	}
+	s.Batches.VerifySoon(b, layers, func(b *batch.Batch, verdicts catalog.Verdicts) {
+		c.turn.End()
+		c.found.verdicts = verdicts
+		c.answered(b, len(verdicts) == len(layers))
+	})
+	return true
+}
+
+func (c *sealing) answered(b *batch.Batch, yes bool) {
+	if !yes {
+		c.unclear.Store(true)
+	}
+	left := c.awaited.Add(-1)
+	if left == 0 {
+		c.next.Continue(b, nil)
+	}
+}
+
+func (c *sealing) Decide(tx *catalog.Tx) error {
+	if c.unclear.Load() {
+		tx.AllowEarly() // Nothing is decided, so there is nothing to wait for.
+		return nil
+	}
+	return c.s.beginLinking(tx, c.decide)
+}
+
+func (c *sealing) decide(tx *catalog.Tx) error { return c.decision(tx, c.found) }
+
+// conclude returns the call's outcome, given that of Decide.
+func (c *sealing) conclude(ctx context.Context, decided error) error {
+	if c.unclear.Load() && decided == nil {
+		if batch.WouldWait(ctx) {
+			return ctx.Err()
+		}
+		c.unclear.Store(false)
+		if err := c.Gather(ctx); err != nil {
+			return err
+		}
+		_, decided = decide(ctx, c.s, withoutResult(c.Decide))
+	}
+	err := c.s.finishLinking(ctx, firm, c.decide, decided)
+	switch {
+	case c.storeErr == nil, !errors.Is(err, schema.ErrUnchecked):
+		return err
+	case api.ReasonOf(c.storeErr) == api.Overloaded:
+		return c.storeErr
+	}
+	return fmt.Errorf("%w: %v", err, c.storeErr)
+}
