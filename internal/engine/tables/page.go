@@ -16,6 +16,8 @@ const (
 	lengthSize = 2 // of a suffix's length in a slot
 	placeSize  = 3 // of a value's offset and length in a slot
 	placeBits  = 12
+
+	probes = 7 // how many slots a search reads at once
 )
 
 // A page has at least one row. Its data begins with the prefix that all its keys share. Then comes
@@ -134,7 +136,19 @@ func (p *page) searchHeads(wanted uint64) (i int) {
 	wanted &= mask
 	slots := p.data[p.prefixLen:]
 	stride := int(p.stride)
-	for n := int(p.count); n > 1; n -= n / 2 {
+	n := int(p.count)
+	// Most pages are not in the CPU's cache. A binary search would wait for memory at each step,
+	// but these loads do not depend on each other, and so wait together.
+	for n > 2*probes {
+		step := n / (probes + 1)
+		passed := 0
+		for j := 1; j <= probes; j++ {
+			passed += ifBelow(binary.BigEndian.Uint64(slots[(i+j*step-1)*stride:])&mask, wanted, step)
+		}
+		i += passed
+		n -= probes * step
+	}
+	for ; n > 1; n -= n / 2 {
 		i += ifBelow(binary.BigEndian.Uint64(slots[(i+n/2-1)*stride:])&mask, wanted, n/2)
 	}
 	return i + ifBelow(binary.BigEndian.Uint64(slots[i*stride:])&mask, wanted, 1)
