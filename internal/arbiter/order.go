@@ -135,16 +135,19 @@ func (o *Order) uptime() time.Duration { return o.settings.Clock.Monotonic() - o
 // Open returns how many decisions and writes are waiting for Cut.
 func (o *Order) Open() (decisions, writes int) { return len(o.open.answers), o.rows.Writes() }
 
+// These spare most batches from growing.
+const usualStateBytes, usualWriteBytes = 512, 40
+
 // Cut starts to commit the open group. Later decisions go into the next one.
 func (o *Order) Cut() *Group {
 	g := o.open
-	var batch engine.Batch
-	o.rows.Cut(&batch)
+	batch := engine.BatchOf(make([]byte, 0, usualStateBytes+usualWriteBytes*o.rows.Writes()))
+	o.rows.Cut(batch)
 	if o.state != o.saved {
-		o.state.Save(&batch)
+		o.state.Save(batch)
 		o.saved = o.state
 	}
-	g.wait = o.shard.Commit(engine.Guard{Epoch: o.epoch, Seq: g.seq}, &batch)
+	g.wait = o.shard.Commit(engine.Guard{Epoch: o.epoch, Seq: g.seq}, batch)
 	o.open = &Group{seq: g.seq + 1}
 	return g
 }

@@ -13,8 +13,8 @@ import (
 type Overlay struct {
 	committed engine.QuickReader
 	pages     pool
-	groups    []*forest // of changes, oldest first; the last is the open group
-	spare     *forest
+	groups    []*group // oldest first; the last is the open group
+	spare     *group
 
 	// undos has the changes that the writes since the last Keep have replaced in the open group, in
 	// the order of those writes. Each is itself stored as a change, since there may have been none.
@@ -29,12 +29,12 @@ type Overlay struct {
 // NewOverlay returns an overlay with one empty group.
 func NewOverlay(committed engine.Reader) *Overlay {
 	o := &Overlay{committed: engine.Quick(committed)}
-	o.groups = []*forest{{pool: &o.pages}}
+	o.groups = []*group{newGroup(&o.pages)}
 	o.stepOverChanges = func(value []byte) []byte { return o.followChanges(o.step(value)) }
 	return o
 }
 
-func (o *Overlay) open() *forest { return o.groups[len(o.groups)-1] }
+func (o *Overlay) open() *group { return o.groups[len(o.groups)-1] }
 
 // Put writes a row in the open group. It copies both slices.
 func (o *Overlay) Put(key, value []byte) { o.write(key, value, true) }
@@ -44,7 +44,9 @@ func (o *Overlay) Delete(key []byte) { o.write(key, nil, false) }
 
 func (o *Overlay) write(key, value []byte, present bool) {
 	open := o.open()
-	before, had := open.get(key)
+	hash := hashOf(key)
+	before, had := open.find(hash, key)
+	open.mark(hash)
 	o.change = appendChange(o.change[:0], before, had)
 	o.undos.add(nil, key, o.change)
 	o.change = appendChange(o.change[:0], value, present)
@@ -89,7 +91,7 @@ func (o *Overlay) Cut(batch *engine.Batch) {
 	next := o.spare
 	o.spare = nil
 	if next == nil {
-		next = &forest{pool: &o.pages}
+		next = newGroup(&o.pages)
 	}
 	o.groups = append(o.groups, next)
 }
@@ -105,8 +107,8 @@ func (o *Overlay) Forget() {
 func (o *Overlay) Uncommitted(from, to []byte) bool {
 	m := newMerger(nil, nil)
 	defer m.close()
-	for _, group := range o.groups {
-		group.collect(&m.changes, span{from: from, to: to, bounded: true}, 1)
+	for _, g := range o.groups {
+		g.collect(&m.changes, span{from: from, to: to, bounded: true}, 1)
 		if m.changes.len() > 0 {
 			return true
 		}
@@ -116,8 +118,9 @@ func (o *Overlay) Uncommitted(from, to []byte) bool {
 
 // latest returns the last change of a key.
 func (o *Overlay) latest(key []byte) (change []byte, changed bool) {
+	hash := hashOf(key)
 	for i := len(o.groups) - 1; i >= 0 && !changed; i-- {
-		change, changed = o.groups[i].get(key)
+		change, changed = o.groups[i].find(hash, key)
 	}
 	return change, changed
 }
@@ -137,8 +140,8 @@ func (o *Overlay) AppendValue(buffer, key []byte) ([]byte, bool, error) {
 
 // Count implements engine.QuickReader.
 func (o *Overlay) Count(prefix []byte, limit int) (int, error) {
-	for _, group := range o.groups {
-		if group.count(prefix, 1) > 0 {
+	for _, g := range o.groups {
+		if g.count(prefix, 1) > 0 {
 			byScanning := engine.Quick(struct{ engine.Reader }{o})
 			return byScanning.Count(prefix, limit)
 		}
@@ -181,7 +184,7 @@ func (o *Overlay) Scan(from, to []byte, visit func(key, value []byte) bool) erro
 }
 
 // scan merges the last of some groups with all that is under it, a chunk of its changes at a time.
-func (o *Overlay) scan(groups []*forest, from, to []byte, visit func(key, value []byte) bool) error {
+func (o *Overlay) scan(groups []*group, from, to []byte, visit func(key, value []byte) bool) error {
 	if string(from) >= string(to) {
 		return nil
 	}
@@ -192,7 +195,7 @@ func (o *Overlay) scan(groups []*forest, from, to []byte, visit func(key, value 
 	m := newMerger(from, visit)
 	defer m.close()
 	for limit := firstChunk; ; limit = min(4*limit, largestChunk) {
-		covered, more := m.readChanges(groups[last], span{from: m.from, to: to, bounded: true}, limit)
+		covered, more := m.readChanges(&groups[last].forest, span{from: m.from, to: to, bounded: true}, limit)
 		if err := o.scan(groups[:last], covered.from, covered.to, m.visitRow); err != nil {
 			return err
 		}
