@@ -40,7 +40,17 @@ func (x *index[T]) find(wanted uint64, key []byte) int {
 	if heads[i] < wanted { // Most tables grow at their end.
 		return i
 	}
-	for n := len(heads); n > 1; n -= n / 2 {
+	n := len(heads)
+	for n > 2*probes { // as in page.searchHeads
+		step := n / (probes + 1)
+		passed := 0
+		for j := 1; j <= probes; j++ {
+			passed += ifBelow(wanted, heads[i-j*step+1], step)
+		}
+		i -= passed
+		n -= probes * step
+	}
+	for ; n > 1; n -= n / 2 {
 		i -= ifBelow(wanted, heads[i-n/2+1], n/2)
 	}
 	if heads[i] != wanted || x.keys == nil {

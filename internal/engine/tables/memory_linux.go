@@ -2,13 +2,10 @@ package tables
 
 import "golang.org/x/sys/unix"
 
+// mapMemory asks for no huge pages. They speed up cold reads by a fifth, but the first write to one
+// can take milliseconds, during which the whole shard waits (journal/packed-pages.md).
 func mapMemory(size int) ([]byte, error) {
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		return nil, err
-	}
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Huge pages only make cold reads faster.
-	return memory, nil
+	return unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 }
 
 func unmapMemory(memory []byte) {

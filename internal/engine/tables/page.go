@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"runtime"
 	"sort"
 )
 
@@ -17,7 +18,8 @@ const (
 	placeSize  = 3 // of a value's offset and length in a slot
 	placeBits  = 12
 
-	probes = 7 // how many slots a search reads at once
+	cacheLine = 64
+	probes    = 7 // how many slots a search reads at once
 )
 
 // A page has at least one row. Its data begins with the prefix that all its keys share. Then comes
@@ -108,6 +110,13 @@ func ifBelow(a, b uint64, n int) int {
 	return n & -int(borrow)
 }
 
+// preload asks for the start of a page all at once. Otherwise its slots could be asked for only when its header has come.
+func (p *page) preload() {
+	const line = cacheLine
+	d := &p.data
+	runtime.KeepAlive(d[line] | d[2*line] | d[3*line] | d[4*line] | d[5*line] | d[6*line])
+}
+
 // search returns the first row whose key is not below the given one, and whether it is equal.
 func (p *page) search(key []byte) (i int, found bool) {
 	count := int(p.count)
@@ -182,6 +191,18 @@ func (p *page) insert(i int, key, value []byte) bool {
 	}
 	p.fill(i, key, value)
 	return true
+}
+
+// append is insert at the page's end. It also returns false if the key does not belong there.
+func (p *page) append(key, value []byte) bool {
+	suffix, shared := bytes.CutPrefix(key, p.prefix())
+	if !shared || p.large {
+		return false
+	}
+	if bytes.Compare(suffix, p.suffix(int(p.count)-1)) <= 0 {
+		return false
+	}
+	return p.insert(int(p.count), key, value)
 }
 
 // fill writes a new row into a vacant slot.

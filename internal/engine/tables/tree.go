@@ -3,6 +3,7 @@ package tables
 import (
 	"bytes"
 	"iter"
+	"runtime"
 )
 
 // A tree has the rows of one table, without the first byte of their keys. It has two levels of
@@ -25,8 +26,21 @@ func (t *tree) find(key []byte) (position, *page) {
 	h := head(key)
 	n := t.nodes.find(h, key)
 	pages := &t.nodes.items[n]
+	preload(pages.items)
 	i := pages.find(h, key)
-	return position{n, i}, t.pool.page(pages.items[i])
+	p := t.pool.page(pages.items[i])
+	p.preload()
+	return position{n, i}, p
+}
+
+// preload asks for a node's pages' numbers, so that they come from memory while its heads are searched.
+func preload(ids []pageID) {
+	const perLine = cacheLine / 4
+	var sum pageID
+	for i := len(ids) - 1; i >= 0; i -= perLine {
+		sum += ids[i]
+	}
+	runtime.KeepAlive(byte(sum))
 }
 
 // search is page.search for a page that may have a large row.
@@ -99,6 +113,11 @@ func (t *tree) after(at position) (position, *page) {
 		at = position{node: at.node + 1}
 	}
 	return at, t.pool.page(t.nodes.items[at.node].items[at.page])
+}
+
+func (t *tree) lastPage() *page {
+	pages := t.nodes.items[t.nodes.len()-1].items
+	return t.pool.page(pages[len(pages)-1])
 }
 
 func (t *tree) isLast(at position) bool {

@@ -23,6 +23,10 @@ func (t *tree) put(key, value []byte) (added bool) {
 		t.appendPage(bound{}, key, value)
 		return true
 	}
+	appended := t.lastPage().append(key, value)
+	if appended {
+		return true
+	}
 	at, p := t.find(key)
 	w := write{key: key, value: value}
 	w.row, w.replaces = t.search(p, key)
