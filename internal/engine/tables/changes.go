@@ -72,6 +72,17 @@ func (m *merger) endAfter(list *rowList) span {
 	return span{from: m.from, to: m.until, bounded: true}
 }
 
+// visitRows calls row for each of the merger's own rows.
+func (m *merger) visitRows() {
+	visit := m.visitRow
+	if m.changes.len() == 0 {
+		visit = m.visit
+	}
+	for i := 0; i < m.rows.len() && !m.stopped; i++ {
+		m.stopped = !visit(m.rows.row(i))
+	}
+}
+
 // row visits the changes before a row, and then the row unless a change hides it.
 func (m *merger) row(key, value []byte) bool {
 	for m.next < m.changes.len() && !m.stopped {

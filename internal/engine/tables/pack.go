@@ -72,13 +72,13 @@ func (k *packer) planEven(limit int) []shape {
 // take returns the shape of as many rows as fit a size, and at least of one.
 func (k *packer) take(from, limit int) shape {
 	e := k.rows.entries[from]
-	keyLen := e.value - e.key
-	s := shape{count: 1, valueBytes: e.end - e.value, prefixLen: keyLen, shortest: keyLen, longest: keyLen}
+	keyLen := e.keyEnd - e.key
+	s := shape{count: 1, valueBytes: e.valueEnd - e.value, prefixLen: keyLen, shortest: keyLen, longest: keyLen}
 	for i := from + 1; i < k.rows.len(); i++ {
 		e = k.rows.entries[i]
-		keyLen = e.value - e.key
+		keyLen = e.keyEnd - e.key
 		with := shape{
-			count: s.count + 1, valueBytes: s.valueBytes + e.end - e.value,
+			count: s.count + 1, valueBytes: s.valueBytes + e.valueEnd - e.value,
 			prefixLen: min(s.prefixLen, k.shared[i]), shortest: min(s.shortest, keyLen), longest: max(s.longest, keyLen),
 		}
 		if with.size() > limit {

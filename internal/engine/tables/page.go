@@ -11,8 +11,8 @@ import (
 const (
 	pageSize   = 4096
 	headerSize = 20
-	// capacity leaves the end of a page unused, so that eight bytes can be loaded from any slot.
-	capacity = pageSize - headerSize - 8
+	// capacity leaves the end of a page unused, so that shortCopy bytes can be loaded from any slot.
+	capacity = pageSize - headerSize - shortCopy
 
 	lengthSize = 2 // of a suffix's length in a slot
 	placeSize  = 3 // of a value's offset and length in a slot
@@ -72,7 +72,7 @@ func (p *page) suffix(i int) []byte {
 // place returns where a row's value is.
 func (p *page) place(i int) (at, size int) {
 	if !p.hasValues {
-		return 0, 0
+		return capacity, 0
 	}
 	const mask = 1<<placeBits - 1
 	both := binary.LittleEndian.Uint32(p.data[p.slot(i+1)-placeSize:])

@@ -143,9 +143,7 @@ func (v *View) scan(s span, visit func(key, value []byte) bool) error {
 		if err != nil {
 			return err
 		}
-		for i := 0; i < m.rows.len() && !m.stopped; i++ {
-			m.row(m.rows.row(i))
-		}
+		m.visitRows()
 		m.finishChunk(covered)
 		if m.stopped || !more {
 			return nil
