@@ -1,0 +1,49 @@
+# Rows in packed pages, and not in typed records
+
+Reading and writing rows was 37% of a reference's cost at 1eaaa134, about 340 µs. [The plan](ten-times.md) was to replace the rows of twelve tables by typed records,
+with lists for the references. What was built keeps every row encoded, in sorted pages. [The tables' page](../docs/internals/tables.md) describes it.
+
+All times here are from a virtual machine whose 32 cores were overloaded by other work. One miss of the CPU's caches took 370 to 730 ns on it, and runs differed by about 8%.
+Versions that are compared ran at the same time, or in turn within one process. So use the ratios, and not the times.
+
+## Why not records
+
+The plan rested on one experiment: with all rows in a B-tree and no Pebble, only 10% was saved. But that tree had a string and a slice for each row, behind two caches and a map of uncommitted writes.
+So it showed that pointers and allocations are dear, and not that keys and values are.
+
+The records were designed, and never built, so this comparison is by estimate.
+
+| | Typed records | Packed pages |
+|---|---|---|
+| Applying a row, on three replicas | Decode it, and relink lists | Copy it |
+| Checkpoints, bases and digests | Encode each row again, byte for byte | Copy it |
+| A step up a cold chain | One or two misses | Three or four |
+| A hot read in a decision | A copy | A search, and decoding |
+| A row that fits no record, or whose parent has gone | A second store | Nothing special |
+| A reference | A place in a list | A row, as I5 says |
+| The other fifty tables | Stay in Pebble | Are in memory too |
+
+The pages lose on cold chains, and on decoding. They were chosen because they cannot change a row, and because no rule had to move.
+
+## What each change gained
+
+`go test ./internal/arbiter -run XX -bench Catalog` runs the real rules on one replica. A reference there includes its release, its token's expiry, and the collection of what it published.
+It has 300,000 layers, and no snapshot is more popular than another.
+
+| Change | Measure | Before | After |
+|---|---|--:|--:|
+| A search reads seven slots at once, so that their misses overlap | A reference | 34.9 µs | 31.6 µs |
+| A bit for each key that a group has written; batches that start large enough | A reference | 31.6 µs | 29.9 µs |
+| The same search in the indexes | A cold read, in 20 million rows | 2.11 µs | 1.83 µs |
+| Asking for a page's slots together with its header | The same | 1.83 µs | 1.78 µs |
+| Asking for a node's page numbers together with its keys | The same, in another run | 1.97 µs | 1.79 µs |
+| Appending with no search | Adding a row at a table's end | 145 ns | 93 ns |
+| Copying a page's values at once, and its keys with no calls | The full mark, for a layer | 138 ns | 98 ns |
+
+## What failed or was left out
+
+- **Huge pages** made cold reads 10 to 20% faster. But loading took 314 ns a row instead of 130, which is 7 ms for each huge page, all under the shard's lock. They were taken out again.
+  To try them, call `Madvise` with `MADV_HUGEPAGE` in `mapMemory`.
+- **Asking for all of a node's keys at once** gained nothing beyond the seven.
+- **Copying pages on write** would let readers take no lock. But a batch touches many pages, each for one row, and a view that lasts a minute could double the memory. Views save old rows instead.
+- **Splitting a full page in halves** is cheaper than sharing with its neighbours. But a restart leaves all pages full, so one new row in each would double the memory.
