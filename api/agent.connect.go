@@ -55,6 +55,9 @@ const (
 	// AgentServiceCloseVolumeProcedure is the fully-qualified name of the AgentService's CloseVolume
 	// RPC.
 	AgentServiceCloseVolumeProcedure = "/tidemark.v1.AgentService/CloseVolume"
+	// AgentServiceWarmSnapshotProcedure is the fully-qualified name of the AgentService's WarmSnapshot
+	// RPC.
+	AgentServiceWarmSnapshotProcedure = "/tidemark.v1.AgentService/WarmSnapshot"
 	// AgentServiceListVolumesProcedure is the fully-qualified name of the AgentService's ListVolumes
 	// RPC.
 	AgentServiceListVolumesProcedure = "/tidemark.v1.AgentService/ListVolumes"
@@ -72,6 +75,7 @@ type AgentServiceClient interface {
 	AttachFirecracker(context.Context, *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
+	WarmSnapshot(context.Context, *WarmSnapshotRequest) (*WarmSnapshotResponse, error)
 	ListVolumes(context.Context, *ListVolumesRequest) (*ListVolumesResponse, error)
 	GetAgentStatus(context.Context, *GetAgentStatusRequest) (*GetAgentStatusResponse, error)
 }
@@ -129,6 +133,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("CloseVolume")),
 			connect.WithClientOptions(opts...),
 		),
+		warmSnapshot: connect.NewClient[WarmSnapshotRequest, WarmSnapshotResponse](
+			httpClient,
+			baseURL+AgentServiceWarmSnapshotProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("WarmSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
 		listVolumes: connect.NewClient[ListVolumesRequest, ListVolumesResponse](
 			httpClient,
 			baseURL+AgentServiceListVolumesProcedure,
@@ -153,6 +163,7 @@ type agentServiceClient struct {
 	attachFirecracker *connect.Client[AttachFirecrackerRequest, AttachFirecrackerResponse]
 	checkpointVolume  *connect.Client[CheckpointVolumeRequest, CheckpointVolumeResponse]
 	closeVolume       *connect.Client[CloseVolumeRequest, CloseVolumeResponse]
+	warmSnapshot      *connect.Client[WarmSnapshotRequest, WarmSnapshotResponse]
 	listVolumes       *connect.Client[ListVolumesRequest, ListVolumesResponse]
 	getAgentStatus    *connect.Client[GetAgentStatusRequest, GetAgentStatusResponse]
 }
@@ -220,6 +231,15 @@ func (c *agentServiceClient) CloseVolume(ctx context.Context, req *CloseVolumeRe
 	return nil, err
 }
 
+// WarmSnapshot calls tidemark.v1.AgentService.WarmSnapshot.
+func (c *agentServiceClient) WarmSnapshot(ctx context.Context, req *WarmSnapshotRequest) (*WarmSnapshotResponse, error) {
+	response, err := c.warmSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListVolumes calls tidemark.v1.AgentService.ListVolumes.
 func (c *agentServiceClient) ListVolumes(ctx context.Context, req *ListVolumesRequest) (*ListVolumesResponse, error) {
 	response, err := c.listVolumes.CallUnary(ctx, connect.NewRequest(req))
@@ -247,6 +267,7 @@ type AgentServiceHandler interface {
 	AttachFirecracker(context.Context, *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
+	WarmSnapshot(context.Context, *WarmSnapshotRequest) (*WarmSnapshotResponse, error)
 	ListVolumes(context.Context, *ListVolumesRequest) (*ListVolumesResponse, error)
 	GetAgentStatus(context.Context, *GetAgentStatusRequest) (*GetAgentStatusResponse, error)
 }
@@ -300,6 +321,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("CloseVolume")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceWarmSnapshotHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceWarmSnapshotProcedure,
+		svc.WarmSnapshot,
+		connect.WithSchema(agentServiceMethods.ByName("WarmSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceListVolumesHandler := connect.NewUnaryHandlerSimple(
 		AgentServiceListVolumesProcedure,
 		svc.ListVolumes,
@@ -328,6 +355,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceCheckpointVolumeHandler.ServeHTTP(w, r)
 		case AgentServiceCloseVolumeProcedure:
 			agentServiceCloseVolumeHandler.ServeHTTP(w, r)
+		case AgentServiceWarmSnapshotProcedure:
+			agentServiceWarmSnapshotHandler.ServeHTTP(w, r)
 		case AgentServiceListVolumesProcedure:
 			agentServiceListVolumesHandler.ServeHTTP(w, r)
 		case AgentServiceGetAgentStatusProcedure:
@@ -367,6 +396,10 @@ func (UnimplementedAgentServiceHandler) CheckpointVolume(context.Context, *Check
 
 func (UnimplementedAgentServiceHandler) CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.CloseVolume is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) WarmSnapshot(context.Context, *WarmSnapshotRequest) (*WarmSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.WarmSnapshot is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) ListVolumes(context.Context, *ListVolumesRequest) (*ListVolumesResponse, error) {

@@ -1487,6 +1487,128 @@ func (x *ListVolumesResponse) GetVolumes() []*Volume {
 	return nil
 }
 
+// Fetches a snapshot into the host's cache, and answers when that is done. The working set comes first, and then
+// the files, up to a quarter of the cache. The snapshot is held only during the call.
+type WarmSnapshotRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot       string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                      // an ID or a name
+	Grant          string                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`                                            // where hosts need grants; it names the snapshot, and opens no volume afterwards
+	Memory         *string                `protobuf:"bytes,3,opt,name=memory,proto3,oneof" json:"memory,omitempty"`                                    // as in OpenVolumeRequest
+	WorkingSetOnly bool                   `protobuf:"varint,4,opt,name=working_set_only,json=workingSetOnly,proto3" json:"working_set_only,omitempty"` // fetch only that, and the files of up to 8 MiB
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WarmSnapshotRequest) Reset() {
+	*x = WarmSnapshotRequest{}
+	mi := &file_agent_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmSnapshotRequest) ProtoMessage() {}
+
+func (x *WarmSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*WarmSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *WarmSnapshotRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *WarmSnapshotRequest) GetGrant() string {
+	if x != nil {
+		return x.Grant
+	}
+	return ""
+}
+
+func (x *WarmSnapshotRequest) GetMemory() string {
+	if x != nil && x.Memory != nil {
+		return *x.Memory
+	}
+	return ""
+}
+
+func (x *WarmSnapshotRequest) GetWorkingSetOnly() bool {
+	if x != nil {
+		return x.WorkingSetOnly
+	}
+	return false
+}
+
+type WarmSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FetchedBytes  int64                  `protobuf:"varint,1,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"`   // about what the cache lacked
+	LeftOutBytes  int64                  `protobuf:"varint,2,opt,name=left_out_bytes,json=leftOutBytes,proto3" json:"left_out_bytes,omitempty"` // about what did not fit
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmSnapshotResponse) Reset() {
+	*x = WarmSnapshotResponse{}
+	mi := &file_agent_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmSnapshotResponse) ProtoMessage() {}
+
+func (x *WarmSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*WarmSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *WarmSnapshotResponse) GetFetchedBytes() int64 {
+	if x != nil {
+		return x.FetchedBytes
+	}
+	return 0
+}
+
+func (x *WarmSnapshotResponse) GetLeftOutBytes() int64 {
+	if x != nil {
+		return x.LeftOutBytes
+	}
+	return 0
+}
+
 type GetAgentStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1495,7 +1617,7 @@ type GetAgentStatusRequest struct {
 
 func (x *GetAgentStatusRequest) Reset() {
 	*x = GetAgentStatusRequest{}
-	mi := &file_agent_proto_msgTypes[20]
+	mi := &file_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1629,7 @@ func (x *GetAgentStatusRequest) String() string {
 func (*GetAgentStatusRequest) ProtoMessage() {}
 
 func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[20]
+	mi := &file_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1642,7 @@ func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{20}
+	return file_agent_proto_rawDescGZIP(), []int{22}
 }
 
 type GetAgentStatusResponse struct {
@@ -1539,7 +1661,7 @@ type GetAgentStatusResponse struct {
 
 func (x *GetAgentStatusResponse) Reset() {
 	*x = GetAgentStatusResponse{}
-	mi := &file_agent_proto_msgTypes[21]
+	mi := &file_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1673,7 @@ func (x *GetAgentStatusResponse) String() string {
 func (*GetAgentStatusResponse) ProtoMessage() {}
 
 func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[21]
+	mi := &file_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1686,7 @@ func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{21}
+	return file_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetAgentStatusResponse) GetVersion() string {
@@ -1745,7 +1867,16 @@ const file_agent_proto_rawDesc = "" +
 	"\x12ListVolumesRequest\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x01 \x01(\x03R\rstartedUnixMs\"D\n" +
 	"\x13ListVolumesResponse\x12-\n" +
-	"\avolumes\x18\x01 \x03(\v2\x13.tidemark.v1.VolumeR\avolumes\"\x17\n" +
+	"\avolumes\x18\x01 \x03(\v2\x13.tidemark.v1.VolumeR\avolumes\"\x99\x01\n" +
+	"\x13WarmSnapshotRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x14\n" +
+	"\x05grant\x18\x02 \x01(\tR\x05grant\x12\x1b\n" +
+	"\x06memory\x18\x03 \x01(\tH\x00R\x06memory\x88\x01\x01\x12(\n" +
+	"\x10working_set_only\x18\x04 \x01(\bR\x0eworkingSetOnlyB\t\n" +
+	"\a_memory\"a\n" +
+	"\x14WarmSnapshotResponse\x12#\n" +
+	"\rfetched_bytes\x18\x01 \x01(\x03R\ffetchedBytes\x12$\n" +
+	"\x0eleft_out_bytes\x18\x02 \x01(\x03R\fleftOutBytes\"\x17\n" +
 	"\x15GetAgentStatusRequest\"\x88\x02\n" +
 	"\x16GetAgentStatusResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
@@ -1756,7 +1887,7 @@ const file_agent_proto_rawDesc = "" +
 	"\avolumes\x18\x05 \x01(\x05R\avolumes\x12%\n" +
 	"\x0eresident_bytes\x18\x06 \x01(\x03R\rresidentBytes\x12\x14\n" +
 	"\x05lacks\x18\a \x03(\tR\x05lacks\x120\n" +
-	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems2\x9d\x06\n" +
+	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems2\xf2\x06\n" +
 	"\fAgentService\x12M\n" +
 	"\n" +
 	"OpenVolume\x12\x1e.tidemark.v1.OpenVolumeRequest\x1a\x1f.tidemark.v1.OpenVolumeResponse\x12S\n" +
@@ -1765,7 +1896,8 @@ const file_agent_proto_rawDesc = "" +
 	"\vPrepareQemu\x12\x1f.tidemark.v1.PrepareQemuRequest\x1a .tidemark.v1.PrepareQemuResponse\x12b\n" +
 	"\x11AttachFirecracker\x12%.tidemark.v1.AttachFirecrackerRequest\x1a&.tidemark.v1.AttachFirecrackerResponse\x12_\n" +
 	"\x10CheckpointVolume\x12$.tidemark.v1.CheckpointVolumeRequest\x1a%.tidemark.v1.CheckpointVolumeResponse\x12P\n" +
-	"\vCloseVolume\x12\x1f.tidemark.v1.CloseVolumeRequest\x1a .tidemark.v1.CloseVolumeResponse\x12P\n" +
+	"\vCloseVolume\x12\x1f.tidemark.v1.CloseVolumeRequest\x1a .tidemark.v1.CloseVolumeResponse\x12S\n" +
+	"\fWarmSnapshot\x12 .tidemark.v1.WarmSnapshotRequest\x1a!.tidemark.v1.WarmSnapshotResponse\x12P\n" +
 	"\vListVolumes\x12\x1f.tidemark.v1.ListVolumesRequest\x1a .tidemark.v1.ListVolumesResponse\x12Y\n" +
 	"\x0eGetAgentStatus\x12\".tidemark.v1.GetAgentStatusRequest\x1a#.tidemark.v1.GetAgentStatusResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
@@ -1781,7 +1913,7 @@ func file_agent_proto_rawDescGZIP() []byte {
 	return file_agent_proto_rawDescData
 }
 
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_agent_proto_goTypes = []any{
 	(*Volume)(nil),                    // 0: tidemark.v1.Volume
 	(*OpenVolumeRequest)(nil),         // 1: tidemark.v1.OpenVolumeRequest
@@ -1803,32 +1935,34 @@ var file_agent_proto_goTypes = []any{
 	(*CloseVolumeResponse)(nil),       // 17: tidemark.v1.CloseVolumeResponse
 	(*ListVolumesRequest)(nil),        // 18: tidemark.v1.ListVolumesRequest
 	(*ListVolumesResponse)(nil),       // 19: tidemark.v1.ListVolumesResponse
-	(*GetAgentStatusRequest)(nil),     // 20: tidemark.v1.GetAgentStatusRequest
-	(*GetAgentStatusResponse)(nil),    // 21: tidemark.v1.GetAgentStatusResponse
-	nil,                               // 22: tidemark.v1.Volume.FilesEntry
-	nil,                               // 23: tidemark.v1.CreateVolumeRequest.FilesEntry
-	nil,                               // 24: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	(*Terms)(nil),                     // 25: tidemark.v1.Terms
-	(*OpenedSandbox)(nil),             // 26: tidemark.v1.OpenedSandbox
-	(*Snapshot)(nil),                  // 27: tidemark.v1.Snapshot
-	(*Problem)(nil),                   // 28: tidemark.v1.Problem
+	(*WarmSnapshotRequest)(nil),       // 20: tidemark.v1.WarmSnapshotRequest
+	(*WarmSnapshotResponse)(nil),      // 21: tidemark.v1.WarmSnapshotResponse
+	(*GetAgentStatusRequest)(nil),     // 22: tidemark.v1.GetAgentStatusRequest
+	(*GetAgentStatusResponse)(nil),    // 23: tidemark.v1.GetAgentStatusResponse
+	nil,                               // 24: tidemark.v1.Volume.FilesEntry
+	nil,                               // 25: tidemark.v1.CreateVolumeRequest.FilesEntry
+	nil,                               // 26: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	(*Terms)(nil),                     // 27: tidemark.v1.Terms
+	(*OpenedSandbox)(nil),             // 28: tidemark.v1.OpenedSandbox
+	(*Snapshot)(nil),                  // 29: tidemark.v1.Snapshot
+	(*Problem)(nil),                   // 30: tidemark.v1.Problem
 }
 var file_agent_proto_depIdxs = []int32{
-	22, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
-	25, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
-	26, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
+	24, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
+	27, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
+	28, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
 	0,  // 3: tidemark.v1.OpenVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	23, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
+	25, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
 	0,  // 5: tidemark.v1.CreateVolumeResponse.volume:type_name -> tidemark.v1.Volume
 	0,  // 6: tidemark.v1.ExtendVolumeResponse.volume:type_name -> tidemark.v1.Volume
 	15, // 7: tidemark.v1.AttachFirecrackerRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	24, // 8: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	26, // 8: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
 	15, // 9: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
 	13, // 10: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
 	14, // 11: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
-	27, // 12: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	29, // 12: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
 	0,  // 13: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
-	28, // 14: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
+	30, // 14: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
 	1,  // 15: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
 	3,  // 16: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
 	5,  // 17: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
@@ -1836,19 +1970,21 @@ var file_agent_proto_depIdxs = []int32{
 	9,  // 19: tidemark.v1.AgentService.AttachFirecracker:input_type -> tidemark.v1.AttachFirecrackerRequest
 	11, // 20: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
 	16, // 21: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
-	18, // 22: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
-	20, // 23: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
-	2,  // 24: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
-	4,  // 25: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
-	6,  // 26: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
-	8,  // 27: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
-	10, // 28: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
-	12, // 29: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
-	17, // 30: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
-	19, // 31: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
-	21, // 32: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
-	24, // [24:33] is the sub-list for method output_type
-	15, // [15:24] is the sub-list for method input_type
+	20, // 22: tidemark.v1.AgentService.WarmSnapshot:input_type -> tidemark.v1.WarmSnapshotRequest
+	18, // 23: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
+	22, // 24: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
+	2,  // 25: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
+	4,  // 26: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
+	6,  // 27: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
+	8,  // 28: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
+	10, // 29: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
+	12, // 30: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
+	17, // 31: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
+	21, // 32: tidemark.v1.AgentService.WarmSnapshot:output_type -> tidemark.v1.WarmSnapshotResponse
+	19, // 33: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
+	23, // 34: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1868,13 +2004,14 @@ func file_agent_proto_init() {
 		(*CheckpointVolumeRequest_Qemu)(nil),
 		(*CheckpointVolumeRequest_NoVm)(nil),
 	}
+	file_agent_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -86,8 +86,10 @@ func get(ctx context.Context, store *http.Client, t *api.Transfer, byteRange str
 		return nil, again{withoutURL(err)}
 	}
 	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusPartialContent {
-		defer resp.Body.Close()
-		return nil, storeError(resp)
+		err = storeError(resp)
+		resp.Body.Close()
+		heedSlowDown(ctx, resp.StatusCode)
+		return nil, err
 	}
 	return resp, nil
 }

@@ -87,6 +87,7 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 	started := cmp.Or(o.Started, time.Now())
 	j := &job{host: host, encrypt: !o.NoEncryption, tempDir: o.TempDir, partSize: o.PartSize, progress: o.Progress, onHold: o.OnHold, cache: o.Cache}
 	defer j.close()
+	o.Files = withVolumesWhole(o.Files)
 	inputs, err := j.openAll(o.Files)
 	if err != nil {
 		return nil, err

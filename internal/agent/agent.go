@@ -250,6 +250,9 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	for _, image := range a.manager.Images() {
 		a.prefetcher.Adopt(image)
 	}
+	for _, v := range a.manager.Volumes() {
+		a.prefetcher.WatchDisks(v)
+	}
 	err = a.fs.BeginServing(resends)
 	if err != nil {
 		return fmt.Errorf("cannot record that a server is taking requests; repair the state directory: %w", err)

@@ -9,12 +9,23 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/layer"
 )
 
 // requestSize is the most that one request asks for. With 20 ms to the store and 100 MB/s a stream,
 // such a request takes 1.5 times as long as the smallest.
 const requestSize = 1 << 20
+
+// fillRequestSize takes the place of requestSize in the background, where the number of requests matters more than their time.
+const fillRequestSize = 8 << 20
+
+func (p Priority) requestSize() int64 {
+	if p == Background {
+		return fillRequestSize
+	}
+	return requestSize
+}
 
 // errStalled ends a request that has taken too long, since a connection can stall without breaking.
 var errStalled = errors.New("the store did not answer in time")
@@ -63,8 +74,9 @@ type pageID struct {
 
 // A fetcher asks the store for each page once, however many chains want it.
 type fetcher struct {
-	disk  *disk
-	slots slots
+	disk   *disk
+	slots  slots
+	window *storeWindow
 
 	ctx     context.Context // ends at close
 	cancel  context.CancelFunc
@@ -83,7 +95,7 @@ type fetcher struct {
 func newFetcher(d *disk, recentLimit int64, hedge bool) *fetcher {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &fetcher{
-		disk: d, ctx: ctx, cancel: cancel, pages: map[pageID]*fetch{}, recentLimit: recentLimit,
+		disk: d, window: newStoreWindow(), ctx: ctx, cancel: cancel, pages: map[pageID]*fetch{}, recentLimit: recentLimit,
 		hedging: hedging{enabled: hedge, credit: firstHedgeCredit},
 	}
 }
@@ -137,12 +149,14 @@ func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error)
 	if !slices.ContainsFunc(marks, isMissing) {
 		return nil, nil
 	}
+	f.window.admit(ctx, w.priority)
 	// A slot is held only to start requests, and not to wait for those of others.
-	err := f.slots.acquire(ctx, w.priority, slotsFor(w.span))
+	count := slotsFor(min(w.size(), w.priority.requestSize()))
+	err := f.slots.acquire(ctx, w.priority, count)
 	if err != nil {
 		return nil, err
 	}
-	defer f.slots.add(-slotsFor(w.span))
+	defer f.slots.add(-count)
 	if w.priority != needed && !w.fresh {
 		marks = f.disk.read(w.object.id, w.span, p) // look again, because the wait may have been long
 	}
@@ -176,10 +190,10 @@ func (f *fetcher) claim(w want, firstPage int64, marks []byte) ([]*fetch, error)
 		if unclaimed(page) {
 			from := page
 			to := page + 1
-			for to-from < requestSize/pageSize && unclaimed(to) {
+			for to-from < w.priority.requestSize()/pageSize && unclaimed(to) {
 				to++
 			}
-			for to-from < requestSize/pageSize && unclaimed(from-1) {
+			for to-from < w.priority.requestSize()/pageSize && unclaimed(from-1) {
 				from--
 			}
 			f.start(w, from, to-from)
@@ -212,9 +226,9 @@ func (f *fetcher) start(w want, firstPage, pages int64) *fetch {
 	for page := range pages {
 		f.pages[pageID{w.object.id, firstPage + page}] = next
 	}
-	f.slots.add(slotsFor(next.span))
+	f.slots.add(slotsFor(next.size()))
 	f.running.Go(func() {
-		defer f.slots.add(-slotsFor(next.span))
+		defer f.slots.add(-slotsFor(next.size()))
 		f.run(next, w)
 	})
 	return next
@@ -234,7 +248,7 @@ func (f *fetcher) run(r *fetch, w want) {
 		return
 	}
 	part := data[lacking.start-r.start : lacking.end-r.start]
-	err := f.download(r.object, part, lacking.start, w.timeout)
+	err := f.download(w, part, lacking.start)
 	f.finish(r, data, err)
 	// The readers have their bytes already, so a slow disk does not hold them up.
 	if err == nil {
@@ -255,17 +269,19 @@ func (s span) trim(marks []byte) span {
 	return span{s.start + int64(first)*pageSize, min(s.end, s.start+int64(end)*pageSize)}
 }
 
-func (f *fetcher) download(o *object, p []byte, offset int64, timeout time.Duration) error {
+func (f *fetcher) download(w want, p []byte, offset int64) error {
 	f.mu.Lock()
 	f.counts.Requests++
 	f.counts.FetchedBytes += int64(len(p))
 	f.mu.Unlock()
-	ctx, cancel := context.WithTimeout(f.ctx, timeout)
+	ctx, cancel := context.WithTimeout(f.ctx, w.timeout)
 	defer cancel()
+	ctx = client.OnSlowDown(ctx, func(ctx context.Context) { f.window.refused(ctx, w.priority) })
 	began := time.Now()
-	err := o.hold.ReadRange(ctx, o.place, p, offset)
+	err := w.object.hold.ReadRange(ctx, w.object.place, p, offset)
 	switch {
 	case err == nil:
+		f.window.served()
 		f.mu.Lock()
 		f.hedging.observe(int64(len(p)), time.Since(began))
 		f.mu.Unlock()

@@ -62,7 +62,7 @@ func TestFiftyForksFetchWhatOneDoes(t *testing.T) {
 	}
 }
 
-func TestAFillTakes32StreamsAndHoldsUpNoFault(t *testing.T) {
+func TestAFillTakesFewLargeRequestsAndHoldsUpNoFault(t *testing.T) {
 	s := newStore(t, 80*mib, 1)
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
@@ -79,7 +79,7 @@ func TestAFillTakes32StreamsAndHoldsUpNoFault(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		if n := s.requests.Load(); n != 32 {
+		if n := s.requests.Load(); n != 5 {
 			t.Errorf("two fills began with %d requests", n)
 		}
 		check(t, s.read(t, chain.File(t.Context(), "disk"), 79*mib, block))
@@ -89,7 +89,7 @@ func TestAFillTakes32StreamsAndHoldsUpNoFault(t *testing.T) {
 		fills.Wait()
 		filled := s.requests.Load()
 		check(t, s.read(t, chain.File(t.Context(), "disk"), 0, 80*mib))
-		if filled > 90 || s.requests.Load() != filled {
+		if filled > 14 || s.requests.Load() != filled {
 			t.Errorf("the fills took %d requests, and reading then took %d", filled, s.requests.Load()-filled)
 		}
 	})

@@ -28,6 +28,9 @@ type hedging struct {
 
 func (h *hedging) observe(size int64, took time.Duration) {
 	h.credit = min(maxHedgeCredit, h.credit+size/hedgeShare)
+	if size > requestSize {
+		return // a fill's request says little about those that a reader makes
+	}
 	average := &h.large
 	if size <= smallRequest {
 		average = &h.small
@@ -49,6 +52,7 @@ func (h *hedging) due(size int64, waited time.Duration) bool {
 	if size > smallRequest || usual == 0 {
 		usual = max(h.small, h.large)
 	}
+	usual *= time.Duration(max(1, size/requestSize))
 	return usual > 0 && waited >= max(minHedgeDelay, hedgeFactor*usual) && size <= h.credit
 }
 

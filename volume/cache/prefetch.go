@@ -38,7 +38,8 @@ func (c *Chain) Prefetch(ctx context.Context, name string, ranges []layer.Extent
 		rank int
 	}
 	var ranked []rankedWant
-	for run := range layer.Runs(layer.SortChunks(slices.Collect(maps.Keys(order))), maxRun, layer.SmallGap) {
+	longest := priority.requestSize() - 2*pageSize // as for maxRun
+	for run := range layer.Runs(layer.SortChunks(slices.Collect(maps.Keys(order))), longest, layer.SmallGap) {
 		first := slices.MinFunc(run, func(a, b *layer.Chunk) int { return cmp.Compare(order[a], order[b]) })
 		ranked = append(ranked, rankedWant{c.wantRun(run, priority), order[first]})
 	}

@@ -25,9 +25,9 @@ var admitBelow = [...]int{Background: 128, Soon: 256, needed: 1024}
 
 // slotsFor returns how many slots a request takes. A large one takes several, so
 // that many small ones, as for a working set, can run at once in the same memory.
-func slotsFor(s span) int {
+func slotsFor(size int64) int {
 	const slotSize = requestSize / 4
-	return int((min(s.size(), requestSize) + slotSize - 1) / slotSize)
+	return int((size + slotSize - 1) / slotSize)
 }
 
 type slotWaiter struct {

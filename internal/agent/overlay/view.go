@@ -71,6 +71,9 @@ func (v *View) Sizes() map[string]int64 {
 	return sizes
 }
 
+// Base returns what the View's inherited pieces come from.
+func (v *View) Base() Base { return v.base }
+
 // BaseSizes returns the size of each file of the base, in a map that the caller must not change.
 func (v *View) BaseSizes() map[string]int64 { return v.base.Sizes() }
 

@@ -25,6 +25,7 @@ const (
 	// An area is an aligned group of areaRegions regions. A whole area of a disk is fetched into
 	// the cache once busyRegions of its regions have been read.
 	areaRegions = 16
+	areaSize    = areaRegions * regionSize
 	busyRegions = 2
 )
 
@@ -38,19 +39,14 @@ func (r region) extent() layer.Extent {
 	return layer.Extent{Offset: r.number * regionSize, Length: regionSize}
 }
 
-// area returns the regions of the area that r lies in.
-func (r region) area() []region {
-	regions := make([]region, areaRegions)
-	for i := range regions {
-		regions[i] = region{r.file, r.number/areaRegions*areaRegions + int64(i)}
-	}
-	return regions
+// area returns the area that r lies in.
+func (r region) area() layer.Extent {
+	return layer.Extent{Offset: r.number / areaRegions * areaSize, Length: areaSize}
 }
 
-// Reading is called before a read of the memory file, or of another file of a volume that maps it.
-// A guest allocates both pages and disk blocks in runs, so Reading starts to fetch the rest of the
-// read's region. It does not wait for the fetch.
-func (p *Prefetcher) Reading(image *volume.Image, file string, offset int64) {
+// Reading is called before a read of the memory file. A guest allocates its pages in runs, so Reading
+// starts to fetch the rest of the read's region. It does not wait for the fetch.
+func (p *Prefetcher) Reading(image *volume.Image, offset int64) {
 	m := p.stateOf(image)
 	if m == nil {
 		return
@@ -59,66 +55,28 @@ func (p *Prefetcher) Reading(image *volume.Image, file string, offset int64) {
 		// The first reads can come before the chain is open, and they count like any others.
 		p.follow(func() {
 			<-m.opened
-			p.Reading(image, file, offset)
+			p.Reading(image, offset)
 		})
 		return
 	}
-	r := region{file, offset / regionSize}
-	if m.chain == nil || m.chain.Layers().Image(file) == nil {
-		return
-	}
-	// While the working set is still loading, speculative fetches must not compete with it.
-	if file == image.Name() && m.isLoading() {
-		return
-	}
-	if file != image.Name() {
-		m.decodeRegionIfDue(r)
-	}
-	isFirst, regionsRead := m.claim(r)
-	if !isFirst {
+	r := region{image.Name(), offset / regionSize}
+	if m.chain == nil || !m.claim(r) {
 		return
 	}
 	p.follow(func() {
-		m.report("fetching around a read", m.chain.Prefetch(m.ctx, file, []layer.Extent{r.extent()}, cache.Soon))
-	})
-	if file != image.Name() && regionsRead == busyRegions {
-		go m.fill(file, r.area())
-	}
-}
-
-// decodeRegionIfDue counts a read of a disk. After a few reads in one region, a host with idle cores
-// decodes the whole region into the cache, so that later reads do not wait for that. The region is not
-// pushed into the page cache, because a push could overwrite what the guest has just written.
-func (m *memory) decodeRegionIfDue(r region) {
-	m.mu.Lock()
-	m.reads[r]++
-	isDue := m.reads[r] == idleFaults
-	m.mu.Unlock()
-	if !isDue {
-		return
-	}
-	m.follow(func() {
-		if !m.cores.isBusy() {
-			m.report("decoding around a read", m.chain.Keep(m.ctx, r.file, r.extent().Offset, regionSize))
-		}
+		m.report("fetching around a read", m.chain.Prefetch(m.ctx, r.file, []layer.Extent{r.extent()}, cache.Soon))
 	})
 }
 
-// claim marks a region as fetched. It reports whether this is the first call for the region, and if
-// so, how many regions of its area are now marked.
-func (m *memory) claim(r region) (isFirst bool, inArea int) {
+// claim reports whether the caller should fetch a region. Such a guess must not compete with a working set that is still loading.
+func (m *memory) claim(r region) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.fetched[r] {
-		return false, 0
+	if m.loading || m.fetched[r] {
+		return false
 	}
 	m.fetched[r] = true
-	for _, neighbour := range r.area() {
-		if m.fetched[neighbour] {
-			inArea++
-		}
-	}
-	return true, inArea
+	return true
 }
 
 // Faulted is called after a page of the memory file has been read. The rest of the page's chunk was

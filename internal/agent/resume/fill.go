@@ -8,15 +8,17 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
 const (
-	// fillStep is how much of a file the background fill requests at a time, and fillSteps is how
-	// many such steps run at once.
-	fillStep  = 16 << 20
+	// fillSteps is how many areas one fill fetches at once.
 	fillSteps = 4
+	// fillAfter is how long a memory file must have been open before it is filled. Many VMs
+	// end sooner, and those that start together need the store for their working sets first.
+	fillAfter = 5 * time.Second
 	// maxPostponement is how long a fill waits for a busy host to become idle. After that it runs
 	// anyway, so that a host that is always busy still gets its cache filled.
 	maxPostponement = 15 * time.Second
@@ -49,61 +51,61 @@ func (b *budget) spend(ctx context.Context, bytes int64) error {
 	return nil
 }
 
-// fillMemory fills the cache with the whole memory file.
+// fillMemory fills the cache with the whole memory file. The areas around the working set come first,
+// because a command that is new runs mostly in the same parts of memory as the old ones.
 func (m *memory) fillMemory() {
-	if m.chain != nil {
-		m.fill(m.image.Name(), m.fillOrder())
+	if m.chain != nil && clock.Sleep(m.ctx, fillAfter) {
+		m.fill(m.chain, m.image.Name(), areasOf(m.image.Size(), m.set.regionsByHeat()))
 	}
 }
 
-// fill fetches some regions of a file into the cache on disk. It leaves the
+// fill fetches some areas of a file into the cache on disk. It leaves the
 // bytes compressed, since the VM will never touch most of them.
-func (m *memory) fill(name string, regions []region) {
-	if m.budget == nil {
+func (j *job) fill(chain *cache.Chain, name string, areas []layer.Extent) {
+	if j.budget == nil {
 		return
 	}
-	group, ctx := errgroup.WithContext(m.ctx)
+	group, ctx := errgroup.WithContext(j.ctx)
 	group.SetLimit(fillSteps)
 	deadline := time.Now().Add(maxPostponement)
-	for some := range slices.Chunk(regions, int(fillStep/regionSize)) {
-		var step []layer.Extent
-		for _, r := range some {
-			step = append(step, r.extent())
-		}
-		m.stages.yield(ctx, fillStage)
-		m.cores.await(ctx, deadline)
-		missing := m.chain.Missing(name, step)
-		filled := m.filled.Add(missing)
-		if filled > m.o.FillLimit || ctx.Err() != nil {
+	for step := range slices.Chunk(areas, 1) {
+		j.stages.yield(ctx, fillStage)
+		j.cores.await(ctx, deadline)
+		missing := chain.Missing(name, step)
+		filled := j.filled.Add(missing)
+		if filled > j.o.FillLimit || ctx.Err() != nil {
 			break
 		}
-		err := m.budget.spend(ctx, missing)
+		err := j.budget.spend(ctx, missing)
 		if err != nil {
 			break
 		}
 		if missing > 0 {
-			group.Go(func() error { return m.chain.Prefetch(ctx, name, step, cache.Background) })
+			group.Go(func() error { return chain.Prefetch(ctx, name, step, cache.Background) })
 		}
 	}
-	m.report("filling the cache", group.Wait())
+	j.report("filling the cache", group.Wait())
 }
 
-// maxFilledSize bounds the work for a memory file that claims an absurd size.
+// maxFilledSize bounds the work for a file that claims an absurd size.
 const maxFilledSize = 1 << 40
 
-// fillOrder returns all regions of the memory file. Those around the working set come
-// first, because a command that is new runs mostly in the same parts of memory as the old ones.
-func (m *memory) fillOrder() []region {
-	var order []region
-	isHot := map[int64]bool{}
-	for _, number := range m.set.regionsByHeat() {
-		isHot[number] = true
-		order = append(order, region{m.image.Name(), number})
-	}
-	for number := int64(0); number*regionSize < min(m.image.Size(), maxFilledSize); number++ {
-		if !isHot[number] {
-			order = append(order, region{m.image.Name(), number})
+// areasOf returns all areas of a file, beginning with those that have the given regions.
+func areasOf(size int64, first []int64) []layer.Extent {
+	var areas []layer.Extent
+	isListed := map[layer.Extent]bool{}
+	add := func(number int64) {
+		area := region{number: number}.area()
+		if !isListed[area] {
+			isListed[area] = true
+			areas = append(areas, area)
 		}
 	}
-	return order
+	for _, number := range first {
+		add(number)
+	}
+	for number := int64(0); number*regionSize < min(size, maxFilledSize); number += areaRegions {
+		add(number)
+	}
+	return areas
 }

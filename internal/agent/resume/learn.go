@@ -53,10 +53,14 @@ func (p *Prefetcher) learnerOf(v *volume.Volume) *learner {
 	return p.learners[v]
 }
 
-// Forget stops learning from a volume that is being closed.
+// Forget ends the work for a volume that is being closed.
 func (p *Prefetcher) Forget(v *volume.Volume) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if d := p.disks[v]; d != nil {
+		d.cancel()
+		delete(p.disks, v)
+	}
 	l := p.learners[v]
 	if l != nil {
 		l.cancel()

@@ -38,16 +38,22 @@ func (m *memory) open() {
 		return
 	}
 	m.fetchSmallFiles()
-	list := m.chain.Layers().Image(ListFile)
+	set, err := readWorkingSet(m.ctx, m.chain, m.image.Size())
+	m.report("reading a working set", err)
+	m.set = set
+}
+
+// readWorkingSet returns nil if the chain has none.
+func readWorkingSet(ctx context.Context, chain *cache.Chain, memorySize int64) (workingSet, error) {
+	list := chain.Layers().Image(ListFile)
 	if list == nil {
-		return
+		return nil, nil
 	}
 	data := make([]byte, min(list.Size, maxListBytes))
-	err := m.chain.ReadAt(m.ctx, ListFile, data, 0)
-	m.report("reading a working set", err)
-	if err == nil {
-		m.set = decodeWorkingSet(data, m.image.Size())
+	if err := chain.ReadAt(ctx, ListFile, data, 0); err != nil {
+		return nil, err
 	}
+	return decodeWorkingSet(data, memorySize), nil
 }
 
 // fetchSmallFiles starts to fetch the state of the VM's devices, which the VMM reads before any memory.

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/volume/cache"
@@ -32,7 +33,7 @@ type Options struct {
 	Touched func(pid int, image *volume.Image) ([]uint32, error)
 	// FillRate is the host's budget for the background fill, in bytes a second. With zero, nothing is filled.
 	FillRate int64
-	// FillLimit is the most bytes that are filled for one memory file and the disks beside it.
+	// FillLimit is the most bytes that are filled for one memory file, or for the disks of one volume.
 	FillLimit int64
 	Log       *slog.Logger
 }
@@ -50,14 +51,28 @@ type Prefetcher struct {
 	mu       sync.Mutex
 	images   map[*volume.Image]*memory
 	learners map[*volume.Volume]*learner
+	disks    map[*volume.Volume]*disks
+}
+
+// A job is the prefetching for one memory file, or for the disks of one volume.
+type job struct {
+	*Prefetcher
+	log    *slog.Logger
+	ctx    context.Context // ends when the image is released, or the volume is closed
+	cancel context.CancelFunc
+	filled atomic.Int64 // the bytes that its fills have requested
+}
+
+func (p *Prefetcher) newJob(about ...any) *job {
+	j := &job{Prefetcher: p, log: p.o.Log.With(about...)}
+	j.ctx, j.cancel = context.WithCancel(context.Background())
+	return j
 }
 
 // A memory is the state of one mapped file, which forks share.
 type memory struct {
-	*Prefetcher
-	image  *volume.Image
-	ctx    context.Context // ends when the image is released
-	cancel context.CancelFunc
+	*job
+	image *volume.Image
 
 	// opened is closed once chain has been assigned. chain is nil if there is nothing to read.
 	opened chan struct{}
@@ -68,16 +83,12 @@ type memory struct {
 	// pushing is the set of neighbourhoods that are being pushed.
 	pushing sync.Map
 	pushed  pushedPages
-	// filled counts the bytes that background fills have requested, for the memory file and for the
-	// disks of the same snapshot.
-	filled atomic.Int64
 
 	mu       sync.Mutex
 	loading  bool
 	loadedAt time.Time
 	fetched  map[region]bool
 	faults   map[region]int // since the region was last pushed
-	reads    map[region]int // of disks
 }
 
 // New returns a Prefetcher that has nothing to do yet.
@@ -91,12 +102,14 @@ func New(o Options) *Prefetcher {
 		following: make(chan struct{}, maxFollowing),
 		images:    map[*volume.Image]*memory{},
 		learners:  map[*volume.Volume]*learner{},
+		disks:     map[*volume.Volume]*disks{},
 	}
 }
 
 // Start begins to load the working set of a volume that has just been opened, and
 // then to fill the cache. It returns at once.
 func (p *Prefetcher) Start(v *volume.Volume) {
+	p.WatchDisks(v)
 	if v.Mapped() == nil {
 		return
 	}
@@ -118,6 +131,13 @@ func (p *Prefetcher) Start(v *volume.Volume) {
 			m.fillMemory()
 		}
 	}()
+}
+
+// WatchDisks makes the reads of a volume's writable files fetch ahead, until Forget.
+func (p *Prefetcher) WatchDisks(v *volume.Volume) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.disks[v] = &disks{job: p.newJob("volume", v.Name()), reads: map[region]int{}}
 }
 
 // Adopt is like Start, for a memory file that an earlier server had open. Its VMs are already
@@ -143,11 +163,10 @@ func (p *Prefetcher) memoryOf(image *volume.Image) (m *memory, isNew bool) {
 		return m, false
 	}
 	m = &memory{
-		Prefetcher: p, image: image,
+		job: p.newJob("head", image.Head()), image: image,
 		opened: make(chan struct{}), listed: make(chan struct{}),
-		fetched: map[region]bool{}, faults: map[region]int{}, reads: map[region]int{},
+		fetched: map[region]bool{}, faults: map[region]int{},
 	}
-	m.ctx, m.cancel = context.WithCancel(context.Background())
 	p.images[image] = m
 	return m, true
 }
@@ -181,9 +200,10 @@ func (p *Prefetcher) readable(image *volume.Image) *memory {
 
 // report logs why some prefetching was abandoned. The VM only runs slower, and if the failure
 // persists, the VM's own reads report it.
-func (m *memory) report(work string, err error) {
-	if err != nil && m.ctx.Err() == nil && !errors.Is(err, volume.ErrClosed) {
-		m.o.Log.Warn("gave up "+work, "head", m.image.Head(), "error", err)
+func (j *job) report(work string, err error) {
+	isOver := j.ctx.Err() != nil || errors.Is(err, volume.ErrClosed) || errors.Is(err, client.ErrReleased)
+	if err != nil && !isOver {
+		j.log.Warn("gave up "+work, "error", err)
 	}
 }
 

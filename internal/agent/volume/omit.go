@@ -23,10 +23,19 @@ type splitBase struct {
 func (b splitBase) Sizes() map[string]int64 { return b.base.Sizes() }
 
 func (b splitBase) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
-	if name == b.file {
-		return b.omitted.ReadAt(ctx, name, p, offset)
+	return chainOf(b, name).ReadAt(ctx, name, p, offset)
+}
+
+// chainOf returns the chain from which a base has a file.
+func chainOf(base overlay.Base, name string) *chain {
+	split, isSplit := base.(splitBase)
+	if !isSplit {
+		return base.(*chain)
 	}
-	return b.base.ReadAt(ctx, name, p, offset)
+	if name == split.file {
+		return split.omitted
+	}
+	return split.base
 }
 
 func (b splitBase) Retain() {

@@ -67,6 +67,17 @@ func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
 	return v
 }
 
+// Chain returns the chain that the volume's files are read from now, or nil if none is open.
+// Its hold may end at any time, and requests through it then fail.
+func (v *Volume) Chain() *cache.Chain {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.base == nil {
+		return nil
+	}
+	return v.base.opened.Load()
+}
+
 // Made returns when the volume was made, with a monotonic reading.
 func (v *Volume) Made() time.Time { return v.made }
 

@@ -131,6 +131,7 @@ func (fs *FS) describe(node any, attr *fuse.Attr) time.Duration {
 		attr.Ino = node.id
 		attr.Mode = fuse.S_IFREG | 0o666
 		attr.Size = uint64(node.content.Size())
+		attr.Blocks = node.blocks.of(fs.shownContent(node), int64(node.changes.Load()))
 		attr.Mtime = uint64(node.modified.Load())
 		valid = 0 // a checkpoint can replace a file behind the kernel's back
 	case *port:
@@ -140,6 +141,7 @@ func (fs *FS) describe(node any, attr *fuse.Attr) time.Duration {
 		attr.Ino = node.id
 		attr.Mode = fuse.S_IFREG | 0o666 // so that any user's write gets EROFS, and a warning in the log
 		attr.Size = uint64(node.content.Size())
+		attr.Blocks = node.blocks.of(node.content, 0)
 		valid = forever
 	default:
 		attr.Ino = fuse.FUSE_ROOT_ID
@@ -147,7 +149,6 @@ func (fs *FS) describe(node any, attr *fuse.Attr) time.Duration {
 	}
 	attr.Atime = attr.Mtime
 	attr.Ctime = attr.Mtime
-	attr.Blocks = (attr.Size + 511) / 512
 	return valid
 }
 

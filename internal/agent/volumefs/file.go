@@ -88,7 +88,7 @@ func (fs *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Read
 	buffer = buffer[:in.Size]
 	switch node := fs.node(in.NodeId).(type) {
 	case *file:
-		fs.o.Observer.Reading(node.directory.volume.Mapped(), node.name, int64(in.Offset))
+		fs.o.Observer.ReadingDisk(node.directory.volume, node.name, int64(in.Offset))
 		n, err := node.content.ReadAt(ctx, buffer, int64(in.Offset))
 		switch {
 		case err == nil, err == io.EOF:

@@ -56,8 +56,9 @@ type Options struct {
 type Observer interface {
 	// Opened is called when a process opens a writable file of a volume.
 	Opened(v *volume.Volume, pid int)
-	// Reading is called before a read of an image, or of a file of a volume that maps the image.
-	Reading(image *volume.Image, file string, offset int64)
+	// Reading is called before a read of an image, and ReadingDisk before one of a writable file.
+	Reading(image *volume.Image, offset int64)
+	ReadingDisk(v *volume.Volume, file string, offset int64)
 	// Faulted is called when the bytes for a read of an image are ready.
 	Faulted(image *volume.Image, offset int64)
 	// Release is called when no volume or process uses an image any more.
@@ -122,6 +123,7 @@ type file struct {
 	changes atomic.Int64
 	// mappable says that a process may have a writable, shared mapping of the file.
 	mappable atomic.Bool
+	blocks   blockCount
 	// isWrittenDirectly says that this server has seen a write with O_DIRECT.
 	isWrittenDirectly atomic.Bool
 	// comparison is the one that a rescue is making, or nil.

@@ -26,6 +26,7 @@ type image struct {
 	id      uint64
 	content *volume.Image
 	paths   []string // one in each volume that has it; guarded by FS.mu
+	blocks  blockCount
 }
 
 func (i *image) removePath(path string) {
@@ -104,7 +105,7 @@ func (fs *FS) refuse(i *image, header *fuse.InHeader, change string) fuse.Status
 func (fs *FS) readImage(ctx *callerContext, i *image, buffer []byte, offset int64) (fuse.ReadResult, fuse.Status) {
 	length := min(int64(len(buffer)), max(i.content.Size()-offset, 0))
 	buffer = buffer[:length]
-	fs.o.Observer.Reading(i.content, i.content.Name(), offset)
+	fs.o.Observer.Reading(i.content, offset)
 	for {
 		n, err := i.content.ReadAt(ctx, buffer, offset)
 		if n == len(buffer) && (err == nil || err == io.EOF) {

@@ -62,6 +62,11 @@ export class Agent {
     return new Volume(this.service, present(reply.volume));
   }
 
+  /** Fetches a snapshot into the host's cache, so that a later resume need not. It uses up the grant, if there is one. */
+  warm({ timeoutMs, signal, ...request }: CallOptions & Init<messages.WarmSnapshotRequest>): Promise<messages.WarmSnapshotResponse> {
+    return this.service.warmSnapshot(request, { timeoutMs, signal });
+  }
+
   async listVolumes(options?: CallOptions): Promise<Volume[]> {
     const reply = await this.service.listVolumes({}, options);
     return reply.volumes.map((info) => new Volume(this.service, info));

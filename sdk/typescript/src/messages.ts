@@ -1685,3 +1685,23 @@ export interface Volume {
   /** the one that it writes, if any, as it was after its last checkpoint */
   sandbox?: OpenedSandbox;
 }
+
+/** Fetches a snapshot into the host's cache, and answers when that is done. The working set comes first, and then
+ * the files, up to a quarter of the cache. The snapshot is held only during the call. */
+export interface WarmSnapshotRequest {
+  /** an ID or a name */
+  snapshot: string;
+  /** where hosts need grants; it names the snapshot, and opens no volume afterwards */
+  grant: string;
+  /** as in OpenVolumeRequest */
+  memory?: string;
+  /** fetch only that, and the files of up to 8 MiB */
+  workingSetOnly: boolean;
+}
+
+export interface WarmSnapshotResponse {
+  /** about what the cache lacked */
+  fetchedBytes: number;
+  /** about what did not fit */
+  leftOutBytes: number;
+}

@@ -64,6 +64,10 @@ export class AgentService {
     return decode(schema, "CloseVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/CloseVolume", request, options));
   }
 
+  async warmSnapshot(request: Init<messages.WarmSnapshotRequest>, options?: CallOptions): Promise<messages.WarmSnapshotResponse> {
+    return decode(schema, "WarmSnapshotResponse", await this.transport.call("/tidemark.v1.AgentService/WarmSnapshot", request, options));
+  }
+
   async listVolumes(request: Init<messages.ListVolumesRequest>, options?: CallOptions): Promise<messages.ListVolumesResponse> {
     return decode(schema, "ListVolumesResponse", await this.transport.call("/tidemark.v1.AgentService/ListVolumes", request, options));
   }
@@ -1152,5 +1156,15 @@ const schema: Schema = {
     error: { type: "string" },
     terms: { type: "Terms", shape: "optional" },
     sandbox: { type: "OpenedSandbox", shape: "optional" },
+  },
+  WarmSnapshotRequest: {
+    snapshot: { type: "string" },
+    grant: { type: "string" },
+    memory: { type: "string", shape: "optional" },
+    workingSetOnly: { type: "boolean" },
+  },
+  WarmSnapshotResponse: {
+    fetchedBytes: { type: "number" },
+    leftOutBytes: { type: "number" },
   },
 };

@@ -102,6 +102,13 @@ class Agent:
         )
         return Volume(self.service, present(self.service.open_volume(request).volume))
 
+    def warm(
+        self, snapshot: str = "", *, grant: str = "", memory: str | None = None, working_set_only: bool = False
+    ) -> messages.WarmSnapshotResponse:
+        """Fetches a snapshot into the host's cache, so that a later resume need not. It uses up the grant, if there is one."""
+        request = messages.WarmSnapshotRequest(snapshot=snapshot, grant=grant, memory=memory, working_set_only=working_set_only)
+        return self.service.warm_snapshot(request)
+
     def list_volumes(self) -> list[Volume]:
         return [Volume(self.service, info) for info in self.service.list_volumes(messages.ListVolumesRequest()).volumes]
 

@@ -1812,3 +1812,25 @@ class Volume:
     """the terms under which it is checkpointed, if it has a grant"""
     sandbox: OpenedSandbox | None = None
     """the one that it writes, if any, as it was after its last checkpoint"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class WarmSnapshotRequest:
+    """Fetches a snapshot into the host's cache, and answers when that is done. The working set comes first, and then
+    the files, up to a quarter of the cache. The snapshot is held only during the call."""
+    snapshot: str = ""
+    """an ID or a name"""
+    grant: str = ""
+    """where hosts need grants; it names the snapshot, and opens no volume afterwards"""
+    memory: str | None = None
+    """as in OpenVolumeRequest"""
+    working_set_only: bool = False
+    """fetch only that, and the files of up to 8 MiB"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class WarmSnapshotResponse:
+    fetched_bytes: int = 0
+    """about what the cache lacked"""
+    left_out_bytes: int = 0
+    """about what did not fit"""

@@ -53,6 +53,9 @@ class AgentService:
     def close_volume(self, request: messages.CloseVolumeRequest, *, timeout: float | None = None) -> messages.CloseVolumeResponse:
         return self._transport.call("/tidemark.v1.AgentService/CloseVolume", request, messages.CloseVolumeResponse, timeout)
 
+    def warm_snapshot(self, request: messages.WarmSnapshotRequest, *, timeout: float | None = None) -> messages.WarmSnapshotResponse:
+        return self._transport.call("/tidemark.v1.AgentService/WarmSnapshot", request, messages.WarmSnapshotResponse, timeout)
+
     def list_volumes(self, request: messages.ListVolumesRequest, *, timeout: float | None = None) -> messages.ListVolumesResponse:
         return self._transport.call("/tidemark.v1.AgentService/ListVolumes", request, messages.ListVolumesResponse, timeout)
 
