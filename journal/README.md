@@ -20,6 +20,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Doing without rounds](without-rounds.md)
 - [Holders with tickets](tickets.md)
 - [A collector that keeps up](collector-pace.md)
+- [A budget for background work](background-budget.md)
 
 ## The catalog
 

@@ -55,7 +55,7 @@ With those connections its one reading thread missed the p99.
 
 ## Small changes
 
-These are in `lab/alternatives/trim`, as patches that apply in order. None is in the product yet. Each was measured against the one before, in one short run on the same three cores.
+These are in `lab/alternatives/trim`, as patches that apply in order. None is in the product yet. (The fifth has since [won](background-budget.md), and its patch is gone.) Each was measured against the one before, in one short run on the same three cores.
 They still need a quiet machine, tests of their own, and the fault tests. The fourth fails `TestOnlyABusyShardWaitsForLargerGroups`, which expects the present wait.
 
 | Patch | Run | Before | After |

@@ -3,36 +3,74 @@ package collector
 import (
 	"context"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// recentPasses is how many passes over the recent layers fit in the pause between two passes over
-// the whole bucket.
-const recentPasses = 5
+const (
+	// longestRecentRest bounds the pause between two passes over the recent layers, and hurryAfter is when a
+	// pass stops sparing the processor. Together they leave half of P4's hour for the rest of the pass.
+	longestRecentRest = 20 * time.Minute
+	hurryAfter        = 10 * time.Minute
+)
 
 // reconcileRecent is like reconcile, but only for the layers whose upload URLs may still work.
 // Nearly every upload that arrives after its layer was deleted is for one of those. Such an object
 // should be deleted within an hour (P4), and a pass over the whole of a big bucket takes far
-// longer.
+// longer. So no budget holds this pass up.
 type reconcileRecent struct {
 	*Collector
 	bucketScan *bucketScan
+	began      time.Duration
+	// from is the first serial that was recent when the last pass was due. The next pass starts
+	// there, because an upload may have arrived just before its layer ceased to be recent.
+	from    uint64
+	hasFrom bool
 }
 
 func (r *reconcileRecent) step(ctx context.Context) (time.Duration, error) {
-	interval := max(r.Config.ReconcileRest/recentPasses, slowInterval)
+	rest := min(max(2*r.Config.ReconcileRest, slowInterval), longestRecentRest)
 	if r.bucketScan == nil {
 		view := r.Arbiter.Committed()
 		state := view.State()
-		// A young shard has few objects, and the pass over all of them is quick.
-		if state.Recent.From == 0 || state.Serving() != nil {
-			return interval, view.Err()
+		if view.Err() != nil || state.Serving() != nil {
+			return slowInterval, view.Err()
 		}
-		r.bucketScan = newBucketScan(r.Collector, state.Recent.From-1, state)
+		from, needed := r.plan(state, rest)
+		if !needed {
+			return rest, nil
+		}
+		r.bucketScan = newBackgroundScan(r.Collector, max(from, 1)-1, state)
+		r.began = r.Clock.Monotonic()
 	}
 	page, err := r.bucketScan.next(ctx)
-	if err != nil || !page.last {
-		return pageInterval, err
+	switch {
+	case err != nil:
+		return 0, err
+	case page.last:
+		r.bucketScan = nil
+		return rest, nil
+	case r.Clock.Monotonic()-r.began > hurryAfter:
+		r.bucketScan.listsAtOnce = ids.HashPrefixes
+		return pageInterval, nil
 	}
-	r.bucketScan = nil
-	return interval, nil
+	return page.interval, nil
+}
+
+// plan returns the serial at which the pass that is due starts, unless it can be left out.
+func (r *reconcileRecent) plan(state schema.State, rest time.Duration) (from uint64, needed bool) {
+	first := !r.hasFrom
+	from = r.from
+	if first {
+		from = state.Recent.From
+	}
+	r.from = state.Recent.From
+	r.hasFrom = true
+	if from != 0 {
+		return from, from < state.NextSerial()
+	}
+	// All layers of a young shard are recent. The full scan begins with the epoch, and may be quick enough.
+	fullScan := r.listingTime(ids.HashPrefixes+int(state.Counts.Layers/objectsPerListing), state)
+	return 0, !first && max(fullScan, r.Config.ReconcileRest) > rest
 }

@@ -28,7 +28,7 @@ func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
 		return 4 * pollInterval, nil
 	}
 	if r.bucketScan == nil {
-		r.bucketScan = newBucketScan(r.Collector, state.Reconcile.After, state)
+		r.bucketScan = newBackgroundScan(r.Collector, state.Reconcile.After, state)
 	}
 	page, err := r.bucketScan.next(ctx)
 	if err != nil {
@@ -36,18 +36,24 @@ func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
 	}
 	r.pages++
 	r.seen += page.objects
-	if !page.last && r.pages%checkpointEvery != 1 {
+	// It pays for its listings only when it needs more, so that they do not grow stale meanwhile.
+	pays := page.last || r.bucketScan.hasRunOut()
+	if !pays && r.pages%checkpointEvery != 1 {
 		return page.interval, nil
 	}
 	after := r.bucketScan.after
 	seen := r.seen
 	pause := page.interval
 	r.seen = 0
+	if pays {
+		pause = max(pause, r.listingTime(r.bucketScan.listings, state))
+		r.bucketScan.listings = 0
+	}
 	if page.last {
 		r.bucketScan = nil
 		r.pages = 0
 		after = 0
-		pause = max(r.Config.ReconcileRest, pollInterval)
+		pause = max(pause, r.Config.ReconcileRest, pollInterval)
 	}
 	return pause, arbiter.Housekeep(ctx, r.Arbiter, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Reconcile, after, seen) })
 }

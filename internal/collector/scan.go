@@ -33,7 +33,9 @@ type bucketScan struct {
 		listed []store.Listed
 		ended  bool
 	}
-	silence silence
+	silence     silence
+	listsAtOnce int // how many listings it asks for in parallel
+	listings    int // how many it has asked for, and not yet paid for
 }
 
 // lastSerial is above every serial.
@@ -57,7 +59,17 @@ type findings struct {
 }
 
 func newBucketScan(c *Collector, after uint64, state schema.State) *bucketScan {
-	return &bucketScan{Collector: c, after: after, skipFrom: max(state.NextSerial(), 1), skipTo: state.EndOfBlock()}
+	return &bucketScan{Collector: c, after: after, skipFrom: max(state.NextSerial(), 1), skipTo: state.EndOfBlock(), listsAtOnce: ids.HashPrefixes}
+}
+
+// newBackgroundScan returns a scan that asks for one listing at a time. Parsing one takes a core
+// for tens of milliseconds, and calls must not wait for that.
+func newBackgroundScan(c *Collector, after uint64, state schema.State) *bucketScan {
+	scan := newBucketScan(c, after, state)
+	if state.Counts.Layers > objectsPerListing { // Otherwise all listings together are as short as one.
+		scan.listsAtOnce = 1
+	}
+	return scan
 }
 
 // next compares the next page. After an error it can be called again.
@@ -96,7 +108,7 @@ func (b *bucketScan) next(ctx context.Context) (findings, error) {
 	}
 	b.after = bound
 	found.last = bound == lastSerial
-	found.interval = pause
+	found.interval = max(pause, time.Duration(max(found.layers, found.objects))*pausePerObject)
 	return found, nil
 }
 
@@ -152,11 +164,23 @@ func (b *bucketScan) list(ctx context.Context) (uint64, error) {
 	return bound, nil
 }
 
-// refill lists the hash prefixes in parallel, if any listing has run out. It keeps the pages that
+// hasRunOut reports whether the next page needs new listings.
+func (b *bucketScan) hasRunOut() bool {
+	for _, s := range b.hashPrefixes {
+		if !s.ended && len(s.listed) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// refill lists the hash prefixes, if any listing has run out. It keeps the pages that
 // arrive even if others fail.
 func (b *bucketScan) refill(ctx context.Context) error {
+	if !b.hasRunOut() {
+		return nil
+	}
 	var from []store.Cursor
-	runOut := false
 	for i, s := range b.hashPrefixes {
 		if s.ended || len(s.listed) >= refillBelow {
 			continue
@@ -166,17 +190,25 @@ func (b *bucketScan) refill(ctx context.Context) error {
 			after = s.listed[len(s.listed)-1].ID
 		}
 		from = append(from, store.Cursor{After: after, HashPrefix: i})
-		runOut = runOut || len(s.listed) == 0
-	}
-	if !runOut {
-		return nil
 	}
 	var failed error
+	for some := range slices.Chunk(from, b.listsAtOnce) {
+		failed = cmp.Or(failed, b.extend(ctx, some))
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return failed
+}
+
+// extend adds a page to each of some listings.
+func (b *bucketScan) extend(ctx context.Context, from []store.Cursor) (failed error) {
 	for i, page := range b.Store.ListEach(ctx, from) {
 		if page.Err != nil {
 			failed = page.Err
 			continue
 		}
+		b.listings++
 		s := &b.hashPrefixes[from[i].HashPrefix]
 		s.listed = append(s.listed, page.Listed...)
 		s.ended = !page.More || len(page.Listed) == 0

@@ -180,13 +180,13 @@ func (s *Scrubber) Tasks() []task.Task {
 		{Name: "try unreadable layers again", Step: s.retryUnreadable},
 	}
 	if rate := s.Config.ScrubLayers; rate > 0 {
-		pass := &scrub{Scrubber: s, read: s.Reader.ReadTails, cost: func(schema.Layer) float64 { return 1 / rate }}
+		pass := &scrub{Scrubber: s, read: s.Reader.ReadTails, part: 1 - wholeShare, cost: func(schema.Layer) float64 { return 1 / rate }}
 		tasks = append(tasks, task.Task{Name: "scrub the ends of objects", Step: pass.step})
 	}
 	if rate := s.Config.ScrubMiB; rate > 0 {
 		// A small layer counts as 1 MiB, which bounds the rate of requests.
 		cost := func(l schema.Layer) float64 { return max(float64(l.Spec.Size)/(1<<20), 1) / rate }
-		pass := &scrub{Scrubber: s, read: s.Reader.ReadAll, cost: cost}
+		pass := &scrub{Scrubber: s, read: s.Reader.ReadAll, part: wholeShare, cost: cost}
 		tasks = append(tasks, task.Task{Name: "scrub whole layers", Step: pass.step})
 	}
 	return tasks
@@ -227,7 +227,8 @@ func (r *reread) step(ctx context.Context) (time.Duration, error) {
 type scrub struct {
 	*Scrubber
 	read readFunc
-	cost func(schema.Layer) (seconds float64) // how long to wait after a layer
+	cost func(schema.Layer) (seconds float64) // how long to wait after a layer, at least
+	part float64                              // of the budget for requests
 
 	begun   bool
 	after   uint64         // where the next page begins
@@ -242,8 +243,14 @@ func (s *scrub) step(ctx context.Context) (time.Duration, error) {
 		return s.turnPage()
 	}
 	if s.current == nil {
-		s.current = &probe{layer: s.page[0]}
+		layer := s.page[0]
 		s.page = s.page[1:]
+		// A page can last for an hour, and a layer that has been deleted meanwhile would cost several requests.
+		view := s.Arbiter.Committed()
+		if row, err := view.Layer(layer.ID); err != nil || row.State != schema.Sealed {
+			return 0, view.Err()
+		}
+		s.current = &probe{layer: layer}
 	}
 	p := s.current
 	if !p.done() {
@@ -261,7 +268,7 @@ func (s *scrub) step(ctx context.Context) (time.Duration, error) {
 		return denialInterval, nil
 	}
 	s.current = nil
-	return time.Duration(s.cost(p.layer) * float64(time.Second)), nil
+	return max(inSeconds(s.cost(p.layer)), s.readingTime(p.layer, s.part)), nil
 }
 
 func (s *scrub) turnPage() (time.Duration, error) {

@@ -185,7 +185,7 @@ type Collector struct {
 	KeepDeletions time.Duration `toml:"keep_deletions"`
 	// MarkRest is the pause between two full marks.
 	MarkRest time.Duration `toml:"mark_rest"`
-	// ReconcileRest is the pause between two listings of the bucket.
+	// ReconcileRest is the pause between two scans of the bucket. The pace of a scan is in proportion to it.
 	ReconcileRest time.Duration `toml:"reconcile_rest"`
 	// RetentionRest is the least pause between two passes over the retention rules.
 	RetentionRest time.Duration `toml:"retention_rest,omitzero"`
@@ -194,6 +194,8 @@ type Collector struct {
 	// off.
 	ScrubLayers float64 `toml:"scrub_layers_per_second"`
 	ScrubMiB    float64 `toml:"scrub_mib_per_second"`
+	// ScrubRequests limits the requests per second of both, for all shards together. 0 means the default.
+	ScrubRequests float64 `toml:"scrub_requests_per_second,omitzero"`
 }
 
 // Testing has the switches that benchmarks and fault tests need. Only
@@ -363,6 +365,8 @@ func (n *Node) complete() error {
 		return fmt.Errorf("store: give 1 to %d [[store]] tables, each with url and bucket", ids.HashPrefixes)
 	case n.Collector.ScrubLayers < 0 || n.Collector.ScrubMiB < 0:
 		return fmt.Errorf("collector.scrub_layers_per_second and scrub_mib_per_second: use 0 or more")
+	case !(n.Collector.ScrubRequests >= 0):
+		return fmt.Errorf("collector.scrub_requests_per_second: use a positive number")
 	case n.Collector.KeepDeletions < 0:
 		return fmt.Errorf(`collector.keep_deletions: use a duration of "0s" or more`)
 	case n.Collector.RetentionRest < 100*time.Millisecond:

@@ -87,7 +87,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		},
 		Owner: owner,
 		Collector: &collector.Collector{
-			Shard: id, Arbiter: loop, Store: n.layers, Owner: owner, Peers: n.router.Peers(), Clock: &n.clock,
+			Shard: id, Arbiter: loop, Store: n.layers, Owner: collector.Thrifty(owner, &n.clock, owner.Spacing), Peers: n.router.Peers(), Clock: &n.clock,
 			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log, SideBySide: task.SideBySide,
 			Trouble: func() error { return n.engine.Trouble(id) },
 		},
