@@ -28,7 +28,6 @@ type Settings struct {
 	TokenWindow  time.Duration
 	FullMarkOnly bool
 	Others       schema.OthersPolicy
-	CachedRows   int // how many rows of each table to cache; 0 means one, which suits tests
 }
 
 // An Order is the arbiter of one shard, for one epoch. It is not safe for concurrent use. Once a
@@ -36,7 +35,7 @@ type Settings struct {
 // only a new epoch can find out what the rows are (I1).
 type Order struct {
 	settings Settings
-	shard    *cache
+	shard    engine.Shard
 	epoch    uint64
 	began    time.Duration
 
@@ -68,10 +67,9 @@ func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, 
 	if err != nil {
 		return nil, err
 	}
-	cached := newCache(shard, settings.CachedRows)
 	o := &Order{
-		settings: settings, shard: cached, epoch: epoch, began: settings.Clock.Monotonic(),
-		rows: tables.NewOverlay(cached), state: state, open: &Group{},
+		settings: settings, shard: shard, epoch: epoch, began: settings.Clock.Monotonic(),
+		rows: tables.NewOverlay(shard), state: state, open: &Group{},
 	}
 	return o, nil
 }

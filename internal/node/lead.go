@@ -28,10 +28,6 @@ import (
 	"github.com/tidemark/tidemark/internal/shard"
 )
 
-// cachedRows is how many rows an arbiter caches. They take about 4 MB for each shard that the node
-// leads.
-const cachedRows = 1 << 13
-
 // lead runs one epoch after another, for as long as the engine says that this node should try to
 // lead. Nothing in memory outlives an epoch.
 func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
@@ -54,7 +50,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	order, err := arbiter.Begin(ctx, rows, arbiter.Settings{
 		Shard: id, Clock: &n.clock, StoreTime: n.layers.Time, StoreLag: n.layers.TimeLag,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
-		CachedRows: cachedRows, Others: othersPolicies[n.config.WaitForStore],
+		Others: othersPolicies[n.config.WaitForStore],
 	})
 	if err != nil {
 		return err

@@ -148,7 +148,7 @@ func (n *node) start() (err error) {
 		}
 	}
 	n.witnessed = w.now
-	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly, CachedRows: 16}
+	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly}
 	n.order, err = arbiter.Begin(ctx, &n.replica, settings)
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -80,13 +79,6 @@ const (
 	TablePrevious = '#' // name, 0 → Previous
 	TableRoll     = '&' // tickets and roll calls; see TicketsKey
 )
-
-// Reread has the tables whose rows are often read twice.
-var Reread = []byte{TableLayer, TableSnapshot, TableLinkTo, TableName, tenants.TableBalances, tenants.TableRecords}
-
-// ReadAhead has the tables whose rows are read just before a decision and in it,
-// and are seldom read soon after they are written.
-var ReadAhead = []byte{TableToken, TableHold}
 
 // A Key is built by appending fields to a table.
 type Key []byte

@@ -71,7 +71,7 @@ func (n *testNode) do(decide func(*catalog.Tx)) {
 
 // begin takes a new epoch, as after a failover.
 func (n *testNode) begin() {
-	n.order = must(arbiter.Begin(context.Background(), n.rows, arbiter.Settings{Shard: n.ID, Clock: n, TokenWindow: window, CachedRows: 64}))
+	n.order = must(arbiter.Begin(context.Background(), n.rows, arbiter.Settings{Shard: n.ID, Clock: n, TokenWindow: window}))
 	n.reporter = tenants.NewReporter(tenants.ReportPage)
 	n.do(catalogtest.Own)
 }
