@@ -38,11 +38,7 @@ func (p Proposal) Place() uint64 { return p.entry.Place }
 func (c Committed) Proposals(span schema.Span, limit int) []Proposal {
 	var proposals []Proposal
 	for _, q := range c.Queue(schema.TableProposed, span, limit) {
-		keep := c.Referenced(q.Serial)
-		if !keep {
-			c.Has(schema.LayerKey(q.Serial)) // This read puts the row in the cache for Condemn.
-		}
-		proposals = append(proposals, Proposal{q, keep})
+		proposals = append(proposals, Proposal{q, c.Referenced(q.Serial)})
 	}
 	return proposals
 }

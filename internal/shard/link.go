@@ -164,7 +164,6 @@ func (s *Shard) ReleaseLink(ctx context.Context, req *api.ReleaseLinkRequest) (*
 	if f.err != nil {
 		return nil, f.err
 	}
-	s.Arbiter.Committed().PrefetchRelease(hold)
 	return &api.ReleaseResponse{}, s.do(ctx, func(tx *catalog.Tx) {
 		tx.RestsOn(hold.Serial) // as in a durable Release
 		tx.ReleaseLink(hold, req.GarbageMs)

@@ -17,7 +17,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
-	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/server/auth/grants"
 )
@@ -111,9 +110,6 @@ func (s *Shard) ListShardNamespaces(ctx context.Context, req *api.ListShardNames
 func (s *Shard) ReportUsage(ctx context.Context, report *api.UsageReport) (*api.UsageReply, error) {
 	if err := checkListable(report.Shard); err != nil {
 		return nil, err
-	}
-	for _, account := range report.Accounts {
-		s.Arbiter.Committed().Usage().PrepareRecord(ids.Shard(report.Shard), tenants.Account(account.Account))
 	}
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.UsageReply, error) {
 		tx.Housekeeping()

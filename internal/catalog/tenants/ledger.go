@@ -86,12 +86,6 @@ func (l *lastReport) fields(c *codec) {
 // ErrLateReport refuses a report that a later one has overtaken.
 var ErrLateReport = errors.New("a later report of this shard's usage has already arrived")
 
-// PrepareRecord reads the rows that Record will, so that the arbiter finds them in its cache.
-func (v View) PrepareRecord(shard ids.Shard, a Account) {
-	v.Rows.Get(shareKey(shard, a))
-	v.Rows.Get(totalKey(a))
-}
-
 // Record takes a shard's report into the ledger, and reserves what room it can. Its reply
 // has at most page of each thing that it lists.
 func (tx Tx) Record(report *api.UsageReport, page int) (*api.UsageReply, error) {
