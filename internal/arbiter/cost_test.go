@@ -53,8 +53,8 @@ var someKey = policy.OfferedKey{Check: ids.CheckOfKey(nil), Wrapped: strings.Rep
 
 var layerKinds = []layerKind{
 	{name: "disk", kind: "disk"},
-	{name: "files", kind: "files2:" + strings.Repeat("s", 32)},
-	{name: "encrypted", kind: "files2+aes:" + strings.Repeat("s", 32) + string(someKey.Check), key: someKey},
+	{name: "files", kind: "files3:" + strings.Repeat("s", 32)},
+	{name: "encrypted", kind: "files3+aes:" + strings.Repeat("s", 32) + string(someKey.Check), key: someKey},
 }
 
 // A workload makes the decisions of 2,000 hosts. It is also their clock.

@@ -108,25 +108,6 @@ func (c *codec) optional(set bool) bool {
 	return set
 }
 
-// commonKinds take one byte, and no allocation to read. Add to the end only.
-var commonKinds = []string{"memory", "disk", SyntheticName}
-
-func (c *codec) kind(v *string) {
-	var code int
-	if !c.reading {
-		code = slices.Index(commonKinds, *v) + 1
-	}
-	number(c, &code)
-	switch {
-	case code == 0:
-		c.text(v)
-	case code < 0 || code > len(commonKinds):
-		c.damaged = true
-	case c.reading:
-		*v = commonKinds[code-1]
-	}
-}
-
 // flags packs up to eight booleans into a byte. The eighth, if set, takes a second one.
 func (c *codec) flags(flags ...*bool) {
 	var bits uint8
