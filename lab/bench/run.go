@@ -75,7 +75,7 @@ func Run(ctx context.Context, o Options) (_ *Record, err error) {
 	r.fleet, err = startFleet(ctx, o, worker.Setup{
 		Nodes: t.nodes, Stores: t.stores, Forest: f, Workload: o.Workload, Frontier: frontier,
 		Tidy: t.scratch == "", KeepHolders: o.KeepHolders,
-		Credential: t.credential, Authority: t.Authority, Lean: o.isLean(),
+		Credential: t.credential, Authority: t.Authority, Lean: o.isLean(), DistantStores: o.StoreDelay > 0,
 	})
 	if err != nil {
 		return nil, err

@@ -73,7 +73,8 @@ func grant[Req, Reply any](
 type Hold struct {
 	held
 	token, snapshot string
-	chain           *api.PackedChain
+	repository      ids.Repository
+	chain           *api.PackedChain // until it is checked
 	urls            *api.PackedURLs
 }
 
@@ -89,6 +90,7 @@ func (h *Host) Pin(ctx context.Context, snapshot string) (*Hold, error) {
 	}
 	hold.held = h.held(reply.Hold)
 	hold.chain = reply.PackedChain
+	hold.repository = ids.Repository(reply.PackedChain.GetRepository())
 	hold.urls = reply.PackedUrls
 	return hold, nil
 }
@@ -98,9 +100,10 @@ func (h *Hold) Request() *api.PinRequest {
 	return &api.PinRequest{Token: h.token, Holder: h.host.id, Target: &api.PinRequest_Snapshot{Snapshot: h.snapshot}, Presign: true, PackUrls: true}
 }
 
-// Check compares the answer with the expected chain, field by field.
+// Check compares the answer with the expected chain, field by field. Call it once.
 func (h *Hold) Check(want []forest.Layer) error {
 	got := h.chain
+	h.chain = nil
 	for _, n := range []int{
 		len(got.GetShards()), len(got.GetSerials()), len(got.GetKinds()), len(got.GetSizes()), len(got.GetSha256S()) / sha256.Size,
 		len(h.urls.GetPlaces()), len(h.urls.GetSignatures()) / sha256.Size,
@@ -130,22 +133,32 @@ func (h *Hold) Check(want []forest.Layer) error {
 	return nil
 }
 
-// Read downloads layer i of a chain that has passed Check, and verifies its bytes.
-func (h *Hold) Read(ctx context.Context, i int, l forest.Layer) error {
-	place := h.urls.Places[i]
-	signature := hex.EncodeToString(h.urls.Signatures[i*sha256.Size:][:sha256.Size])
-	url := h.urls.Prefixes[place] + ids.Repository(h.chain.Repository).Key(l.ID) + h.urls.Queries[place] + signature
-	return h.host.stores.do(ctx, storeRequest{method: http.MethodGet, url: url}, func(status int, body []byte) error {
-		switch {
-		case status == http.StatusNotFound:
-			return fmt.Errorf("reading layer %s: %w", l.ID, client.ErrMissing)
-		case status != http.StatusOK:
-			return fmt.Errorf("reading layer %s: the store said %d %s", l.ID, status, body)
-		case sha256.Sum256(body) != l.Sum:
-			return fmt.Errorf("reading layer %s: %w", l.ID, client.ErrCorrupt)
+// Read downloads the layers with bytes of a chain that has passed Check, and verifies them.
+func (h *Hold) Read(ctx context.Context, chain []forest.Layer) error {
+	var gets []*storeRequest
+	for i, l := range chain {
+		if l.Filler {
+			continue
 		}
-		return nil
-	})
+		place := h.urls.Places[i]
+		signature := hex.EncodeToString(h.urls.Signatures[i*sha256.Size:][:sha256.Size])
+		url := h.urls.Prefixes[place] + h.repository.Key(l.ID) + h.urls.Queries[place] + signature
+		gets = append(gets, &storeRequest{method: http.MethodGet, url: url, use: func(status int, body []byte) error { return checkBytes(l, status, body) }})
+	}
+	h.host.stores.do(ctx, gets)
+	return firstError(gets)
+}
+
+func checkBytes(l forest.Layer, status int, body []byte) error {
+	switch {
+	case status == http.StatusNotFound:
+		return fmt.Errorf("reading layer %s: %w", l.ID, client.ErrMissing)
+	case status != http.StatusOK:
+		return fmt.Errorf("reading layer %s: the store said %d %s", l.ID, status, body)
+	case sha256.Sum256(body) != l.Sum:
+		return fmt.Errorf("reading layer %s: %w", l.ID, client.ErrCorrupt)
+	}
+	return nil
 }
 
 // A Draft is the answer to an AddLayers. It is for one goroutine at a time.
@@ -185,7 +198,7 @@ func (d *Draft) PublishRequest() *api.PublishRequest { return d.publish }
 // Publish uploads the layers and makes a snapshot of them. A second call repeats the request.
 func (d *Draft) Publish(ctx context.Context, namespace string, labels map[string]string) (*api.Snapshot, error) {
 	if d.publish == nil {
-		if err := d.uploadFrom(ctx, 0); err != nil {
+		if err := d.upload(ctx); err != nil {
 			return nil, err
 		}
 		added, _ := ids.ParseToken(d.add.Token) // a node has accepted it
@@ -201,23 +214,17 @@ func (d *Draft) Publish(ctx context.Context, namespace string, labels map[string
 	return reply.GetSnapshot(), err
 }
 
-// uploadFrom uploads layer i and the later ones, all at once.
-func (d *Draft) uploadFrom(ctx context.Context, i int) error {
-	if i == len(d.layers)-1 {
-		return d.upload(ctx, i)
-	}
-	rest := make(chan error, 1)
-	go func() { rest <- d.uploadFrom(ctx, i+1) }()
-	return cmp.Or(d.upload(ctx, i), <-rest)
-}
-
-func (d *Draft) upload(ctx context.Context, i int) error {
-	l, source := d.layers[i], d.sources[i]
-	put := storeRequest{method: http.MethodPut, url: l.Transfer.GetUrl(), headers: l.Transfer.GetHeaders(), body: source.Data, size: int(source.Spec.Size)}
-	return d.host.stores.do(ctx, put, func(status int, body []byte) error {
-		if status != http.StatusOK {
-			return fmt.Errorf("uploading layer %s: the store said %d %s", l.Id, status, body)
+func (d *Draft) upload(ctx context.Context) error {
+	puts := make([]*storeRequest, len(d.layers))
+	for i, l := range d.layers {
+		source := d.sources[i]
+		puts[i] = &storeRequest{method: http.MethodPut, url: l.Transfer.GetUrl(), headers: l.Transfer.GetHeaders(), body: source.Data, size: int(source.Spec.Size)}
+		puts[i].use = func(status int, body []byte) error {
+			if status != http.StatusOK {
+				return fmt.Errorf("uploading layer %s: the store said %d %s", l.Id, status, body)
+			}
+			return nil
 		}
-		return nil
-	})
+	}
+	return d.host.upload(ctx, puts)
 }

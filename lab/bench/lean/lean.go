@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,23 +17,32 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/route"
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/gather"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A Cluster is what the Clients of one process share.
 type Cluster struct {
+	// DistantStores gives each request to a store a connection of its own, since pipelined ones would each wait for the delays of the others.
+	DistantStores bool
+
 	life    context.Context
 	nodes   []string
 	leaders []atomic.Int32 // for each shard, an index of nodes
+	poller  func() (*poller, error)
 	stores  stores
+	uploads gather.Batcher[*upload]
 }
 
 // NewCluster returns a Cluster whose background work ends with ctx.
 func NewCluster(ctx context.Context, nodes []string) *Cluster {
-	return &Cluster{
+	c := &Cluster{
 		life: ctx, nodes: nodes, leaders: make([]atomic.Int32, ids.MaxShards),
-		stores: stores{slots: make(chan struct{}, maxStoreRequests), idle: map[string][]*storeConn{}},
+		poller: sync.OnceValues(func() (*poller, error) { return startPoller(ctx) }),
+		stores: stores{slots: make(chan struct{}, maxStoreConns), idle: map[string][]*storeConn{}},
 	}
+	c.uploads.Run = c.uploadTogether
+	return c
 }
 
 // A Client has a connection of its own to each node.
@@ -44,13 +54,19 @@ type Client struct {
 
 // Connect returns a Client that leaves all its other work to a router.
 func (c *Cluster) Connect(ctx context.Context, sdk *route.Router) (*Client, error) {
+	poller, err := c.poller()
+	if err != nil {
+		return nil, err
+	}
 	client := &Client{Cluster: c, sdk: sdk}
 	for _, url := range c.nodes {
 		t, err := dial(ctx, url)
 		if err != nil {
 			return nil, err
 		}
-		context.AfterFunc(c.life, func() { t.conn.Close() })
+		if err := poller.add(t); err != nil {
+			return nil, err
+		}
 		client.trunks = append(client.trunks, t)
 	}
 	return client, nil

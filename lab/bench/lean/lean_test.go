@@ -119,7 +119,7 @@ func TestMissingAndWrongBytesAreSeen(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := hold.Read(t.Context(), 0, chain[0]); !errors.Is(err, want) {
+		if err := hold.Read(t.Context(), chain); !errors.Is(err, want) {
 			t.Errorf("the store sent %q, and the read said %v", body, err)
 		}
 	}

@@ -7,14 +7,17 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
@@ -36,17 +39,18 @@ var be = binary.BigEndian
 
 // A trunk is a multiplexed connection to one node.
 type trunk struct {
-	conn    net.Conn
-	replies *bufio.Reader
+	socket int
+	// partial has the start of a frame. Only the poller uses it, and only the poller closes the socket.
+	partial []byte
 
-	mu            sync.Mutex
-	last          uint32
-	waiting       map[uint32]*call // nil once the connection has ended
-	unsent, spare []byte
-	writing       bool
+	mu      sync.Mutex
+	last    uint32
+	waiting map[uint32]*call // nil once the connection has ended
+	unsent  []byte
 }
 
 type call struct {
+	ctx       context.Context
 	reply     proto.Message
 	relayedTo string
 	succeeded chan bool
@@ -60,129 +64,129 @@ func dial(ctx context.Context, url string) (*trunk, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	t := &trunk{conn: conn, replies: bufio.NewReaderSize(conn, 8<<10), waiting: map[uint32]*call{}}
-	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", mux.Path, host, protocol)
-	resp, err := http.ReadResponse(t.replies, nil)
+	const upgrade = "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n"
+	fmt.Fprintf(conn, upgrade, mux.Path, host, protocol, api.ProtocolHeader, api.Protocol)
+	resp, err := http.ReadResponse(bufio.NewReader(conn), nil) // a node sends nothing more until it is called
 	if err == nil && resp.StatusCode != http.StatusSwitchingProtocols {
 		err = errors.New(resp.Status)
 	}
 	if err != nil {
-		conn.Close()
 		return nil, fmt.Errorf("%s does not speak %s, so use --sdk: %w", url, protocol, err)
 	}
-	go func() {
-		for t.deliver() == nil {
-		}
-		t.end()
-	}()
-	return t, nil
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	t := &trunk{waiting: map[uint32]*call{}}
+	closed := raw.Control(func(socket uintptr) { t.socket, err = unix.FcntlInt(socket, unix.F_DUPFD_CLOEXEC, 0) })
+	return t, errors.Join(closed, err)
 }
 
 // try makes one attempt at a call. It also returns the leader's URL, if that is another node.
 func (t *trunk) try(ctx context.Context, method byte, request, reply proto.Message) (ok bool, relayedTo string) {
 	c := calls.Get().(*call)
 	defer calls.Put(c)
-	c.reply = reply
-	c.relayedTo = ""
-	number, sent := t.send(method, request, c)
+	*c = call{ctx: ctx, reply: reply, succeeded: c.succeeded}
+	sent := ctx.Err() == nil && t.send(method, request, c)
 	if !sent {
 		return false, ""
 	}
-	select {
-	case ok = <-c.succeeded:
-	case <-ctx.Done():
-		if t.take(number) == nil { // its answer is being delivered
-			ok = <-c.succeeded
-		}
-	}
+	ok = <-c.succeeded
 	return ok, c.relayedTo
 }
 
-// send writes a request, or leaves it to a goroutine that is writing already.
-func (t *trunk) send(method byte, request proto.Message, c *call) (number uint32, sent bool) {
+// send returns once the request is written, or the connection has failed.
+func (t *trunk) send(method byte, request proto.Message, c *call) (sent bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	start := len(t.unsent)
 	frames, err := proto.MarshalOptions{}.MarshalAppend(append(t.unsent, make([]byte, headerSize)...), request)
 	if err != nil || t.waiting == nil {
-		return 0, false
+		return false
 	}
 	t.last++
-	number = t.last
-	t.waiting[number] = c
+	t.waiting[t.last] = c
 	be.PutUint32(frames[start:], uint32(len(frames)-start-headerSize))
-	be.PutUint32(frames[start+4:], number)
+	be.PutUint32(frames[start+4:], t.last)
 	frames[start+8] = method
 	t.unsent = frames
-	for !t.writing && len(t.unsent) > 0 {
-		batch := t.unsent
-		t.unsent = t.spare[:0]
-		t.writing = true
-		t.mu.Unlock()
-		if _, err := t.conn.Write(batch); err != nil {
-			t.conn.Close() // the reader then fails the calls
+	for len(t.unsent) > 0 && t.waiting != nil {
+		n, errno := transfer(unix.SYS_WRITE, t.socket, t.unsent)
+		t.unsent = slices.Delete(t.unsent, 0, n)
+		switch {
+		case errno == 0:
+		case errno != unix.EAGAIN, c.ctx.Err() != nil:
+			return true // the poller fails the call
+		default:
+			t.mu.Unlock()
+			time.Sleep(sweepEvery / 10)
+			t.mu.Lock()
 		}
-		t.mu.Lock()
-		t.spare = batch
-		t.writing = false
 	}
-	return number, true
+	return true
 }
 
-// take returns a call and forgets it, or returns nil if it waits no longer.
-func (t *trunk) take(number uint32) *call {
+// read takes what has arrived, and wakes the callers of the whole replies in it.
+func (t *trunk) read(buffer []byte) {
+	n, errno := transfer(unix.SYS_READ, t.socket, buffer)
+	if n == 0 && errno != unix.EAGAIN {
+		t.end()
+		return
+	}
+	data := buffer[:n]
+	if len(t.partial) > 0 {
+		data = append(t.partial, data...)
+	}
+	for len(data) >= headerSize {
+		size := headerSize + int(be.Uint32(data))
+		if size > len(data) {
+			break
+		}
+		t.deliver(data[:size])
+		data = data[size:]
+	}
+	t.partial = append(t.partial[:0], data...)
+}
+
+func (t *trunk) deliver(frame []byte) {
+	number := be.Uint32(frame[4:])
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	c := t.waiting[number]
 	delete(t.waiting, number)
-	return c
-}
-
-// deliver reads one reply, and wakes its caller.
-func (t *trunk) deliver() error {
-	frame, err := t.read()
-	if err != nil {
-		return err
+	t.mu.Unlock()
+	if c == nil {
+		return
 	}
 	payload := frame[headerSize:]
 	if len(payload) < 2 || len(payload) < 2+int(be.Uint16(payload)) {
-		return errors.New("the reply is garbled")
+		c.succeeded <- false
+		return
 	}
 	routeEnd := 2 + int(be.Uint16(payload))
-	if c := t.take(be.Uint32(frame[4:])); c != nil {
-		leader, _, _ := bytes.Cut(payload[2:routeEnd], []byte(" "))
-		c.relayedTo = string(leader)
-		c.succeeded <- frame[8] == succeeded && proto.Unmarshal(payload[routeEnd:], c.reply) == nil
-	}
-	return nil
+	leader, _, _ := bytes.Cut(payload[2:routeEnd], []byte(" "))
+	c.relayedTo = string(leader)
+	c.succeeded <- frame[8] == succeeded && proto.Unmarshal(payload[routeEnd:], c.reply) == nil
 }
 
-// read returns a frame that is valid until the next one is read.
-func (t *trunk) read() ([]byte, error) {
-	header, err := t.replies.Peek(headerSize)
-	if err != nil {
-		return nil, err
+func (t *trunk) failOverdue() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for number, c := range t.waiting {
+		if c.ctx.Err() != nil {
+			delete(t.waiting, number)
+			c.succeeded <- false
+		}
 	}
-	return next(t.replies, headerSize+int(be.Uint32(header)))
-}
-
-// next reads n bytes, without a copy if they fit into the reader's buffer.
-func next(r *bufio.Reader, n int) ([]byte, error) {
-	if n > r.Size() {
-		data := make([]byte, n)
-		_, err := io.ReadFull(r, data)
-		return data, err
-	}
-	data, err := r.Peek(n)
-	_, _ = r.Discard(len(data)) // they are in the buffer
-	return data, err
 }
 
 func (t *trunk) end() {
-	t.conn.Close()
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.waiting != nil {
+		unix.Close(t.socket)
+	}
 	for _, c := range t.waiting {
 		c.succeeded <- false
 	}

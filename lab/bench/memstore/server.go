@@ -54,6 +54,8 @@ func newServer(b *bucket, c config.LocalStore, settings Settings) *fasthttp.Serv
 	}}
 	return &fasthttp.Server{
 		MaxRequestBodySize: 1 << 30, NoDefaultServerHeader: true, NoDefaultContentType: true, DisablePreParseMultipartForm: true,
+		// With smaller buffers, one layer would take several system calls.
+		ReadBufferSize: 64 << 10, WriteBufferSize: 64 << 10,
 		Handler: func(r *fasthttp.RequestCtx) {
 			time.Sleep(settings.Delay)
 			h := handlers.Get().(*handler)

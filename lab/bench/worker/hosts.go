@@ -31,7 +31,8 @@ type hold interface {
 	held
 	Request() *api.PinRequest
 	Check(want []forest.Layer) error
-	Read(ctx context.Context, i int, l forest.Layer) error
+	// Read fetches and verifies the layers that have bytes.
+	Read(ctx context.Context, chain []forest.Layer) error
 }
 
 // A Draft is the answer to an AddLayers.
@@ -48,8 +49,16 @@ type sdkHold struct{ *client.Hold }
 func (h sdkHold) Check(want []forest.Layer) error { return CheckChain(h.Chain(), h.Head(), want) }
 
 // Read has the SDK verify the bytes against the checksum, which Check has seen to be the right one.
-func (h sdkHold) Read(ctx context.Context, i int, _ forest.Layer) error {
-	return h.Copy(ctx, io.Discard, i)
+func (h sdkHold) Read(ctx context.Context, chain []forest.Layer) error {
+	for i, l := range chain {
+		if l.Filler {
+			continue
+		}
+		if err := h.Copy(ctx, io.Discard, i); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // connectLean gives each client its lean connections, if the run uses those.
@@ -58,6 +67,7 @@ func (w *worker) connectLean() error {
 		return nil
 	}
 	cluster := lean.NewCluster(w.ctx, w.Nodes)
+	cluster.DistantStores = w.DistantStores
 	w.lean = make([]*lean.Client, len(w.clients))
 	return Each(w.ctx, len(w.lean), setupCalls, func(ctx context.Context, i int) (err error) {
 		w.lean[i], err = cluster.Connect(ctx, w.clients[i].Raw())

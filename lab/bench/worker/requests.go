@@ -126,14 +126,9 @@ func (w *worker) read(hold hold, chain []forest.Layer) {
 	now := time.Now()
 	ctx, cancel := context.WithTimeout(w.ctx, 4*Timeout)
 	defer cancel()
-	for i, l := range chain {
-		if l.Filler {
-			continue
-		}
-		if err := hold.Read(ctx, i, l); err != nil {
-			w.failed(now, "read under "+hold.ID(), err)
-			return
-		}
+	if err := hold.Read(ctx, chain); err != nil {
+		w.failed(now, "read under "+hold.ID(), err)
+		return
 	}
 	if hasAllObjects(chain) {
 		w.log.count(now, score.ChainsRead)

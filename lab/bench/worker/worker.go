@@ -46,6 +46,8 @@ type Setup struct {
 	Tidy, KeepHolders bool
 	// Lean sends the frequent calls through package lean.
 	Lean bool
+	// DistantStores says that the stores delay each request.
+	DistantStores bool
 }
 
 // A Pace is an order to change the rate, or to end. It takes effect at once, or at Epoch if that is
@@ -95,6 +97,9 @@ type worker struct {
 	log      log
 	pace     atomic.Pointer[Pace]
 	watching sync.WaitGroup
+	// Only generate uses these.
+	timeout      context.Context
+	timeoutBegan time.Time
 
 	mu        sync.Mutex
 	running   []*pin
@@ -332,13 +337,23 @@ func (w *worker) arrive(intended time.Time) {
 		w.log.count(intended, score.Requests, score.Settled)
 		return
 	}
+	ctx := w.timeoutFrom(intended)
 	w.crew.do(func() {
 		w.log.time(intended, score.Lateness, time.Since(intended))
-		ctx, cancel := context.WithDeadline(w.ctx, intended.Add(Timeout))
-		defer cancel()
 		do(ctx, intended)
 		w.log.count(intended, score.Settled)
 	})
+}
+
+// timeoutFrom returns the context of an arrival. Those of 10 ms share that of the first, so none gets more than its Timeout.
+func (w *worker) timeoutFrom(intended time.Time) context.Context {
+	if intended.Sub(w.timeoutBegan) > 10*time.Millisecond {
+		ctx, cancel := context.WithDeadline(w.ctx, intended.Add(Timeout))
+		context.AfterFunc(ctx, cancel)
+		w.timeout = ctx
+		w.timeoutBegan = intended
+	}
+	return w.timeout
 }
 
 // after runs something later, unless the run is over by then.
