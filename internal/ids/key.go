@@ -42,8 +42,11 @@ func (r Repository) AppendPrefix(b []byte, shard Shard, hashPrefix int) []byte {
 }
 
 // Key returns the key of the layer's first object. Most layers have only that one.
-func (r Repository) Key(l Layer) string {
-	return string(l.Append(r.AppendPrefix(make([]byte, 0, 64), l.Shard, l.HashPrefix())))
+func (r Repository) Key(l Layer) string { return string(r.AppendKey(make([]byte, 0, 64), l)) }
+
+// AppendKey appends Key to b.
+func (r Repository) AppendKey(b []byte, l Layer) []byte {
+	return l.Append(r.AppendPrefix(b, l.Shard, l.HashPrefix()))
 }
 
 // MaxParts is the most objects that one layer can have.

@@ -32,6 +32,8 @@ func (fullStore) PresignPut(l schema.Layer, _ [][32]byte) ([]s3.Transfer, error)
 
 func (fullStore) RenewAfter() time.Duration { return time.Minute }
 
+func (fullStore) PackGets([]schema.Entry) (*api.PackedURLs, error) { return nil, nil }
+
 func (fullStore) PresignGet(l schema.Layer) ([]s3.Transfer, error) {
 	return make([]s3.Transfer, l.Spec.Objects()), nil
 }

@@ -124,7 +124,7 @@ func (s *Shard) pinReply(req *api.PinRequest, hold schema.Hold) (_ *api.PinRespo
 		reply.Renewal = s.renewal(hold.ID, req.Caller, entries, receipt)
 	}
 	if req.Presign && req.PackUrls {
-		reply.PackedUrls, err = s.packedURLs(entries)
+		reply.PackedUrls, err = s.Store.PackGets(entries)
 		if err != nil {
 			return nil, err
 		}

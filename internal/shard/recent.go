@@ -37,7 +37,7 @@ func (s *Shard) recentChain(head ids.Layer) *signedChain {
 	if c == nil || c.head() != head {
 		return nil
 	}
-	root, err := s.packedURLs(c.entries[:1])
+	root, err := s.Store.PackGets(c.entries[:1])
 	if err != nil || root == nil || !bytes.HasPrefix(c.urls.Signatures, root.Signatures) {
 		return nil
 	}

@@ -3,8 +3,6 @@ package shard
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"strings"
 
 	"github.com/tidemark/tidemark/api"
@@ -14,7 +12,6 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/proof"
 	"github.com/tidemark/tidemark/internal/server/auth/grants"
-	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // This file gives URLs to holds that exist. It makes a hold only in the place of one that was lost.
@@ -162,47 +159,4 @@ func (s *Shard) renewUploads(ctx context.Context, req *api.AddLayersRequest, add
 		return &api.AddLayersResponse{Hold: &api.Hold{Id: req.Hold, Released: true}}, nil
 	}
 	return s.addedReply(ctx, req, added)
-}
-
-// packedURLs signs a chain's URLs and leaves out what they have in common. It
-// returns nil if any transfer is more than a URL that ends in its signature.
-func (s *Shard) packedURLs(chain []schema.Entry) (*api.PackedURLs, error) {
-	p := &api.PackedURLs{Places: make([]uint32, 0, len(chain)), Signatures: make([]byte, 0, len(chain)*sha256.Size)}
-	for _, e := range chain {
-		gets, err := s.Store.PresignGet(schema.Layer{ID: e.ID, Spec: e.Spec, State: schema.Sealed})
-		if err != nil {
-			return nil, err
-		}
-		for part, get := range gets {
-			if !packURL(p, get, s.Store.Repository().PartKey(e.ID, part)) {
-				return nil, nil
-			}
-		}
-	}
-	return p, nil
-}
-
-// packURL adds the URL of an object to p, and reports whether it could.
-func packURL(p *api.PackedURLs, get s3.Transfer, key string) bool {
-	const signatureDigits = 2 * sha256.Size
-	prefix, rest, found := strings.Cut(get.URL, key)
-	if !found || len(rest) < signatureDigits || len(get.Headers) > 0 {
-		return false
-	}
-	query := rest[:len(rest)-signatureDigits]
-	signatures, err := hex.AppendDecode(p.Signatures, []byte(rest[len(query):]))
-	if err != nil {
-		return false
-	}
-	place := 0
-	for place < len(p.Prefixes) && (p.Prefixes[place] != prefix || p.Queries[place] != query) {
-		place++
-	}
-	if place == len(p.Prefixes) {
-		p.Prefixes = append(p.Prefixes, prefix)
-		p.Queries = append(p.Queries, query)
-	}
-	p.Places = append(p.Places, uint32(place))
-	p.Signatures = signatures
-	return true
 }

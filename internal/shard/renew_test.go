@@ -30,6 +30,10 @@ func (s signingStore) PresignGet(l schema.Layer) ([]s3.Transfer, error) {
 	return s.layers.PresignGet(l)
 }
 
+func (s signingStore) PackGets(chain []schema.Entry) (*api.PackedURLs, error) {
+	return s.layers.PackGets(chain)
+}
+
 // deepChain returns a shard, and the request that has added and sealed a chain on it.
 func deepChain(t testing.TB, depth int) (*Shard, *api.AddLayersRequest, *api.Hold) {
 	s, _ := newShard(t.Context())

@@ -30,6 +30,7 @@ type Store interface {
 	Repository() ids.Repository
 	PresignPut(layer schema.Layer, sums [][32]byte) ([]s3.Transfer, error)
 	PresignGet(layer schema.Layer) ([]s3.Transfer, error)
+	PackGets(chain []schema.Entry) (*api.PackedURLs, error)
 	RenewAfter() time.Duration
 	Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 	ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidwall/btree"
 
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -93,6 +94,8 @@ func (b *bucket) PresignPut(l schema.Layer, _ [][32]byte) ([]s3.Transfer, error)
 }
 
 func (b *bucket) RenewAfter() time.Duration { return s3.TransferLife / 3 }
+
+func (b *bucket) PackGets([]schema.Entry) (*api.PackedURLs, error) { return nil, nil }
 
 func (b *bucket) PresignGet(l schema.Layer) ([]s3.Transfer, error) {
 	return make([]s3.Transfer, l.Spec.Objects()), nil

@@ -60,16 +60,16 @@ func (s *Client) glance(ctx context.Context, keys []string, found []*Head) {
 		return
 	}
 	t := signer.recent(&signer.heads, http.MethodHead, askForChecksum, TransferLife, s.signingTime())
-	scratch := scratches.Get().(*[scratchSize]byte)
+	pen := t.takePen()
 	requests := conn.requests[:0]
 	for _, key := range keys {
 		key = escape(s.prefix + key)
-		signature := t.sign(scratch, key, nil)
+		signature := pen.sign(pen.begin(key))
 		requests = hex.AppendEncode(appendAll(requests, "HEAD ", signer.path, key, t.urlAfter), signature[:])
 		requests = appendAll(requests, " HTTP/1.1\r\nHost: ", signer.host, "\r\nX-Amz-Checksum-Mode: ENABLED\r\n\r\n")
 	}
 	conn.requests = requests
-	scratches.Put(scratch)
+	pen.Release()
 
 	began := time.Now()
 	stop := context.AfterFunc(ctx, func() { conn.Close() })

@@ -38,7 +38,7 @@ type bucketURL struct {
 
 type signingDay struct {
 	date, scope, credential string
-	macs                    sync.Pool // of hash.Hash, with the day's key
+	pens                    sync.Pool // of *pen, with the day's key
 }
 
 func (p *presigner) day(date string) *signingDay {
@@ -52,7 +52,7 @@ func (p *presigner) day(date string) *signingDay {
 	for _, part := range scope {
 		key = digest(hmac.New(sha256.New, key), part)
 	}
-	d.macs.New = func() any { return hmac.New(sha256.New, key) }
+	d.pens.New = func() any { return &pen{mac: hmac.New(sha256.New, key)} }
 	p.today.Store(d)
 	return d
 }
@@ -140,32 +140,75 @@ func (p *presigner) template(method string, query url.Values, headers map[string
 	}
 }
 
-// scratchSize has room for a URL with a session token, which takes a kilobyte or two.
-const scratchSize = 4 << 10
-
-// scratches are buffers for signing, which would otherwise make most of a pin's garbage.
-var scratches = sync.Pool{New: func() any { return new([scratchSize]byte) }}
-
-// url takes a value for each blank, in the order of the headers' names.
-func (t *template) url(key string, values ...string) string {
-	scratch := scratches.Get().(*[scratchSize]byte)
-	defer scratches.Put(scratch)
-	key = escape(key)
-	signature := t.sign(scratch, key, values)
-	return string(hex.AppendEncode(appendAll(scratch[:0], t.urlBefore, key, t.urlAfter), signature[:]))
+// A pen makes one signature at a time. Its buffer would otherwise be most of a pin's garbage.
+type pen struct {
+	*template
+	mac  hash.Hash
+	text []byte
 }
 
-func (t *template) sign(scratch *[scratchSize]byte, escapedKey string, values []string) [sha256.Size]byte {
-	mac := t.day.macs.Get().(hash.Hash)
-	defer t.day.macs.Put(mac)
-	canonical := appendAll(scratch[:0], t.requestBefore, escapedKey, t.requestAfter[0])
+func (t *template) takePen() *pen {
+	p := t.day.pens.Get().(*pen)
+	p.template = t
+	return p
+}
+
+// Release ends the use of the pen, so that another caller can have it.
+func (p *pen) Release() { p.day.pens.Put(p) }
+
+// begin returns the canonical request up to the end of some escaped text, with which the key begins.
+func (p *pen) begin(key string) []byte { return appendAll(p.text[:0], p.requestBefore, key) }
+
+// sign takes the canonical request up to the end of the key, and a value for each blank, in the order of the headers' names.
+func (p *pen) sign(canonical []byte, values ...string) [sha256.Size]byte {
+	canonical = append(canonical, p.requestAfter[0]...)
 	for i, value := range values {
-		canonical = appendAll(canonical, value, t.requestAfter[i+1])
+		canonical = appendAll(canonical, value, p.requestAfter[i+1])
 	}
 	request := sha256.Sum256(canonical)
-	mac.Reset()
-	mac.Write(hex.AppendEncode(append(scratch[:0], t.signedBefore...), request[:]))
-	return [sha256.Size]byte(mac.Sum(scratch[:0]))
+	p.text = hex.AppendEncode(append(canonical[:0], p.signedBefore...), request[:])
+	p.mac.Reset()
+	p.mac.Write(p.text)
+	return [sha256.Size]byte(p.mac.Sum(p.text[:0]))
+}
+
+func (t *template) url(key string, values ...string) string {
+	p := t.takePen()
+	defer p.Release()
+	key = escape(key)
+	signature := p.sign(p.begin(key), values...)
+	p.text = hex.AppendEncode(appendAll(p.text[:0], t.urlBefore, key, t.urlAfter), signature[:])
+	return string(p.text)
+}
+
+// A GetSigner signs many GETs, which last for TransferLife. It is for one goroutine.
+type GetSigner struct {
+	// A URL is BeforeKey, the key, AfterKey, and the signature in hex.
+	BeforeKey, AfterKey string
+
+	*pen
+	prefix string // the store's, escaped
+}
+
+// SignGets returns nil if the bucket is no Client.
+func SignGets(bucket Bucket) (*GetSigner, error) {
+	s, ok := bucket.(*Client)
+	if !ok {
+		return nil, nil
+	}
+	signer, err := s.signer()
+	if err != nil {
+		return nil, s.failed("presign", "", err)
+	}
+	t := signer.recent(&signer.gets, http.MethodGet, nil, TransferLife, s.signingTime())
+	prefix := escape(s.prefix)
+	return &GetSigner{BeforeKey: t.urlBefore + prefix, AfterKey: t.urlAfter, pen: t.takePen(), prefix: prefix}, nil
+}
+
+// Append appends the signature for a key that needs no escaping, as a layer's does not.
+func (g *GetSigner) Append(signatures, key []byte) []byte {
+	signature := g.sign(append(g.begin(g.prefix), key...))
+	return append(signatures, signature[:]...)
 }
 
 func appendAll(to []byte, texts ...string) []byte {
