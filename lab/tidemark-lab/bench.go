@@ -114,7 +114,7 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.StringVar(&f.Local.Engine, "engine", "", cli.EngineUsage)
 	flags.IntVar(&f.CacheMiB, "cache-mib", 0, "each node's cache_mib (default that of a node)")
 
-	flags.IntVar(&f.Workers, "workers", max(2, runtime.NumCPU()/8), "worker processes on this machine")
+	flags.IntVar(&f.Workers, "workers", max(2, runtime.NumCPU()/4), "worker processes on this machine")
 	flags.BoolVar(&f.SDK, "sdk", false, "send every call through the SDK, and none through the cheaper lean client")
 	flags.StringVar(&f.part, "part", "1/1", "which of several load machines this is")
 	flags.StringVar(&f.startAt, "start-at", "", "when all parts begin, as in 2027-01-04T12:00:00Z")

@@ -1,6 +1,9 @@
 package forest
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // The bytes of a layer that the benchmark makes begin with a seed, from which all the others follow.
 // A store that knows this can keep the seed in their place, and loses nothing.
@@ -40,4 +43,21 @@ func SeedOf(data []byte) (seed uint64, found bool) {
 		}
 	}
 	return seed, true
+}
+
+// A Content is the bytes of one layer, which it makes whenever they are read.
+type Content struct {
+	Seed uint64
+	Size int
+}
+
+// ReadAt implements io.ReaderAt.
+func (c Content) ReadAt(p []byte, offset int64) (int, error) {
+	if offset == 0 && len(p) == c.Size {
+		Fill(p, c.Seed)
+		return len(p), nil
+	}
+	whole := make([]byte, c.Size)
+	Fill(whole, c.Seed)
+	return bytes.NewReader(whole).ReadAt(p, offset)
 }

@@ -17,12 +17,13 @@ import (
 
 // An object never changes. Its fields are exported for gob.
 type object struct {
-	// Data is nil if the bytes follow from Seed.
-	Data    []byte
-	Seed    uint64
-	Size    int
-	Sum     [sha256.Size]byte
-	Written int64 // Unix milliseconds
+	// Data is nil if the bytes follow from Seed, or end at SpillEnd in the spill.
+	Data     []byte
+	Seed     uint64
+	SpillEnd int64
+	Size     int
+	Sum      [sha256.Size]byte
+	Written  int64 // Unix milliseconds
 }
 
 // newObject does not keep its argument.
@@ -62,6 +63,7 @@ type bucket struct {
 	seed    maphash.Seed
 	stripes [64]stripe
 	filler  filler
+	spill   spill
 }
 
 type stripe struct {

@@ -70,6 +70,10 @@ func Main(ctx context.Context, configPath string) error {
 func Serve(ctx context.Context, listener net.Listener, c config.LocalStore, settings Settings) error {
 	defer listener.Close()
 	b := newBucket()
+	if err := b.spill.open(c.Dir); err != nil {
+		return err
+	}
+	defer b.spill.Close()
 	if err := b.load(c.Dir); err != nil {
 		return err
 	}

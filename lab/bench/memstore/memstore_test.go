@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -127,5 +129,25 @@ func TestFillerIsListedAndDeletedLikeOtherObjectsThroughARestart(t *testing.T) {
 	slices.Sort(want)
 	if !slices.Equal(got, append(want, fillerKey)) {
 		t.Errorf("listed %d keys, which are not the %d expected ones in order", len(got), len(want)+1)
+	}
+}
+
+func TestTheLogIsKeptOnDiskThroughRestarts(t *testing.T) {
+	dir := t.TempDir()
+	var keys []string
+	for _, name := range []string{"first", "second"} {
+		store, stop := start(t, dir, Settings{})
+		bucket := connect(t, store)
+		keys = append(keys, s3.OwnPrefix+"r/log/0/"+name)
+		check(t, bucket.Create(t.Context(), keys[len(keys)-1], []byte(keys[len(keys)-1])))
+		for _, key := range keys {
+			if data, _, err := bucket.Read(t.Context(), key); string(data) != key {
+				t.Errorf("%s has %q (%v)", key, data, err)
+			}
+		}
+		stop()
+	}
+	if spilled, err := os.ReadFile(filepath.Join(dir, spillName)); string(spilled) != keys[0]+keys[1] {
+		t.Errorf("the file has %q (%v)", spilled, err)
 	}
 }

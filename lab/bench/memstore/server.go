@@ -37,6 +37,7 @@ var (
 	malformed      = &refusal{http.StatusBadRequest, "InvalidRequest"}
 	unmetCondition = &refusal{http.StatusPreconditionFailed, "PreconditionFailed"}
 	invalidRange   = &refusal{http.StatusRequestedRangeNotSatisfiable, "InvalidRange"}
+	diskFailed     = &refusal{http.StatusInternalServerError, "InternalError"}
 	notImplemented = &refusal{http.StatusNotImplemented, "NotImplemented"}
 )
 
@@ -121,6 +122,9 @@ func (h *handler) put(r *fasthttp.RequestCtx, key string) *refusal {
 			return badDigest
 		}
 	}
+	if err := h.bucket.spill.take(key, o); err != nil {
+		return diskFailed
+	}
 	createOnly := len(header.Peek("If-None-Match")) > 0
 	version := header.Peek("If-Match")
 	refused := h.bucket.put(key, o, func(present *object) *refusal {
@@ -169,7 +173,10 @@ func (h *handler) get(r *fasthttp.RequestCtx, key string) *refusal {
 		r.Response.Header.SetContentLength(o.Size)
 		return nil
 	}
-	data := o.bytes(&h.buffer)
+	data, err := h.bucket.spill.bytes(o, &h.buffer)
+	if err != nil {
+		return diskFailed
+	}
 	if asked := r.Request.Header.Peek("Range"); len(asked) > 0 {
 		first, last, err := fasthttp.ParseByteRange(asked, o.Size)
 		if err != nil {

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
@@ -76,13 +77,18 @@ func Standard() Workload {
 	}
 }
 
+var layerBuffers = sync.Pool{New: func() any { return new([largestLayer]byte) }}
+
 // FreshLayers returns n layers of 1 to 16 KiB of bytes that follow from a random seed.
 func FreshLayers(n int) []client.Source {
 	sources := make([]client.Source, n)
+	buffer := layerBuffers.Get().(*[largestLayer]byte)
+	defer layerBuffers.Put(buffer)
 	for i := range sources {
-		data := make([]byte, smallestLayer+rand.IntN(largestLayer-smallestLayer+1))
-		forest.Fill(data, rand.Uint64())
-		sources[i] = client.Bytes(forest.RealKind, data)
+		content := forest.Content{Seed: rand.Uint64(), Size: smallestLayer + rand.IntN(largestLayer-smallestLayer+1)}
+		forest.Fill(buffer[:content.Size], content.Seed)
+		sources[i] = client.Bytes(forest.RealKind, buffer[:content.Size])
+		sources[i].Data = content
 	}
 	return sources
 }
