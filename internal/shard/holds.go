@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -76,11 +77,11 @@ func (c *pinCall) Decide(tx *catalog.Tx) (err error) {
 	return err
 }
 
-func (c *pinCall) Reply(_ context.Context, decided error) (proto.Message, error) {
+func (c *pinCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
 	if decided != nil {
 		return nil, decided
 	}
-	return c.s.pinReply(c.req, c.hold)
+	return c.s.pinReply(ctx, c.req, c.hold)
 }
 
 func (c *pinCall) End() {
@@ -90,7 +91,7 @@ func (c *pinCall) End() {
 	c.turn.end()
 }
 
-func (s *Shard) pinReply(req *api.PinRequest, hold schema.Hold) (_ *api.PinResponse, err error) {
+func (s *Shard) pinReply(ctx context.Context, req *api.PinRequest, hold schema.Hold) (_ *api.PinResponse, err error) {
 	reply := &api.PinResponse{Hold: holdReply(hold, req.Holder)}
 	if hold.Released {
 		return reply, nil
@@ -121,6 +122,9 @@ func (s *Shard) pinReply(req *api.PinRequest, hold schema.Hold) (_ *api.PinRespo
 		return nil, view.Err()
 	}
 	if req.Presign {
+		if isHuge(entries) && batch.WouldWait(ctx) {
+			return nil, ctx.Err()
+		}
 		reply.Renewal = s.renewal(hold.ID, req.Caller, entries, receipt)
 	}
 	if req.Presign && req.PackUrls {
@@ -143,6 +147,16 @@ func (s *Shard) pinReply(req *api.PinRequest, hold schema.Hold) (_ *api.PinRespo
 		err = presignGets(s.Store, reply.Chain, chain)
 	}
 	return reply, err
+}
+
+// isHuge reports whether signing a chain's URLs would hold up the other calls of a batch.
+func isHuge(chain []schema.Entry) bool {
+	const mostObjects = 512
+	objects := 0
+	for i := range chain {
+		objects += chain[i].Spec.Objects()
+	}
+	return objects > mostObjects
 }
 
 // Release ends a hold.
