@@ -130,7 +130,7 @@ func TestConcurrentReadersSeeWholeBatches(t *testing.T) {
 }
 
 func TestPagesStayWellFilled(t *testing.T) {
-	const rows, valueSize, rowSize = 60_000, 45, 45 + 2 + placeSize
+	const rows, valueSize, rowSize = 100_000, 150, 150 + 2 + placeSize
 	tables := New()
 	defer tables.Close()
 	order := rand.New(rand.NewPCG(1, 0)).Perm(rows)
@@ -144,7 +144,7 @@ func TestPagesStayWellFilled(t *testing.T) {
 	for i, n := range order {
 		load.Add(engine.Put, serialKey(2*uint64(i)), make([]byte, valueSize))
 		insertions := &many
-		if i < rows/30 {
+		if i < rows/10 {
 			insertions = &few
 		}
 		insertions.Add(engine.Put, serialKey(2*uint64(n)+1), make([]byte, valueSize))

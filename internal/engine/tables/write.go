@@ -3,6 +3,9 @@ package tables
 // Splitting a full page in halves could leave all pages half empty, which would double a shard's
 // memory. So a full page shares its rows with its neighbours, and three pages become four only if
 // all are nearly full. Likewise, five become four as soon as their rows fit.
+//
+// That work is not worth it in a small tree, such as that of the holds, whose rows come and go all
+// the time. There a page is split in halves, and pages are merged only if that frees half of them.
 const (
 	splitReach, mergeReach = 1, 2 // how many neighbours on each side
 
@@ -14,6 +17,7 @@ const (
 	leastRoom = capacity / 32
 
 	mostPages = 128 // in a node
+	smallTree = 4   // nodes
 )
 
 // put stores a row, and reports whether it is new.
@@ -84,12 +88,18 @@ func (t *tree) makeRoom(at position, p *page, w write) {
 		}
 		packer.rows.reset()
 	}
-	from, to := t.around(at, splitReach)
+	reach := splitReach
+	if t.isSmall() {
+		reach = 0
+	}
+	from, to := t.around(at, reach)
 	t.gather(at.node, from, at.page)
 	t.gatherWith(p, w)
 	t.gather(at.node, at.page+1, to)
 	t.rewrite(at.node, from, to, packer.planEven(packedSize))
 }
+
+func (t *tree) isSmall() bool { return t.nodes.len() <= smallTree }
 
 // appendPage adds a page with one row at the tree's end.
 func (t *tree) appendPage(b bound, key, value []byte) {
@@ -118,20 +128,25 @@ func (t *tree) delete(key []byte) (found bool) {
 	}
 	before := p.used()
 	p.remove(i)
-	if p.used()/mergeStep != before/mergeStep {
+	mayBeDraining := i == 0 // A queue's first page will soon be empty anyway.
+	if !mayBeDraining && p.used()/mergeStep != before/mergeStep {
 		t.merge(at)
 	}
 	return true
 }
 
-// merge writes a page and its neighbours again, if that is likely to free one of them.
+// merge writes a page and its neighbours again, if that is likely to free enough of them.
 func (t *tree) merge(at position) {
 	from, to := t.around(at, mergeReach)
 	used := 0
 	for _, id := range t.nodes.items[at.node].items[from:to] {
 		used += t.pool.page(id).used()
 	}
-	if used > (to-from-1)*(packedSize-leastRoom) {
+	wanted := to - from - 1
+	if t.isSmall() {
+		wanted = (to - from) / 2
+	}
+	if used > wanted*(packedSize-leastRoom) {
 		return
 	}
 	t.pool.packer.rows.reset()
