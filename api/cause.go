@@ -38,6 +38,9 @@ const InvalidTicket Cause = "invalid_ticket"
 // TurnedAway is a cause of Overloaded. The node is short of CPU, and this try has had no effect.
 const TurnedAway Cause = "turned_away"
 
+// CatalogFull is a cause of QuotaExceeded. It is not the caller's quota that is used up, but the nodes' memory.
+const CatalogFull Cause = "catalog_full"
+
 // RetryHeader marks the retry of a call that was turned away. The node then serves new calls first.
 const RetryHeader = "Tidemark-Retry"
 

@@ -23,8 +23,9 @@ import (
 type Settings struct {
 	Shard        ids.Shard
 	Clock        clock.Clock
-	StoreTime    func() time.Time     // as in schema.Env; it may be nil
-	StoreLag     func() time.Duration // likewise
+	StoreTime    func() time.Time       // as in schema.Env; it may be nil
+	StoreLag     func() time.Duration   // likewise
+	Crowding     func() engine.Crowding // likewise
 	TokenWindow  time.Duration
 	FullMarkOnly bool
 	Others       schema.OthersPolicy
@@ -94,6 +95,7 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 		Backlog:      o.backlog.mean,
 		Window:       o.settings.TokenWindow.Milliseconds(),
 		FullMarkOnly: o.settings.FullMarkOnly,
+		Crowding:     o.crowding(),
 		Others:       o.settings.Others,
 	})
 	decide(tx)
@@ -119,6 +121,13 @@ func (o *Order) storeTime() int64 {
 		return 0
 	}
 	return o.settings.StoreTime().UnixMilli()
+}
+
+func (o *Order) crowding() (crowding engine.Crowding) {
+	if o.settings.Crowding != nil {
+		crowding = o.settings.Crowding()
+	}
+	return crowding
 }
 
 func (o *Order) storeLag() int64 {

@@ -7,7 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/internal/base/heap"
+	"github.com/tidemark/tidemark/internal/base/ram"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/node"
 )
 
@@ -31,14 +33,13 @@ func init() {
 					return err
 				}
 			}
-			// The heap is small, and would be collected many times a second. It has
-			// the half of cache_mib that buffers writes, and the calls in progress.
-			rowsMiB := c.CacheMiB / 2
+			// The heap is small, and would be collected many times a second.
+			budget := engine.DivideMemory(ram.Room(), c.CacheMiB, c.RowsMiB)
 			if c.Engine == config.EnginePostgres {
-				rowsMiB = c.CacheMiB // its whole cache is on the heap
+				budget.Heap += budget.Cache // its cache is on the heap
 			}
 			if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-				go heap.Keep(cmd.Context(), uint64(768+rowsMiB)<<20)
+				go heap.Keep(cmd.Context(), budget.Heap)
 			}
 			var logs slog.Handler = slog.NewTextHandler(os.Stderr, nil)
 			if jsonLogs {

@@ -82,8 +82,10 @@ type Node struct {
 	// WaitOthers spares a replicated shard the operator after every unclean stop. It is off because the pins of callers
 	// with no ticket then wait for the bucket, and fail while it is down. Use it once all hosts have tickets. See journal/doubt.md.
 	WaitForStore string `toml:"wait_for_store,omitempty"`
-	// CacheMiB bounds the memory that the node's replicas use for rows.
+	// CacheMiB bounds the cache for the rows that are not kept in memory.
 	CacheMiB int `toml:"cache_mib"`
+	// RowsMiB lowers the memory that the node's rows may take. With 0, only the machine and its cgroups set that limit.
+	RowsMiB int `toml:"rows_mib,omitzero"`
 
 	// BallastMiB is how much room is set aside in each bucket at first, so that it
 	// can still be emptied when it is full. The ballast grows in steps of this size.
@@ -359,6 +361,8 @@ func (n *Node) complete() error {
 		return fmt.Errorf(`replace_after: use a duration of "1s" or more`)
 	case n.BallastMiB < 1 || n.BallastMiB > 1024:
 		return fmt.Errorf("ballast_mib: use 1 to 1024")
+	case n.RowsMiB < 0 || n.RowsMiB > 1<<30:
+		return fmt.Errorf("rows_mib: use a positive number of MiB, or leave it out")
 	case n.CacheMiB < 16:
 		return fmt.Errorf("cache_mib: use 16 or more")
 	case len(n.Stores) < 1 || len(n.Stores) > ids.HashPrefixes:

@@ -47,11 +47,15 @@ func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
 }
 
 func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) error {
-	order, err := arbiter.Begin(ctx, rows, arbiter.Settings{
+	settings := arbiter.Settings{
 		Shard: id, Clock: &n.clock, StoreTime: n.layers.Time, StoreLag: n.layers.TimeLag,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
 		Others: othersPolicies[n.config.WaitForStore],
-	})
+	}
+	if replicated, ok := rows.(engine.Crowdable); ok {
+		settings.Crowding = replicated.Crowding
+	}
+	order, err := arbiter.Begin(ctx, rows, settings)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ var causes = []struct {
 	{schema.UnknownHolder, api.UnknownHolder},
 	{schema.UnknownSnapshot, api.UnknownSnapshot},
 	{schema.UnknownSandbox, api.UnknownSandbox},
+	{schema.CatalogFull, api.CatalogFull},
 	{schema.Overtaken, api.Overtaken},
 	{schema.NotBegun, api.Overtaken},
 }

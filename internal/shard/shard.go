@@ -188,6 +188,7 @@ var reasons = map[schema.Refusal]api.Reason{
 	schema.UnknownSandbox:   api.NotFound,
 	schema.NotGranted:       api.NotGranted,
 	schema.GrantLapsed:      api.GrantLapsed,
+	schema.CatalogFull:      api.QuotaExceeded,
 	schema.QuotaExceeded:    api.QuotaExceeded,
 }
 

@@ -3,6 +3,7 @@ package policy
 import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -34,6 +35,9 @@ func AdmitSnapshot(tx *schema.Tx, s *schema.Snapshot, req Publication) error {
 	created, err := creationTime(tx, req, head)
 	if err != nil {
 		return err
+	}
+	if tx.Env.Crowding >= engine.NoNewSnapshots {
+		return schema.CatalogFull
 	}
 	if err := WithinQuota(tx, OneSnapshot, tenants.Namespace(req.Namespace)); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/engine"
 )
 
 // This file tells package tenants what the rules have added and removed. A quota can
@@ -36,8 +37,11 @@ func quotaAnswer(tx *schema.Tx, err error) error {
 	return fmt.Errorf("%v; %w", exceeded, schema.QuotaExceeded)
 }
 
-// AdmitUploads checks the payer's quotas for new layers, which count as uploads until they are sealed.
+// AdmitUploads checks that memory and the payer's quotas have room for new layers, which count as uploads until they are sealed.
 func AdmitUploads(tx *schema.Tx, specs []schema.Spec, payer schema.Payer, merge bool) error {
+	if tx.Env.Crowding >= engine.NoNewLayers {
+		return schema.CatalogFull
+	}
 	var sum tenants.Amounts
 	for _, spec := range specs {
 		sum = sum.Plus(tenants.Upload(spec.Size))

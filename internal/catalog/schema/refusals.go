@@ -75,6 +75,8 @@ func (r Refusal) Error() string {
 		return "the name does not point to what was expected; read it again, and use a new token"
 	case SnapshotNamed:
 		return "the snapshot has a name; move or remove its names first"
+	case CatalogFull:
+		return catalogFullText
 	case QuotaExceeded:
 		return "the quota is used up; have an admin raise it, or delete what you can spare, and use a new token; " +
 			"a snapshot's bytes go only once nothing else needs its layers, so keep a running sandbox's last checkpoint"

@@ -26,6 +26,8 @@ type Env struct {
 	Window              int64 // how long a token may be retried
 
 	Backlog float64 // how many decisions have lately been waiting for a commit
+	// Crowding says whether the replicas have memory for more layers and snapshots.
+	Crowding engine.Crowding
 
 	FullMarkOnly bool // dropping a hold or a head proposes nothing
 

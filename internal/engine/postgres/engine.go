@@ -1,5 +1,5 @@
 // Package postgres is the engine for operators who already run PostgreSQL. The
-// database keeps and replicates the rows; nodes keep only a cache, and hold
+// database keeps and replicates the rows; nodes keep only copies in memory, and hold
 // leases that say which of them should arbitrate each shard. docs/how-to/postgres.md
 // says what the database and its failover must guarantee.
 package postgres
@@ -76,6 +76,9 @@ type Engine struct {
 	fitness      atomic.Pointer[cluster.Fitness]
 	// unreached has the live nodes that this one cannot reach.
 	unreached atomic.Pointer[[]string]
+
+	mirrored  atomic.Int64 // the bytes of all mirrors
+	noMirrors bool         // only in tests
 
 	oldPrimary atomic.Pointer[string] // see followPrimary
 	lastHost   atomic.Pointer[pgconn.FallbackConfig]

@@ -19,13 +19,18 @@ import (
 func TestConformance(t *testing.T) {
 	d := startDatabase(t)
 	shards := 0
-	for _, cacheMiB := range []int{0, 1024} {
-		t.Run(fmt.Sprint("CacheMiB=", cacheMiB), func(t *testing.T) {
+	for name, cacheMiB := range map[string]int{"with no cache": 0, "with a cache": 1024, "with a mirror": 1024} {
+		t.Run(name, func(t *testing.T) {
 			enginetest.Run(t, func(*testing.T) engine.Shard {
 				shards++
 				o := d.options("a", shards)
 				o.Config.CacheMiB = cacheMiB
-				return d.shard(o, ids.Shard(shards-1))
+				s := d.shard(o, ids.Shard(shards-1))
+				if name == "with a mirror" {
+					return mirroredShard{s}
+				}
+				s.noMirrors = true
+				return s
 			})
 		})
 	}
@@ -34,6 +39,7 @@ func TestConformance(t *testing.T) {
 func TestAScanOfManyPagesSeesOneMoment(t *testing.T) {
 	d := startDatabase(t)
 	s := d.shard(d.options("a", 1), 0)
+	s.noMirrors = true
 	var fill, wipe engine.Batch
 	for i := range 3 * largestPage {
 		fill.Add(engine.Put, fmt.Appendf(nil, "k%04d", i), nil)

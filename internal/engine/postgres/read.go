@@ -58,9 +58,13 @@ func (p *page) decode(rows pgx.Rows) error {
 	return err
 }
 
+// A cachedReader reads the rows of a shard that has no mirror.
+type cachedReader struct{ s *shard }
+
 // Get implements engine.Reader. It asks for the first row at or after the key, so that after a miss
 // the cache knows the whole gap between two keys to be empty.
-func (s *shard) Get(key []byte) ([]byte, bool, error) {
+func (r cachedReader) Get(key []byte) ([]byte, bool, error) {
+	s := r.s
 	s.mu.RLock()
 	value, found, known := s.cache.get(string(key))
 	s.mu.RUnlock()
@@ -81,7 +85,8 @@ func (s *shard) Get(key []byte) ([]byte, bool, error) {
 }
 
 // Scan implements engine.Reader.
-func (s *shard) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+func (r cachedReader) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	s := r.s
 	if string(from) >= string(to) {
 		return nil
 	}

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
+	"github.com/tidemark/tidemark/internal/base/ram"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/tables"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -30,6 +33,8 @@ type shard struct {
 	page    string // the statement that reads rows
 	// logLimit is maxUnshipped, except in tests.
 	logLimit int64
+	// inMemory has the rows of the writer's mirror, while that is whole. The cache is then nil.
+	inMemory atomic.Pointer[tables.Tables]
 
 	mu     sync.RWMutex
 	writer *writer // nil without an epoch
@@ -82,10 +87,10 @@ func (s *shard) Begin(ctx context.Context) (uint64, error) {
 	defer s.mu.Unlock()
 	if s.writer != nil {
 		s.writer.stop()
+		s.writer.dropMirror(nil)
 	}
-	// Divide the memory so that it is enough even if this node comes to lead every shard.
 	s.writer = w
-	s.cache = newCache(s.Config.CacheMiB << 20 / max(s.Config.Shards, s.Shards()))
+	s.cache = s.newCache()
 	s.acknowledged = engine.Guard{Epoch: w.epoch}
 	s.lastToken = w.token
 	s.lastColdStart = w.coldStart
@@ -93,7 +98,17 @@ func (s *shard) Begin(ctx context.Context) (uint64, error) {
 	s.shipped = 0 // If the database has gone back in time, that index now names another entry.
 	s.announce()
 	s.writers.Go(w.run)
+	if s.noMirrors {
+		w.dropMirror(nil)
+	} else {
+		s.writers.Go(w.loadMirror)
+	}
 	return w.epoch, nil
+}
+
+// newCache divides the memory so that it is enough even if this node comes to lead every shard.
+func (s *shard) newCache() *cache {
+	return newCache(int(engine.DivideMemory(ram.Room(), s.Config.CacheMiB, 0).Cache) / max(s.Config.Shards, s.Shards()))
 }
 
 // Commit implements engine.Shard.

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/tables"
 )
 
 // A transaction takes no more commits once it has this many writes.
@@ -52,8 +53,9 @@ type writer struct {
 	ctx  context.Context
 	stop context.CancelFunc
 
-	wake  chan struct{}
-	queue []*commit // guarded by shard.mu
+	mirror mirror
+	wake   chan struct{}
+	queue  []*commit // guarded by shard.mu
 
 	// warning is what the server last warned of. When the wait for the standbys
 	// is cancelled, it reports success with nothing but a warning.
@@ -81,6 +83,7 @@ func (s *shard) newWriter(ctx context.Context) (_ *writer, err error) {
 		hangUp(w.conn)
 		return nil, err
 	}
+	w.mirror.rows = tables.New()
 	w.ctx, w.stop = context.WithCancel(s.life)
 	return w, nil
 }
@@ -139,6 +142,7 @@ func (w *writer) retire() {
 		c.done <- errNoEpoch
 	}
 	w.queue = nil
+	w.dropMirror(nil)
 	if w.shard.writer == w {
 		w.shard.writer = nil
 		w.cache = nil
@@ -167,7 +171,7 @@ func (w *writer) write(commits []*commit) error {
 	defer w.mu.Unlock()
 	if w.shard.writer == w {
 		for _, c := range commits {
-			w.cache.apply(c.writes)
+			w.remember(c)
 		}
 		w.acknowledged.Seq = guard.Seq + uint64(len(commits))
 		w.announce()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 )
@@ -31,9 +32,9 @@ const (
 	flushBytes   = 1 << 20
 
 	// Any checkpoint is replaced after renewAfter, so that damage to it does not stay unnoticed. While
-	// the node is short of memory that happens after freeMemoryAfter, since ended rows move only then.
+	// the node refuses layers that happens after freeMemoryAfter, since ended rows move only then.
 	renewAfter      = 6 * time.Hour
-	freeMemoryAfter = 2 * time.Minute
+	freeMemoryAfter = 5 * time.Minute
 )
 
 var errNoRoomForRows = fmt.Errorf("a copy of the rows does not fit on the disk: %w", syscall.ENOSPC)
@@ -55,7 +56,19 @@ func (s *schedule) noteFlush(now time.Time, index, written uint64) {
 type need struct {
 	grown                      raftlog.Size // the log, since the last checkpoint
 	size                       uint64       // of the next checkpoint
-	shortOfMemory, shortOfDisk bool
+	percentOfMemory            float64
+	refusesLayers, shortOfDisk bool
+}
+
+// logPerByte returns the most log that a byte of checkpoint waits for.
+func (n need) logPerByte() float64 {
+	const least = 1.0 / 8
+	if n.shortOfDisk {
+		return least
+	}
+	// About a fifth of the log stays in memory as ended rows. They may fill half of what is left.
+	mayGrow := float64(cluster.NoNewLayers)/max(n.percentOfMemory, 1) - 1
+	return min(max(2.5*mayGrow, least), 1)
 }
 
 func (s *schedule) isDue(now time.Time, n need, t tuning) bool {
@@ -65,13 +78,10 @@ func (s *schedule) isDue(now time.Time, n need, t tuning) bool {
 		return false
 	case age > renewAfter:
 		return true
-	case n.shortOfMemory && age > freeMemoryAfter:
+	case n.refusesLayers && age > freeMemoryAfter:
 		return true
 	}
-	worthLog := float64(n.size-min(n.size, t.smallCheckpoint)) * (1 + s.chance) / 2
-	if n.shortOfDisk {
-		worthLog /= 8
-	}
+	worthLog := float64(n.size-min(n.size, t.smallCheckpoint)) * n.logPerByte() * (1 + s.chance) / 2
 	if float64(n.grown.Bytes+entryCost*n.grown.Entries) < worthLog {
 		return false
 	}
@@ -88,7 +98,8 @@ func (r *replica) checkpointIfDue(ctx context.Context) error {
 	written, size := r.log.Written(), r.rows.CheckpointSize()
 	n := need{
 		grown: raftlog.Size{Bytes: written - t.flushedBytes, Entries: r.rows.Applied() - t.flushedIndex},
-		size:  size, shortOfMemory: e.shortOfMemory(), shortOfDisk: e.usable.Load() < 2*size,
+		size:  size, percentOfMemory: e.percentOfLimit(e.memory.used.Load()), shortOfDisk: e.usable.Load() < 2*size,
+		refusesLayers: e.crowding() >= cluster.NoNewLayers,
 	}
 	t.noRoom.Store(e.usable.Load() < size)
 	if t.noRoom.Load() || !t.isDue(time.Now(), n, e.tuning) {
@@ -104,7 +115,8 @@ func (r *replica) checkpointIfDue(ctx context.Context) error {
 		written = r.log.Written()
 	}
 	began := time.Now()
-	err := r.rows.Checkpoint(rows.Plan{Pace: r.paceCheckpoint(ctx, t.flushedBytes+size+size/4), FreeMemory: n.shortOfMemory})
+	freeMemory := e.tuning.freesMemory || e.crowding() >= cluster.MovesEndedRows
+	err := r.rows.Checkpoint(rows.Plan{Pace: r.paceCheckpoint(ctx, t.flushedBytes+size+size/4), FreeMemory: freeMemory})
 	switch {
 	case ctx.Err() != nil || errors.Is(err, errNoRoomForRows):
 		return nil
@@ -157,10 +169,6 @@ func (room rowsRoom) Disk(bytes uint64) error {
 	}
 	return nil
 }
-
-func (rowsRoom) Memory(uint64) error { return nil }
-
-func (e *Engine) shortOfMemory() bool { return e.tuning.freesMemory }
 
 func (k *supervisor) reportCheckpoints() {
 	key := fmt.Sprint("checkpoint of shard ", k.shard)

@@ -25,6 +25,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/base/ram"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
@@ -65,6 +66,7 @@ type tuning struct {
 	// rebuildRate is how many bytes of rows a node sends a second.
 	rebuildRate rate.Limit
 	space       func(dir string) (free, total uint64, err error)
+	memoryRoom  func() uint64
 	// A write that takes hangAfter counts as hung.
 	hangAfter time.Duration
 	// A replica that has failed, and has not stopped after stuckAfter, never will.
@@ -81,6 +83,7 @@ var defaults = tuning{
 	maxUnshipped:    1 << 30,
 	rebuildRate:     48 << 20,
 	space:           diskSpace,
+	memoryRoom:      ram.Room,
 	hangAfter:       10 * time.Second,
 	stuckAfter:      time.Minute,
 
@@ -121,6 +124,7 @@ type Engine struct {
 	rebuilds      *rate.Limiter
 	intake        intake
 	checkpointing chan struct{} // has a value while a replica takes a large checkpoint
+	memory        memory
 	throttle      throttle
 	room          atomic.Int32
 	usable        atomic.Uint64 // how much can be written before the disk is exhausted
@@ -180,6 +184,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository, HTTP: gossip.NewHTTP(opts.Credential.ClientTLS())},
 		rebuilds: rate.NewLimiter(tuning.rebuildRate, int(tuning.rebuildRate/8)),
 	}
+	e.memory.room.Store(tuning.memoryRoom())
 	e.usable.Store(math.MaxUint64)
 	e.supervisors.Store(&map[ids.Shard]*supervisor{})
 	e.network = newNetwork(wire.Dialer{Header: e.self.Header(), TLS: opts.Credential.ClientTLS()})
@@ -194,7 +199,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	e.background.ctx, e.background.cancel = context.WithCancel(context.Background())
-	e.cache = pebble.NewCache(int64(opts.Config.CacheMiB) << 20 / 2)
+	e.cache = pebble.NewCache(int64(e.memoryBudget().Cache))
 	// Shard 0 is placed by the configuration, and its leader places the others.
 	founders := slices.Sorted(slices.Values(opts.Config.Founders))
 	e.peers.Learn(0, cluster.BootstrapConfig(founders[:min(opts.Config.Replicas, len(founders))]))
@@ -225,6 +230,7 @@ func (e *Engine) runReplicas(ctx context.Context, lead engine.Lead) error {
 	for ctx.Err() == nil {
 		changed := e.peers.Changed()
 		e.measureRoom()
+		e.measureMemory()
 		e.watchReplicas(time.Since(watched))
 		watched = time.Now()
 		for shard, members := range e.peers.Members() {
@@ -292,7 +298,7 @@ func (e *Engine) running(shard ids.Shard) *replica {
 
 func (e *Engine) report() cluster.Report {
 	report := cluster.Report{
-		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low,
+		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low, Crowding: e.crowding(),
 		Stopping: e.stopping.Load(), Failing: e.failing(), Zone: e.opts.Config.Zone, Hosted: map[ids.Shard]cluster.Replica{},
 	}
 	e.mu.Lock()

@@ -18,12 +18,18 @@ var errHung = errors.New("its disk has stopped answering")
 
 // A hang detects a replica that is running but makes no progress.
 type hang struct {
-	cause  atomic.Pointer[error]     // or nil
-	noRoom atomic.Pointer[time.Time] // when it last refused a rebuild for that reason
+	cause  atomic.Pointer[error]          // or nil
+	noRoom atomic.Pointer[refusedRebuild] // the last one, or nil
 
 	// Only watchForHang uses the remaining fields.
 	applied uint64
 	waited  time.Duration // how long the rows have been stuck at that index
+}
+
+// A refusedRebuild is one for which the node had no room, on its disk or in its memory.
+type refusedRebuild struct {
+	at  time.Time
+	why error
 }
 
 func (h *hang) hung() bool { return h.cause.Load() != nil }
@@ -39,14 +45,14 @@ func (r *replica) watchForHang(elapsed time.Duration) bool {
 		h.waited = 0
 	}
 	var cause *error
-	if refused := h.noRoom.Load(); refused != nil && time.Since(*refused) < noRoomLasts {
-		cause = &errNoRoomToRebuild
+	if refused := h.noRoom.Load(); refused != nil && time.Since(refused.at) < noRoomLasts {
+		cause = &refused.why
 	}
 	if max(h.waited, r.k.e.wal.WriteTakes(), r.rows.ReadTakes()) > r.k.e.tuning.hangAfter {
 		cause = &errHung
 	}
 	previous := h.cause.Swap(cause)
-	if previous != cause {
+	if (previous == nil) != (cause == nil) {
 		r.k.e.peers.Announce()
 	}
 	return cause != nil

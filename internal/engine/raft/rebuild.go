@@ -66,7 +66,9 @@ func (r *replica) beginRebuild(url string, m *pb.Message) {
 }
 
 func (r *replica) sendRebuild(ctx context.Context, url string, m *pb.Message) error {
-	offer := fmt.Sprintf("%s%s%d?replica=%d&term=%d&bytes=%d", url, rebuildPath, r.k.shard, m.GetTo(), m.GetTerm(), r.rows.Size())
+	memory, _ := r.rows.Memory()
+	offer := fmt.Sprintf("%s%s%d?replica=%d&term=%d&bytes=%d&memory=%d",
+		url, rebuildPath, r.k.shard, m.GetTo(), m.GetTerm(), r.rows.Size(), memory)
 	out, err := r.k.e.network.dialer.Dial(ctx, offer, rebuildTimeout)
 	if err != nil {
 		return err
@@ -135,7 +137,9 @@ func (r *replica) export(ctx context.Context, index uint64, send func(page []byt
 // serveRebuild takes a rebuild if the node has time and room for it.
 func (r *replica) serveRebuild(w http.ResponseWriter, req *http.Request) {
 	to, _ := strconv.ParseUint(req.FormValue("replica"), 10, 64) // an error gives 0, which is not a valid ID
-	size, _ := strconv.ParseUint(req.FormValue("bytes"), 10, 64)
+	var size rebuildSize
+	size.disk, _ = strconv.ParseUint(req.FormValue("bytes"), 10, 64)
+	size.memory, _ = strconv.ParseUint(req.FormValue("memory"), 10, 64)
 	term, _ := strconv.ParseUint(req.FormValue("term"), 10, 64)
 	if _, own := r.follows(); to != r.id || term < own {
 		http.Error(w, "that replica is not here, or has a later leader", http.StatusServiceUnavailable)
@@ -147,8 +151,8 @@ func (r *replica) serveRebuild(w http.ResponseWriter, req *http.Request) {
 	}
 	r.rebuildFrom.Store(r.log.Status().Log.Index + 1)
 	done, err := r.k.e.intake.admit(r, size)
-	if errors.Is(err, errNoRoomToRebuild) {
-		r.hang.noRoom.Store(new(time.Now()))
+	if errors.Is(err, errNoRoomToRebuild) || errors.Is(err, errNoMemoryToRebuild) {
+		r.hang.noRoom.Store(&refusedRebuild{time.Now(), err})
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -171,6 +175,7 @@ func (r *replica) serveRebuild(w http.ResponseWriter, req *http.Request) {
 func (r *replica) install(in *wire.Receiver) error {
 	r.installing.Add(1)
 	defer r.installing.Add(-1)
+	defer r.k.loading.Store(0)
 	began := time.Now()
 	var last *codec.Reader
 	err := r.rows.Install(func() ([]byte, error) {
@@ -203,26 +208,35 @@ func (r *replica) install(in *wire.Receiver) error {
 // its disk and make each other fail again and again.
 type intake struct {
 	mu    sync.Mutex
-	sizes map[*replica]uint64 // the sizes of the rebuilds in progress
+	sizes map[*replica]rebuildSize // of the rebuilds in progress
 }
 
-func (t *intake) admit(r *replica, size uint64) (done func(), err error) {
+// A rebuildSize is in bytes.
+type rebuildSize struct{ disk, memory uint64 }
+
+func (t *intake) admit(r *replica, size rebuildSize) (done func(), err error) {
 	spare := r.k.e.spareBytes()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	needed := size
 	for _, other := range t.sizes {
-		needed += other
+		needed.disk += other.disk
+		needed.memory += other.memory
+	}
+	if needed.disk > spare {
+		err = errNoRoomToRebuild
+	} else if !r.fitsInMemory(needed.memory) {
+		err = errNoMemoryToRebuild
 	}
 	_, underWay := t.sizes[r]
 	switch {
-	case needed > spare && len(t.sizes) == 0:
-		return nil, errNoRoomToRebuild
-	case needed > spare || len(t.sizes) >= maxRebuilds || underWay:
+	case err != nil && len(t.sizes) == 0:
+		return nil, err
+	case err != nil || len(t.sizes) >= maxRebuilds || underWay:
 		return nil, errOtherRebuilds
 	}
 	if t.sizes == nil {
-		t.sizes = map[*replica]uint64{}
+		t.sizes = map[*replica]rebuildSize{}
 	}
 	t.sizes[r] = size
 	return func() {

@@ -58,6 +58,7 @@ func (r *replica) keepLog(ctx context.Context) error {
 		if rebuilt := r.rows.Durable(); rebuilt > t.flushedIndex {
 			t.noteFlush(time.Now(), rebuilt, r.log.Written())
 		}
+		r.returnSpareMemory()
 		if err := r.checkpointIfDue(ctx); err != nil {
 			return err
 		}

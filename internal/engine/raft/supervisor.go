@@ -29,7 +29,8 @@ type supervisor struct {
 	phase atomic.Pointer[phase]
 	// failure is why the replica last failed, until it is ready again or removed.
 	failure atomic.Pointer[error]
-	stopped atomic.Int64 // see cluster.Replica.Stopped
+	stopped atomic.Int64  // see cluster.Replica.Stopped
+	loading atomic.Uint64 // the memory that rows need which are being loaded, or 0
 	kept    keptLog
 	group   heardGroup
 	loads   loads
@@ -79,6 +80,7 @@ func (k *supervisor) replicaDir(id uint64) string { return k.dir(fmt.Sprintf(rep
 func (k *supervisor) enter(next phase) {
 	next.id, next.run = k.id, k.runID
 	previous := k.phase.Swap(&next)
+	k.loading.Store(0)
 	if *previous != next {
 		k.e.peers.Announce()
 	}

@@ -11,3 +11,12 @@ func mapMemory(size int) ([]byte, error) {
 func unmapMemory(memory []byte) {
 	_ = unix.Munmap(memory) // A failure only leaves the memory in use.
 }
+
+// discardMemory lets the system take back a part of a region. Any failure only leaves it in use.
+func discardMemory(region []byte, offset, size int) {
+	if size%unix.Getpagesize() != 0 {
+		return // the system would discard its neighbours too
+	}
+	_ = unix.Madvise(region, unix.MADV_NOHUGEPAGE) // or the system would fill the hole again
+	_ = unix.Madvise(region[offset:][:size], unix.MADV_DONTNEED)
+}

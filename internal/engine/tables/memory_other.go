@@ -7,3 +7,5 @@ import "errors"
 func mapMemory(int) ([]byte, error) { return nil, errors.ErrUnsupported }
 
 func unmapMemory([]byte) {}
+
+func discardMemory([]byte, int, int) {}

@@ -24,6 +24,7 @@ type pool struct {
 	mapped  [][]byte
 	issued  int
 	free    []pageID
+	trimmed int // how many of the first of those have been given back to the system
 
 	packer packer
 }
@@ -43,6 +44,7 @@ func (p *pool) take() pageID {
 	if last := len(p.free) - 1; last >= 0 {
 		id := p.free[last]
 		p.free = p.free[:last]
+		p.trimmed = min(p.trimmed, last)
 		return id
 	}
 	switch {

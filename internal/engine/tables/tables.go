@@ -142,7 +142,7 @@ func (t *Tables) Bytes() int64 {
 func (t *Tables) Spare() int64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return int64(len(t.rows.pool.free)) * pageSize
+	return int64(len(t.rows.pool.free)-t.rows.pool.trimmed) * pageSize
 }
 
 // Clone returns separate tables with the same rows. It copies them all, while batches wait.

@@ -32,6 +32,11 @@ func (m metrics) Collect(to chan<- prometheus.Metric) {
 	node := m.observer.Describe()
 	sink{to, prometheus.Labels{"version": node.Version}}.gauge("build_info", "Always 1.", 1)
 	sink{to: to}.problems("node_problem", node.Problems)
+	if replicated, ok := m.observer.Engine.(interface{ RowsMemory() (used, limit uint64) }); ok {
+		used, limit := replicated.RowsMemory()
+		sink{to: to}.gauge("rows_memory_bytes", "The memory that the rows of this node's replicas take.", float64(used))
+		sink{to: to}.gauge("rows_memory_limit_bytes", "The most that they may take. New layers are refused at 85% of it.", float64(limit))
+	}
 	for _, r := range node.Replicas {
 		s := shardSink(to, int(r.Shard))
 		s.gauge("replica_ready", "1 if this node's replica runs, keeps up and has a vote.", oneIf(r.Ready))

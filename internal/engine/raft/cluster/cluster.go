@@ -206,13 +206,14 @@ type Digest struct {
 // A Report is what a node says about itself.
 type Report struct {
 	URL              string
-	Zone             string  `json:",omitempty"`
-	Shards, Replicas int     // from its configuration
-	Full             bool    `json:",omitempty"` // its disk is nearly full
-	Stopping         bool    `json:",omitempty"` // it has begun a clean stop
-	Fitness          Fitness `json:",omitzero"`
-	Speed            Speed   `json:",omitzero"`
-	Failing          bool    `json:",omitempty"` // one of its replicas recently stayed stopped for replace_after
+	Zone             string   `json:",omitempty"`
+	Shards, Replicas int      // from its configuration
+	Full             bool     `json:",omitempty"` // its disk is nearly full
+	Crowding         Crowding `json:",omitempty"`
+	Stopping         bool     `json:",omitempty"` // it has begun a clean stop
+	Fitness          Fitness  `json:",omitzero"`
+	Speed            Speed    `json:",omitzero"`
+	Failing          bool     `json:",omitempty"` // one of its replicas recently stayed stopped for replace_after
 	Hosted           map[ids.Shard]Replica
 	// Claims has those that the node has lately made.
 	Claims map[ids.Shard]Claim `json:",omitempty"`

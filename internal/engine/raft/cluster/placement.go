@@ -110,7 +110,9 @@ func (v View) bestHome(spares, others []string, l loads) string {
 // spares returns the nodes that could take a replica.
 func (v View) spares(members Members) []string {
 	return slices.DeleteFunc(sortedKeys(v.Nodes), func(url string) bool {
-		return !v.Nodes[url].Live || v.Nodes[url].Failing || !v.willing(url) || members.At(url) != 0
+		node := v.Nodes[url]
+		able := node.Live && !node.Failing && node.Crowding < NoNewLayers
+		return !able || !v.willing(url) || members.At(url) != 0
 	})
 }
 

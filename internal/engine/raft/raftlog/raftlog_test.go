@@ -209,3 +209,34 @@ func TestTheEntriesFromBeforeARebuildAreNeverServed(t *testing.T) {
 		t.Errorf("the log should begin at the rebuild, with its members; it has %+v", l.Members())
 	}
 }
+
+// The entries that are replaced were never committed, and so must not reach the rows.
+func TestOpeningAppliesTheCommittedEntriesAndKeepsFewInMemory(t *testing.T) {
+	l := newLog(t)
+	l.fill(40)
+	l.write(40, 12, 40)
+	l.state.Term++
+	l.write(40, 1, 40)
+	l.fill(40)
+	l.must(l.Close())
+	opts, applied := l.opts, uint64(7)
+	opts.Applied, opts.Breaker = applied, breaker.New()
+	opts.Apply = func(got *pb.Entry) error {
+		if want := l.entries[applied]; string(got.GetData()) != string(want.GetData()) {
+			t.Errorf("%v was applied, want %v", got, want)
+		}
+		applied++
+		return nil
+	}
+	var err error
+	l.Log, err = Open(opts)
+	l.must(err)
+	defer l.Close()
+	l.Listen(l)
+	if inMemory := len(l.Recent()); applied != l.state.Commit || inMemory > 12 {
+		t.Errorf("%d of %d committed entries were applied, and %d are in memory", applied, l.state.Commit, inMemory)
+	}
+	if !l.readFrom(1) {
+		t.Error("the log has lost its beginning")
+	}
+}

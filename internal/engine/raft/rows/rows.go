@@ -145,6 +145,9 @@ func (r *Rows) Memory() (used, spare uint64) {
 	return uint64(hot.Bytes()), uint64(hot.Spare())
 }
 
+// ReturnSpareMemory gives some of that spare memory back to the system.
+func (r *Rows) ReturnSpareMemory() { r.current.Load().hot.Trim(8 << 20) }
+
 // Pause holds up all writes until resume is called. Tests use it to imitate a replica that hangs.
 func (r *Rows) Pause() (resume func()) {
 	r.mu.Lock()
