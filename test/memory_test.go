@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
@@ -20,7 +19,10 @@ func TestANodeWithFullMemoryRefusesLayersAndServesTheRest(t *testing.T) {
 		c.Testing.ColdRows = true // or the tombstones would take minutes to leave memory
 	}}))
 	kept, unwanted := w.publish("", 2), w.publish("", 1)
-	draft := w.add("", randomLayers(1)...)
+	publishAgain := func() error {
+		_, err := w.sdk.Raw().Publish(w.ctx, &api.PublishRequest{Token: token(), Holder: w.host.ID(), Head: kept.Head})
+		return err
+	}
 	var filler []saved
 	eventually(w, "the rows reach their limit", func() bool {
 		first := w.loadForks("", 0, forks, depth)
@@ -32,11 +34,8 @@ func TestANodeWithFullMemoryRefusesLayersAndServesTheRest(t *testing.T) {
 		return m["tidemark_rows_memory_bytes"] > 1.2*m["tidemark_rows_memory_limit_bytes"]
 	})
 	w.waitForStatus(1, "refuse new layers and snapshots")
-	isFull := func(err error) bool { return errors.Is(err, api.QuotaExceeded) && api.CatalogFull.In(err) }
-	eventually(w, "new snapshots are refused", func() bool {
-		_, err := draft.Publish(w.ctx, w.namespace(), nil)
-		return isFull(err)
-	})
+	isFull := func(err error) bool { return api.ReasonOf(err) == api.QuotaExceeded && api.CatalogFull.In(err) }
+	eventually(w, "new snapshots are refused", func() bool { return isFull(publishAgain()) })
 	if _, err := w.host.AddLayers(w.ctx, kept.Head, randomLayers(1)...); !isFull(err) {
 		w.Fatalf("adding a layer gave %v", err)
 	}
@@ -50,6 +49,5 @@ func TestANodeWithFullMemoryRefusesLayersAndServesTheRest(t *testing.T) {
 		_, err := w.host.AddLayers(w.ctx, kept.Head, randomLayers(1)...)
 		return err == nil
 	})
-	_, err := draft.Publish(w.ctx, w.namespace(), nil)
-	w.check(err)
+	w.check(publishAgain())
 }
