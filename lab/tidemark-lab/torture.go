@@ -76,6 +76,7 @@ The fault clone needs root, and is left out without it.`,
 	flags.DurationVar(&o.TokenWindow, "token-window", o.TokenWindow, "the nodes' token window; with --cluster it is checked only if stated")
 	flags.BoolVar(&o.FullMarkOnly, "full-mark-only", false, "turn the incremental mark off")
 	flags.IntVar(&o.RebuildKiB, "rebuild-kib", 0, "keep logs short, and send rebuilds at this many KiB a second from each node")
+	flags.BoolVar(&o.ColdRows, "cold-rows", false, "take checkpoints all the time, and move tokens and tombstones to the disks")
 	flags.BoolVar(&o.SystemClock, "system-clock", false, "also move the nodes' system clocks; it builds them anew, so it needs Go and Tidemark's source")
 	flags.BoolVar(&o.FailingSyncs, "failing-syncs", false, "also make the syncs of the nodes and of the stores fail")
 	flags.BoolVar(&o.LoseMajority, "lose-majority", false, "lose a majority's disks once, and follow the runbook; an even seed forces the start")

@@ -158,6 +158,9 @@ func (o Options) command() string {
 	if o.Secure {
 		line += " --secure"
 	}
+	if o.ColdRows {
+		line += " --cold-rows"
+	}
 	if o.RebuildKiB > 0 {
 		line += fmt.Sprint(" --rebuild-kib ", o.RebuildKiB)
 	}

@@ -69,6 +69,8 @@ type Options struct {
 	FullMarkOnly, Secure  bool
 	// RebuildKiB, if set, makes rebuilds common and slow, as those of large shards are.
 	RebuildKiB int
+	// ColdRows makes checkpoints common, and keeps tokens and tombstones on the disks.
+	ColdRows bool
 	// LoseMajority makes the run destroy a majority's disks once, and then follow the runbook.
 	LoseMajority bool
 
@@ -216,7 +218,7 @@ func (r *run) configure(_ int, c *config.Node) {
 	c.Collector.TokenWindow = r.TokenWindow
 	c.Collector.MarkRest = 2 * time.Second
 	c.Collector.ReconcileRest = 5 * time.Second
-	c.Testing = config.Testing{Filler: true, ClockFile: faults.ClockFile(c.Dir), FullMarkOnly: r.FullMarkOnly, RebuildKiB: r.RebuildKiB}
+	c.Testing = config.Testing{Filler: true, ClockFile: faults.ClockFile(c.Dir), FullMarkOnly: r.FullMarkOnly, RebuildKiB: r.RebuildKiB, ColdRows: r.ColdRows}
 	c.Testing.RecordEvery = faults.RecordEvery
 }
 
