@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/gather"
@@ -22,6 +23,8 @@ const (
 	maxBatchedObjects = maxSought / gather.MaxBatch
 	// batchPatience is how many of the hedger's delays a batch waits for an object, before it goes on without.
 	batchPatience = 4
+	// It waits for at least this long, or a node that is short of CPU would leave its seals to the dearer path.
+	leastBatchPatience = 750 * time.Millisecond
 )
 
 // A seal is one call's part of a batch.
@@ -168,7 +171,7 @@ func (l *Layers) glance(keys []string, guards []*guard) []*s3.Head {
 	runs := l.planRuns(keys, guards)
 	inParallel(len(runs), func(r int) {
 		run := runs[r]
-		ctx, cancel := context.WithTimeout(context.Background(), batchPatience*run.guard.heads.Delay())
+		ctx, cancel := context.WithTimeout(context.Background(), max(batchPatience*run.guard.heads.Delay(), leastBatchPatience))
 		defer cancel()
 		for k, head := range run.glance(ctx) {
 			found[run.places[k]] = head

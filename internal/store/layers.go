@@ -148,7 +148,13 @@ func (l *Layers) keysOf(ctx context.Context, d catalog.Doomed) ([]string, error)
 func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, failed error) {
 	keys := make([][]string, len(doomed))
 	errs := make([]error, len(doomed))
-	inParallel(len(doomed), func(i int) { keys[i], errs[i] = l.keysOf(ctx, doomed[i]) })
+	orphans := 0 // Only their keys take a request.
+	for _, d := range doomed {
+		if d.Objects() == 0 {
+			orphans++
+		}
+	}
+	inParallelUpTo(len(doomed), min(1+orphans, maxRequests), func(i int) { keys[i], errs[i] = l.keysOf(ctx, doomed[i]) })
 
 	// Each bucket gets its keys in batches. A key's owner is its layer's index in doomed.
 	batches := make([]struct {
