@@ -154,6 +154,16 @@ func TestCommittees(t *testing.T) {
 				t.Errorf("the seals waited for %v of virtual time", waited)
 			}
 		},
+		"ANodeThatKnowsItsBucketForACopyFindsNothingThere": func(t *testing.T, c *comparingCluster) {
+			c.start("b", c.original)
+			c.start("c", c.original)
+			a := c.start("a", c.twin)
+			c.running.Delete("b")
+			c.running.Delete("c")
+			if a.sealsIn(c.twin) {
+				t.Error("a layer is sealed that is only in the copy")
+			}
+		},
 		"AStalledHeadIsSentAgain": func(t *testing.T, c *comparingCluster) {
 			nodes, bucket := c.startCounted(time.Millisecond)
 			layer := nodes[0].upload(c.original)

@@ -19,14 +19,14 @@ import (
 	"github.com/tidemark/tidemark/lab/bench/forest"
 )
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func start(t *testing.T, dir string, settings Settings) (_ config.Store, stop func()) {
+func start(t testing.TB, dir string, settings Settings) (_ config.Store, stop func()) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -42,7 +42,7 @@ func start(t *testing.T, dir string, settings Settings) (_ config.Store, stop fu
 	return config.Store{URL: "http://" + listener.Addr().String(), Bucket: "bucket", AccessKey: "access", SecretKey: "secret"}, stop
 }
 
-func connect(t *testing.T, c config.Store) s3.Bucket {
+func connect(t testing.TB, c config.Store) s3.Bucket {
 	b, err := s3.New(c)
 	check(t, err)
 	return b
