@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/md5"
 	"encoding/base64"
-	"encoding/xml"
 	"fmt"
 	"html"
 	"net/http"
@@ -191,14 +190,14 @@ func (h *handler) get(r *fasthttp.RequestCtx, key string) *refusal {
 }
 
 func (h *handler) deleteBatch(r *fasthttp.RequestCtx) *refusal {
-	var request struct {
-		Keys []string `xml:"Object>Key"`
-	}
-	if err := xml.Unmarshal(r.PostBody(), &request); err != nil || len(request.Keys) > s3.PageSize {
+	entries := strings.Split(string(r.PostBody()), "<Key>")[1:]
+	if len(entries) > s3.PageSize || !bytes.HasSuffix(r.PostBody(), []byte("</Delete>")) {
 		return malformed
 	}
 	reply := append(h.buffer[:0], "<DeleteResult>"...)
-	for _, key := range request.Keys {
+	for _, entry := range entries {
+		key, _, _ := strings.Cut(entry, "</Key>")
+		key = html.UnescapeString(key)
 		h.bucket.delete(key)
 		reply = appendAll(reply, "<Deleted><Key>", html.EscapeString(key), "</Key></Deleted>")
 	}

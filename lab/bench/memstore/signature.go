@@ -17,32 +17,53 @@ import (
 const maxSkew = 15 * time.Minute
 
 // A claim is what a request says about its signature (AWS Signature Version 4).
+// It is the same for all of a node's presigned URLs of one sort and one second.
 type claim struct {
-	credential, date, headers, payload, signature []byte
-	life                                          time.Duration
+	credential, date, headers, payload string
+	query                              string // in its canonical form
+	signed                             time.Time
+	life                               time.Duration
 }
 
-var unsignedPayload = []byte("UNSIGNED-PAYLOAD")
+// maxClaims is how many claims a verifier remembers.
+const maxClaims = 256
 
-func claimOf(r *fasthttp.RequestCtx) claim {
+// claimOf returns a request's claim and its signature, which must be the last thing in a presigned URL.
+func (v *verifier) claimOf(r *fasthttp.RequestCtx) (_ *claim, signature []byte) {
 	authorization := r.Request.Header.Peek("Authorization")
-	if len(authorization) == 0 {
-		query := r.QueryArgs()
-		return claim{
-			credential: query.Peek("X-Amz-Credential"), date: query.Peek("X-Amz-Date"), headers: query.Peek("X-Amz-SignedHeaders"),
-			payload: unsignedPayload, signature: query.Peek("X-Amz-Signature"),
-			life: time.Duration(query.GetUintOrZero("X-Amz-Expires")) * time.Second,
+	if len(authorization) > 0 {
+		field := func(name string) string {
+			_, rest, _ := strings.Cut(string(authorization), name)
+			value, _, _ := strings.Cut(rest, ",")
+			return value
 		}
+		c := &claim{
+			credential: field("Credential="), date: string(r.Request.Header.Peek("X-Amz-Date")), headers: field("SignedHeaders="),
+			payload: string(r.Request.Header.Peek("X-Amz-Content-Sha256")), life: maxSkew,
+		}
+		return c.complete(string(r.URI().QueryString())), []byte(field("Signature="))
 	}
-	field := func(name string) []byte {
-		_, rest, _ := bytes.Cut(authorization, []byte(name))
-		value, _, _ := bytes.Cut(rest, []byte(","))
-		return value
+	query, signature, _ := bytes.Cut(r.URI().QueryString(), []byte("&X-Amz-Signature="))
+	c := v.claims[string(query)]
+	if c == nil {
+		field := func(name string) string { return string(r.QueryArgs().Peek(name)) }
+		c = &claim{
+			credential: field("X-Amz-Credential"), date: field("X-Amz-Date"), headers: field("X-Amz-SignedHeaders"),
+			payload: "UNSIGNED-PAYLOAD", life: time.Duration(r.QueryArgs().GetUintOrZero("X-Amz-Expires")) * time.Second,
+		}
+		if len(v.claims)%maxClaims == 0 {
+			v.claims = map[string]*claim{}
+		}
+		v.claims[string(query)] = c.complete(string(query))
 	}
-	return claim{
-		credential: field("Credential="), date: r.Request.Header.Peek("X-Amz-Date"), headers: field("SignedHeaders="),
-		payload: r.Request.Header.Peek("X-Amz-Content-Sha256"), signature: field("Signature="), life: maxSkew,
-	}
+	return c, signature
+}
+
+// complete takes the query to be escaped in the canonical way already, as those of Tidemark are.
+func (c *claim) complete(query string) *claim {
+	c.query = strings.Join(slices.Sorted(strings.SplitSeq(query, "&")), "&")
+	c.signed, _ = time.Parse("20060102T150405Z", c.date) // verify refuses the zero time
+	return c
 }
 
 // A verifier checks one signature at a time. It keeps the last signing key and its buffers.
@@ -52,19 +73,18 @@ type verifier struct {
 	credential, scope string
 	mac               hash.Hash
 	text              []byte
-	parameters        [][]byte
+	claims            map[string]*claim // by the URL's query
 }
 
 func (v *verifier) verify(r *fasthttp.RequestCtx) *refusal {
-	c := claimOf(r)
-	signed, err := time.Parse("20060102T150405Z", string(c.date))
-	if err != nil || !v.useCredential(c.credential) {
+	c, signature := v.claimOf(r)
+	if c.signed.IsZero() || !v.useCredential(c.credential) {
 		return denied
 	}
-	if age := time.Since(signed); age < -maxSkew || age > c.life {
+	if age := time.Since(c.signed); age < -maxSkew || age > c.life {
 		return expired
 	}
-	v.text = v.appendCanonical(v.text[:0], r, c)
+	v.text = appendCanonical(v.text[:0], r, c)
 	request := sha256.Sum256(v.text)
 	v.text = append(append(v.text[:0], "AWS4-HMAC-SHA256\n"...), c.date...)
 	v.text = append(append(append(v.text, '\n'), v.scope...), '\n')
@@ -73,22 +93,22 @@ func (v *verifier) verify(r *fasthttp.RequestCtx) *refusal {
 	v.mac.Write(v.text)
 	var want [2 * sha256.Size]byte
 	hex.Encode(want[:], v.mac.Sum(v.text[:0]))
-	if !hmac.Equal(want[:], c.signature) {
+	if !hmac.Equal(want[:], signature) {
 		return wrongSignature
 	}
 	return nil
 }
 
 // useCredential derives the signing key for a credential, and reports whether it is this store's.
-func (v *verifier) useCredential(credential []byte) bool {
-	if v.mac != nil && v.credential == string(credential) {
+func (v *verifier) useCredential(credential string) bool {
+	if v.mac != nil && v.credential == credential {
 		return true
 	}
-	accessKey, scope, _ := strings.Cut(string(credential), "/")
+	accessKey, scope, _ := strings.Cut(credential, "/")
 	if accessKey != v.accessKey {
 		return false
 	}
-	v.credential = string(credential)
+	v.credential = credential
 	v.scope = scope
 	v.mac = hmac.New(sha256.New, []byte("AWS4"+v.secretKey))
 	for part := range strings.SplitSeq(scope, "/") {
@@ -98,29 +118,13 @@ func (v *verifier) useCredential(credential []byte) bool {
 	return true
 }
 
-// appendCanonical appends the canonical request. It takes the URL to be escaped in the canonical
-// way already, as those of Tidemark are.
-func (v *verifier) appendCanonical(text []byte, r *fasthttp.RequestCtx, c claim) []byte {
+func appendCanonical(text []byte, r *fasthttp.RequestCtx, c *claim) []byte {
 	text = append(append(text, r.Method()...), '\n')
-	text = append(append(text, r.URI().PathOriginal()...), '\n')
-	v.parameters = v.parameters[:0]
-	for parameter := range bytes.SplitSeq(r.URI().QueryString(), []byte("&")) {
-		if !bytes.HasPrefix(parameter, []byte("X-Amz-Signature=")) {
-			v.parameters = append(v.parameters, parameter)
-		}
+	text = append(text, r.URI().PathOriginal()...)
+	text = appendAll(text, "\n", c.query, "\n")
+	for name := range strings.SplitSeq(c.headers, ";") {
+		text = append(appendAll(text, name, ":"), r.Request.Header.Peek(name)...)
+		text = append(text, '\n')
 	}
-	slices.SortFunc(v.parameters, bytes.Compare)
-	for i, parameter := range v.parameters {
-		if i > 0 {
-			text = append(text, '&')
-		}
-		text = append(text, parameter...)
-	}
-	text = append(text, '\n')
-	for name := range bytes.SplitSeq(c.headers, []byte(";")) {
-		text = append(append(text, name...), ':')
-		text = append(append(text, r.Request.Header.PeekBytes(name)...), '\n')
-	}
-	text = append(append(append(text, '\n'), c.headers...), '\n')
-	return append(text, c.payload...)
+	return appendAll(text, "\n", c.headers, "\n", c.payload)
 }
