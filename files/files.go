@@ -87,10 +87,11 @@ func (j *job) builder(step string, total int64) layer.Builder {
 	return layer.Builder{NewScratch: scratch, Encrypt: j.encrypt, Progress: j.progress.begin(step, total)}
 }
 
-// build makes a layer on a parent, which may be nil.
-func (j *job) build(ctx context.Context, parent *layer.Chain, inputs []layer.Input) (*layer.Object, error) {
+// build makes a layer on a parent, which may be nil. For replaced, see layer.Builder.
+func (j *job) build(ctx context.Context, parent *layer.Chain, replaced int, inputs []layer.Input) (*layer.Object, error) {
 	b := j.builder("pack", layer.DataSize(inputs))
 	b.Parent = parent
+	b.Replaced = replaced
 	return b.Build(ctx, inputs...)
 }
 

@@ -134,7 +134,7 @@ func (j *job) buildRoot(ctx context.Context, o PushOptions, inputs []layer.Input
 			return nil, fmt.Errorf("%w: %s is a diff, and so needs a parent", api.InvalidArgument, f.Name)
 		}
 	}
-	object, err := j.build(ctx, nil, inputs)
+	object, err := j.build(ctx, nil, 0, inputs)
 	if err != nil {
 		return nil, err
 	}
@@ -155,18 +155,29 @@ func (j *job) buildOn(ctx context.Context, hold *client.Hold, o PushOptions, inp
 	if err := o.placeOn(ctx, chain, inputs); err != nil {
 		return 0, nil, err
 	}
-	top, err := j.build(ctx, chain, inputs)
+	depth := len(hold.Chain())
+	replaced := 0
+	if depth >= maxDepth {
+		replaced = depth - keptDepth
+	}
+	top, err := j.build(ctx, chain, replaced, inputs)
 	if err != nil {
 		return 0, nil, err
 	}
 	room := o.indexBudget() - top.IndexCost
-	depth := len(hold.Chain())
 	if depth < maxDepth && chain.IndexCost(depth) <= room {
 		return depth, []*layer.Object{top}, nil
 	}
 	for _, kept := range []int{keptDepth, 0} {
 		if kept >= depth || chain.IndexCost(kept) > room {
 			continue
+		}
+		if top.Reach() > kept {
+			top, err = j.build(ctx, chain, depth-kept, inputs)
+			if err != nil {
+				return 0, nil, err
+			}
+			room = o.indexBudget() - top.IndexCost
 		}
 		merged, err := j.merge(ctx, chain, kept)
 		if err != nil {

@@ -52,21 +52,26 @@ func (x *index) cost() int64 {
 
 // repeatsCost returns what an IndexPool is charged for the index beyond its cost. An extent can name
 // the same chunks again in a few bytes, and whoever measures or merges the file must visit them all.
-// So a repeated range costs as much as if it were stored again.
+// So a repeated range, or one of an ancestor, costs as much as if it were stored again.
 func (x *index) repeatsCost() int64 {
 	chunkAt := func(at int64) int {
 		return sort.Search(len(x.chunks), func(n int) bool { return x.chunks[n].start() > at })
 	}
-	var crossed int64
+	var crossed, pointed int64
 	for _, v := range x.versions {
 		for _, e := range v.extents {
-			if e.at != zeros && e.end-e.start > BlockSize {
+			switch {
+			case e.at == zeros || e.end-e.start == BlockSize:
+			case e.isOwn():
 				crossed += int64(chunkAt(e.at+e.end-e.start-1) - chunkAt(e.at))
+			default: // the ancestor's index may not have been read yet
+				pointed += (e.end - e.start) / ChunkSize
 			}
 		}
 		crossed = min(crossed, mostCrossed)
+		pointed = min(pointed, mostCrossed)
 	}
-	return max(0, crossed-int64(len(x.chunks))) * chunkCost
+	return (max(0, crossed-int64(len(x.chunks))) + pointed) * chunkCost
 }
 
 // mostCrossed is more boundaries of chunks than any pool allows. It keeps sums of costs from overflowing.

@@ -35,6 +35,14 @@ type Input struct {
 	Base *Image
 	// Removed says that the file no longer exists. Only Name may be set with it.
 	Removed bool
+	// Hot is the file's working set: whole blocks, each once, the most urgent first. Those that the layer
+	// stores are at its beginning, in that order, so that a few requests fetch them.
+	Hot []Extent
+	// Gather stores all of Hot, even what an ancestor has. Data must then have those blocks outside Extents too.
+	//
+	// A template's resume then needs a fraction of the requests. It is off because it stores up to the whole working
+	// set again. Turn it on for a snapshot that many hosts will resume. See journal/storing-working-sets-together.md.
+	Gather bool
 
 	// from is set in a merge, where the content comes from this file of an existing chain instead
 	// of from Data.
@@ -58,7 +66,15 @@ func (in *Input) check() error {
 			return fmt.Errorf("%s: the extent at byte %d is not made of %d-byte blocks", in.Name, e.Offset, BlockSize)
 		}
 	}
-	return CheckName(in.Name)
+	return cmp.Or(in.checkHot(), CheckName(in.Name))
+}
+
+// blame adds the file's name to an error. It returns nil for nil.
+func (in *Input) blame(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", in.Name, err)
 }
 
 func (in *Input) mode() mode {
@@ -94,8 +110,11 @@ type Builder struct {
 	// Workers limits how many cores are used. Each worker needs about 4 MiB of memory. The default
 	// is all cores.
 	Workers int
-	// Parent is the chain on which Build's layer will lie, or nil for a root.
+	// Parent is the chain on which Build's layer will lie, or nil for a root. The layer points to the
+	// blocks that Parent's files have, and does not store them again.
 	Parent *Chain
+	// Replaced is how many of Parent's last layers the layer must not point to, because Object.MoveOnto will replace them.
+	Replaced int
 	// Encrypt gives the layer a new random key. The child of an encrypted layer always gets one.
 	//
 	// The layer's object is then of no use without the key. That gain was not measured; it adds 8% to decoding,
@@ -123,10 +142,10 @@ func (b Builder) Build(ctx context.Context, inputs ...Input) (*Object, error) {
 	}
 	job := b.begin(DataSize(inputs))
 	defer job.release()
-	for i := range inputs {
-		err := job.addFile(ctx, &inputs[i])
+	for group := range slices.Chunk(job.divide(inputs), batchesAtOnce) {
+		err := job.add(ctx, group)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", inputs[i].Name, err)
+			return nil, err
 		}
 	}
 	return job.finish()
@@ -136,10 +155,18 @@ func (b Builder) Build(ctx context.Context, inputs ...Input) (*Object, error) {
 func DataSize(inputs []Input) int64 {
 	var total int64
 	for _, in := range inputs {
-		for _, e := range in.Extents {
-			if !e.Zero {
-				total += e.Length
-			}
+		total += dataIn(in.Extents)
+		if in.Gather {
+			total += dataIn(in.Hot) - dataIn(withData(in.Hot, in.Extents))
+		}
+	}
+	return total
+}
+
+func dataIn(extents []Extent) (total int64) {
+	for _, e := range extents {
+		if !e.Zero {
+			total += e.Length
 		}
 	}
 	return total
@@ -158,9 +185,11 @@ func chunkSizeFor(dataSize int64) int {
 // A buildJob is the state of one call of Build.
 type buildJob struct {
 	Builder
-	object  *Object
-	index   *index
-	workers []*worker
+	object   *Object
+	index    *index
+	workers  []*worker
+	dataSize int64
+	known    *knownBlocks // nil until the first batches are added
 
 	numbering  sync.Mutex
 	unnumbered []*batch
@@ -168,10 +197,11 @@ type buildJob struct {
 }
 
 func (b Builder) begin(dataSize int64) *buildJob {
-	job := &buildJob{Builder: b, object: &Object{}, index: &index{}}
+	job := &buildJob{Builder: b, object: &Object{}, index: &index{}, dataSize: dataSize}
 	job.chunkSize = cmp.Or(b.chunkSize, chunkSizeFor(dataSize))
 	var ancestors []Key
 	if b.Parent != nil {
+		job.index.depth = b.Parent.Depth()
 		for _, x := range b.Parent.indexes {
 			ancestors = append(ancestors, x.key)
 			job.Encrypt = job.Encrypt || x.encrypted
@@ -192,6 +222,9 @@ func (job *buildJob) release() {
 	for _, w := range job.workers {
 		w.release()
 	}
+	if job.known != nil {
+		job.known.release()
+	}
 }
 
 // addWorkers adds workers until there are n.
@@ -210,29 +243,55 @@ func (job *buildJob) addWorkers(n int) error {
 // for those sums to 8 MiB.
 const batchesAtOnce = 1024
 
-func (job *buildJob) addFile(ctx context.Context, in *Input) error {
-	v := &version{name: in.Name, size: in.Size, mode: in.mode()}
-	job.index.versions = append(job.index.versions, v)
-	for group := range slices.Chunk(split(in, v), batchesAtOnce) {
-		err := loadSums(ctx, in, group)
-		if err == nil {
-			err = job.pack(ctx, group)
-		}
-		if err != nil {
-			return err
-		}
-		for i, s := range group {
-			job.index.chunks = append(job.index.chunks, s.chunks...)
-			job.object.add(s.segments...)
-			group[i] = nil
+// divide gives each input a version, and returns their batches in the order in which they are stored: those of
+// hidden files, those of working sets, and then the rest.
+func (job *buildJob) divide(inputs []Input) []*batch {
+	size := batchSizeFor(job.dataSize)
+	var hidden, hot, cold []*batch
+	for i := range inputs {
+		in := &inputs[i]
+		v := &version{name: in.Name, size: in.Size, mode: in.mode()}
+		job.index.versions = append(job.index.versions, v)
+		first, rest := in.divideByHeat()
+		hot = append(hot, pass{in: in, version: v, extents: first, isHot: true, gathers: in.Gather}.split(size)...)
+		others := pass{in: in, version: v, extents: rest}.split(size)
+		if strings.HasPrefix(in.Name, HiddenPrefix) {
+			hidden = append(hidden, others...)
+		} else {
+			cold = append(cold, others...)
 		}
 	}
+	return slices.Concat(hidden, hot, cold)
+}
+
+// add packs some batches into the layer, and forgets them.
+func (job *buildJob) add(ctx context.Context, batches []*batch) error {
+	var loading sync.WaitGroup
+	if job.known == nil {
+		loading.Go(func() { job.known = job.loadKnownBlocks(ctx) })
+	}
+	err := loadSums(ctx, batches)
+	loading.Wait()
+	if err == nil {
+		err = job.pack(ctx, batches)
+	}
+	if err != nil {
+		return err
+	}
+	for _, s := range batches {
+		job.index.chunks = append(job.index.chunks, s.chunks...)
+		job.object.add(s.segments...)
+		if s.isHot && len(s.chunks) > 0 {
+			job.index.hot = len(job.index.chunks)
+		}
+	}
+	clear(batches)
 	return nil
 }
 
 // pack runs the workers until they have packed all the batches. They take the batches in order.
 func (job *buildJob) pack(ctx context.Context, batches []*batch) error {
-	busy := min(cmp.Or(job.Workers, cores()), len(batches))
+	busy := min(cmp.Or(job.Workers, cores()), len(batches), 1+int(job.dataSize/MaxChunkSize))
 	err := job.addWorkers(busy)
 	if err != nil {
 		return err
@@ -249,7 +308,7 @@ func (job *buildJob) pack(ctx context.Context, batches []*batch) error {
 				}
 				err := w.pack(ctx, batches[i])
 				if err != nil {
-					return err
+					return batches[i].in.blame(err)
 				}
 			}
 			return context.Cause(ctx)
@@ -267,6 +326,10 @@ func (job *buildJob) finish() (*Object, error) {
 		}
 	}
 	slices.SortFunc(job.index.versions, func(a, b *version) int { return strings.Compare(a.name, b.name) })
+	for _, v := range job.index.versions {
+		v.sortExtents()
+	}
+	job.index.listTargets(job.Parent)
 	var first uint32
 	for i := range job.index.chunks {
 		job.index.chunks[i].first = first

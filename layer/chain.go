@@ -35,6 +35,7 @@ type Chain struct {
 
 	measured sync.Once
 	usage    []Usage
+	visible  []blockSet // which of each layer's first maxRemembered blocks some file has
 }
 
 // assemble builds the chain's images from its indexes.

@@ -7,7 +7,7 @@ const (
 	// table to about 64 MiB. Blocks after the first 8 GiB are still compared with the remembered
 	// ones, but not with each other.
 	maxRemembered = 2 << 20
-	// maxJumps bounds the extents that duplicates add to an index. A file that
+	// maxJumps bounds the extents that duplicates and pointers add to an index. A file that
 	// repeats one block would otherwise need an extent for each copy.
 	maxJumps = 1 << 20
 )
@@ -18,33 +18,38 @@ var errTooManyBlocks = errors.New("a layer can have at most 16 TiB of blocks")
 type blockTable struct {
 	index   *index
 	numbers *sumTable
-	last    int64 // the number that was given out last
+	last    int64 // the place of the last block, as in extent.at
 	jumps   int
 
 	page  []byte // the sums that are not yet in pages
 	pages []segment
 }
 
-// number returns the number of a block, and whether the caller must store it.
-func (t *blockTable) number(sum Sum, scratch *spool) (n int64, isNew bool, err error) {
-	known, found := t.numbers.find(sum)
-	follows := int64(known) == t.last+1
+// place returns where a block is, as in extent.at, and whether the caller must store it.
+func (t *blockTable) place(b *pendingBlock, scratch *spool) (at int64, isNew bool, err error) {
+	known, found := b.pointer, b.pointer != 0
+	if !found {
+		var number uint32
+		number, found = t.numbers.find(b.sum)
+		known = int64(number) * BlockSize
+	}
+	follows := known == t.last+BlockSize
 	if found && (follows || t.jumps < maxJumps) {
 		if !follows {
 			t.jumps++
 		}
-		t.last = int64(known)
+		t.last = known
 		return t.last, false, nil
 	}
 	if t.index.blocks == maxBlocks {
 		return 0, false, errTooManyBlocks
 	}
-	t.last = t.index.blocks
-	t.index.blocks++
-	if t.last < maxRemembered {
-		t.numbers.add(sum)
+	t.last = t.index.blocks * BlockSize
+	if t.index.blocks < maxRemembered {
+		t.numbers.add(b.sum)
 	}
-	t.page = append(t.page, sum[:]...)
+	t.index.blocks++
+	t.page = append(t.page, b.sum[:]...)
 	if len(t.page) == sumsPerPage*sumSize {
 		err = t.endPage(scratch)
 	}

@@ -41,11 +41,7 @@ const (
 	// sumsPerPage is how many sums of blocks are verified together.
 	sumsPerPage = 256
 
-	// The version is in the kind too, so that a reader refuses a layer before it fetches any of it.
-	clearKind     = "files2:"
-	encryptedKind = "files2+aes:"
-	magic         = "TMF2"
-	footerSize    = 4 + len(magic)
+	footerSize = 8
 )
 
 var (
@@ -77,6 +73,7 @@ func SumOf(data []byte) Sum {
 // checksums: the catalog stores the kind, the kind has the sum of the object's tail, and the tail
 // has the sums of everything else.
 type descriptor struct {
+	version2  bool // it has neither pointers nor hot chunks
 	encrypted bool
 	keyCheck  ids.KeyCheck // if it is encrypted
 	tailSum   Sum
@@ -84,33 +81,41 @@ type descriptor struct {
 	blocks    int64
 }
 
+// version is in the kind too, so that a reader refuses a layer before it fetches any of it.
+func (d *descriptor) version() string {
+	if d.version2 {
+		return "2"
+	}
+	return "3"
+}
+
+func (d *descriptor) magic() string { return "TMF" + d.version() }
+
+func (d *descriptor) kindPrefix() string {
+	if d.encrypted {
+		return "files" + d.version() + "+aes:"
+	}
+	return "files" + d.version() + ":"
+}
+
 func (d *descriptor) kind() string {
 	raw := binary.BigEndian.AppendUint32(d.tailSum[:], uint32(d.tailSize))
 	raw = binary.BigEndian.AppendUint32(raw, uint32(d.blocks))
-	if d.encrypted {
-		return encryptedKind + base64.RawURLEncoding.EncodeToString(raw) + string(d.keyCheck)
-	}
-	return clearKind + base64.RawURLEncoding.EncodeToString(raw)
+	return d.kindPrefix() + base64.RawURLEncoding.EncodeToString(raw) + string(d.keyCheck)
 }
 
 func parseKind(kind string) (descriptor, error) {
-	keyCheck := ids.CheckInKind(kind)
-	prefix := clearKind
-	if keyCheck != "" {
-		prefix = encryptedKind
-	}
-	text, known := strings.CutPrefix(strings.TrimSuffix(kind, string(keyCheck)), prefix)
+	d := descriptor{version2: strings.HasPrefix(kind, "files2"), keyCheck: ids.CheckInKind(kind)}
+	d.encrypted = d.keyCheck != ""
+	text, known := strings.CutPrefix(strings.TrimSuffix(kind, string(d.keyCheck)), d.kindPrefix())
 	raw, err := base64.RawURLEncoding.DecodeString(text)
 	if !known || err != nil || len(raw) != sumSize+8 {
 		return descriptor{}, fmt.Errorf("%w: its kind is %q", ErrForeign, kind)
 	}
-	return descriptor{
-		encrypted: prefix == encryptedKind,
-		keyCheck:  keyCheck,
-		tailSum:   Sum(raw),
-		tailSize:  int64(binary.BigEndian.Uint32(raw[sumSize:])),
-		blocks:    int64(binary.BigEndian.Uint32(raw[sumSize+4:])),
-	}, nil
+	d.tailSum = Sum(raw)
+	d.tailSize = int64(binary.BigEndian.Uint32(raw[sumSize:]))
+	d.blocks = int64(binary.BigEndian.Uint32(raw[sumSize+4:]))
+	return d, nil
 }
 
 // overhead is what encryption adds to each chunk, to each page of sums and to the index.

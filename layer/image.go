@@ -23,7 +23,7 @@ type Piece struct {
 	Offset, Length int64
 	// Layer is the position in the chain of the layer that sets the content of the range.
 	Layer int
-	// Chunk has the bytes, starting at the offset Skip. It is nil if they are zeros.
+	// Chunk has the bytes, starting at the offset Skip. It is nil if they are zeros. It may belong to an ancestor of Layer.
 	Chunk *Chunk
 	Skip  int64
 
@@ -53,7 +53,7 @@ func (m *Image) resolve(i int, from, to int64, yield func(Piece) bool) bool {
 		if from < e.start && !m.inherit(i, from, e.start, yield) {
 			return false
 		}
-		if !v.pieces(e, max(from, e.start), min(to, e.end), yield) {
+		if !m.chain.pieces(v, e, max(from, e.start), min(to, e.end), yield) {
 			return false
 		}
 		from = e.end
@@ -76,17 +76,20 @@ func (m *Image) inherit(i int, from, to int64, yield func(Piece) bool) bool {
 	return from == to || yield(Piece{Offset: from, Length: to - from, Layer: m.versions[i].index.depth})
 }
 
-// pieces yields a range that lies within e.
-func (v *version) pieces(e extent, from, to int64, yield func(Piece) bool) bool {
+// pieces yields a range that lies within an extent of v.
+func (c *Chain) pieces(v *version, e extent, from, to int64, yield func(Piece) bool) bool {
 	if e.at == zeros {
 		return yield(Piece{Offset: from, Length: to - from, Layer: v.index.depth})
 	}
-	chunks := v.index.chunks
-	at := e.at + from - e.start
+	chunks, at := v.index.chunks, e.at
+	if depth, there, isPointer := e.pointer(); isPointer {
+		chunks, at = c.indexes[depth].chunks, there
+	}
+	at += from - e.start
 	for n := sort.Search(len(chunks), func(n int) bool { return chunks[n].start() > at }) - 1; from < to; n++ {
-		c := &chunks[n]
-		p := Piece{Offset: from, Layer: v.index.depth, Chunk: c, Skip: at - c.start()}
-		p.Length = min(to-from, int64(c.Size)-p.Skip)
+		chunk := &chunks[n]
+		p := Piece{Offset: from, Layer: v.index.depth, Chunk: chunk, Skip: at - chunk.start()}
+		p.Length = min(to-from, int64(chunk.Size)-p.Skip)
 		from += p.Length
 		at += p.Length
 		p.cut = from%BlockSize != 0 && from != v.size

@@ -10,8 +10,10 @@ type index struct {
 	// ancestors has a key for each layer below an encrypted one. The zero Key stands for a layer
 	// that is not encrypted.
 	ancestors []Key
+	targets   []target // the ancestors to which its extents point, root first
 
 	chunks   []Chunk // the layer's distinct blocks, in their order
+	hot      int     // how many of the first chunks have a working set, and the hidden files before it
 	pageSums []Sum   // the checksum of each page of the blocks' sums
 	sumsAt   int64   // the offset of those pages in the object
 	versions []*version
@@ -40,7 +42,7 @@ type version struct {
 type extent struct {
 	start, end int64
 	// at is the offset of the extent's bytes within the concatenation of the layer's blocks. It is
-	// the constant zeros if the extent has only zeros.
+	// the constant zeros if the extent has only zeros, and a result of pointerTo if an ancestor has them.
 	at int64
 }
 
@@ -48,9 +50,10 @@ const zeros = -1
 
 // The types of extent in an encoded index.
 const (
-	extentNext  = iota // its blocks follow those of the last extent that had any
-	extentZeros        // it has no blocks
-	extentAt           // the number of its first block follows
+	extentNext    = iota // its blocks follow those of the last extent that had any
+	extentZeros          // it has no blocks
+	extentAt             // the number of its first block follows
+	extentPointer        // an ancestor's depth follows, and the number of its first block in that ancestor
 )
 
 // A Chunk is a few blocks that are compressed and verified together. Its
@@ -83,6 +86,12 @@ func (x *index) encodeTail() []byte {
 	for _, key := range x.ancestors {
 		b = append(b, key[:]...)
 	}
+	b = appendNumber(b, int64(len(x.targets)))
+	for _, t := range x.targets {
+		b = appendNumber(b, int64(t.depth))
+		b = append(b, t.tailSum[:]...)
+	}
+	b = appendNumber(b, int64(x.hot))
 	b = appendNumber(b, int64(len(x.chunks)))
 	for _, c := range x.chunks {
 		b = appendNumber(b, int64(c.Size)/BlockSize)
@@ -102,7 +111,7 @@ func (x *index) encodeTail() []byte {
 func (x *index) finishTail(plain []byte) []byte {
 	tail := x.encrypt(nil, plain)
 	tail = binary.BigEndian.AppendUint32(tail, uint32(len(tail)))
-	tail = append(tail, magic...)
+	tail = append(tail, x.magic()...)
 	x.tailSum = SumOf(tail)
 	x.tailSize = int64(len(tail))
 	if x.encrypted {
@@ -122,11 +131,17 @@ func (v *version) encode(b []byte) []byte {
 		b = appendNumber(b, (e.start-end)/BlockSize)
 		end = e.end
 		length := (e.end - e.start) / BlockSize << 2
-		switch e.at {
-		case zeros:
+		depth, at, isPointer := e.pointer()
+		switch {
+		case e.at == zeros:
 			b = appendNumber(b, length+extentZeros)
 			continue
-		case next:
+		case isPointer:
+			b = appendNumber(b, length+extentPointer)
+			b = appendNumber(b, int64(depth))
+			b = appendNumber(b, at/BlockSize)
+			continue
+		case e.at == next:
 			b = appendNumber(b, length+extentNext)
 		default:
 			b = appendNumber(b, length+extentAt)

@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -57,8 +58,11 @@ func (c *Chain) Key(i int) *Key {
 
 // MoveOnto makes an object that was built on a chain fit on a merged copy of that
 // chain instead, by giving its index the keys of its new ancestors. Nothing of the
-// object may have been read yet.
+// object may have been read yet, and it must point to none of the merged layers; see Builder.Replaced.
 func (o *Object) MoveOnto(merged *Object) error {
+	if o.Reach() > merged.index.depth {
+		return errors.New("the new layer points to a layer that the merge replaces")
+	}
 	if o.Key == nil {
 		return nil
 	}
@@ -73,8 +77,8 @@ func (o *Object) MoveOnto(merged *Object) error {
 }
 
 // CheckAncestors returns an error unless the object's key can decrypt all its ancestors, whose
-// kinds are given root first. The catalog can check only the key of a chain's last layer, so call
-// this before storing an object.
+// kinds are given root first, and it points only to those. The catalog can check only the key of a
+// chain's last layer, so call this before storing an object.
 func (o *Object) CheckAncestors(kinds []string) error {
 	ancestors := o.index.ancestors
 	if o.Key != nil && len(ancestors) != len(kinds) {
@@ -86,7 +90,10 @@ func (o *Object) CheckAncestors(kinds []string) error {
 			return fmt.Errorf("%w: a new layer does not have the key of its ancestor at depth %d", ErrKey, i+1)
 		}
 	}
-	return nil
+	if o.Reach() > len(kinds) {
+		return corrupt("it points to a layer at depth %d, and would lie on %d", o.Reach(), len(kinds))
+	}
+	return o.index.checkTargets(func(depth int) string { return kinds[depth] })
 }
 
 // Kinds returns the kinds of some layers.

@@ -176,7 +176,7 @@ func TestOnlyChangedBlocksAreStored(t *testing.T) {
 	var s stack
 	data := noise(2*batchSize + 100)
 	s.push(t, all(data, nil))
-	if size := s.push(t, all(data, s.image(t))); size > 20 {
+	if size := s.push(t, all(data, s.image(t))); size > 22 {
 		t.Errorf("an unchanged file took %d bytes", size)
 	}
 	data[batchSize+5]++
@@ -286,13 +286,18 @@ func TestBadInputsAreRefused(t *testing.T) {
 	}
 }
 
-// The example in docs/reference/layer-format.md, which every later version must read.
-func TestVersion2StaysReadable(t *testing.T) {
-	var s stack
+func exampleOfVersion2() *stack {
+	s := &stack{}
 	s.add("files2:jTEDhlxYC8Xf5WOG-Ae71QAAADoAAAAB", must(hex.DecodeString(
 		"28b52ffd64000f5d000018686900015403022ffa2774fc58de"+"dbec3e293b1702f6de04a60c4081926c"+
 			"00"+"010119b9367a06fe891b740cda554556fd5ee1"+"20968a8ab0d489c854c2181da1cf4a81"+
 			"010166008260"+"0301050004000600"+"00000032544d4632")))
+	return s
+}
+
+// The example in docs/reference/layer-format.md, which every later version must read.
+func TestVersion2StaysReadable(t *testing.T) {
+	s := exampleOfVersion2()
 	block := append([]byte("hi"), make([]byte, BlockSize-2)...)
 	if got := must(read(s.image(t), 0, 1e6)); !bytes.Equal(got, slices.Concat(make([]byte, 8192), block, []byte("hi"))) {
 		t.Errorf("got %q", got)
@@ -305,6 +310,9 @@ func FuzzReader(f *testing.F) {
 	data := bytes.Repeat([]byte("tide"), 3*BlockSize)
 	seeds.push(f, all(data, nil))
 	seeds.push(f, Input{Name: "f", Size: 1e5, Data: bytes.NewReader(data), Extents: []Extent{{0, 4096, true}, {8192, 4096, false}}}, Input{Name: "g"})
+	pointing := named("g", slices.Concat(data, noise(2*BlockSize)))
+	pointing.Hot = []Extent{{Offset: int64(len(data)), Length: BlockSize}}
+	seeds.addObject(buildOn(f, seeds.open(f).Prefix(1), pointing))
 	for i, object := range seeds.objects {
 		d := must(parseKind(seeds.layers[i].Spec.Kind))
 		body := len(object) - int(d.tailSize)
@@ -341,5 +349,9 @@ func FuzzReader(f *testing.F) {
 			}
 		}
 		chain.Usage()
+		chain.HotBytes(1)
+		if MergeSize(chain, 0) <= batchSize {
+			mergeEachWay(t, chain)
+		}
 	})
 }

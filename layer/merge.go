@@ -8,16 +8,18 @@ import (
 )
 
 // Merge makes one layer that stands for the layers [from:] of a chain, on top of
-// layer from-1. It ignores b.Parent.
+// layer from-1. It ignores b.Parent and b.Replaced.
 //
 // It is a Build whose files are those of the chain, so the new layer has its
 // blocks in the order of the files again. It finds duplicates, and blocks that
 // have gone back to what layer from-1 has, from their sums, without reading them.
+// It keeps the pointers to the layers below it, and stores the blocks of the others.
 func (b Builder) Merge(ctx context.Context, chain *Chain, from int) (*Object, error) {
 	if from < 0 || from >= chain.Depth() {
 		return nil, fmt.Errorf("a chain of %d layers cannot be merged from layer %d", chain.Depth(), from)
 	}
 	b.Parent = chain.Prefix(from)
+	b.Replaced = 0
 	b.Encrypt = b.Encrypt || chain.indexes[chain.Depth()-1].encrypted
 	return b.Build(ctx, mergeInputs(chain, b.Parent)...)
 }
@@ -34,7 +36,10 @@ func mergeInputs(chain, below *Chain) []Input {
 			continue
 		}
 		base := below.Image(m.Name)
-		inputs = append(inputs, Input{Name: m.Name, Size: m.Size, Extents: decidedAbove(m, below.Depth()), Whole: base == nil, Base: base, from: m})
+		inputs = append(inputs, Input{
+			Name: m.Name, Size: m.Size, Extents: decidedAbove(m, below.Depth()), Whole: base == nil, Base: base,
+			Hot: hotAbove(m, below.Depth()), Gather: true, from: m,
+		})
 	}
 	for _, m := range below.Images() {
 		if chain.Image(m.Name) == nil {

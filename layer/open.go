@@ -123,6 +123,10 @@ func (op *opener) load(ctx context.Context, i int) error {
 	if key != nil && subtle.ConstantTimeCompare(key[:], x.key[:]) != 1 {
 		return c.blame(i, ErrKey)
 	}
+	err = x.checkTargets(func(depth int) string { return c.source.Chain()[depth].Spec.Kind })
+	if err != nil {
+		return c.blame(i, err)
+	}
 	c.indexes[i] = x
 	if i == c.Depth()-1 {
 		close(op.headLoaded)

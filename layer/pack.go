@@ -21,7 +21,7 @@ type worker struct {
 // A workspace is the memory that a worker uses for each batch, so that it makes no garbage.
 type workspace struct {
 	data    [batchSize]byte // a slot for each block
-	changes []extent        // in file order; each is zeros, or one block, whose index in blocks is at
+	changes []extent        // in the batch's order; each is zeros, or one block, whose index in blocks is at
 	blocks  []pendingBlock  // one for each slot that is in use
 	packed  []byte          // a chunk, once it is compressed
 	stored  []byte          // chunks that are yet to be written to the spool
@@ -31,7 +31,9 @@ type workspace struct {
 type pendingBlock struct {
 	offset int64 // in the file
 	sum    Sum
-	isNew  bool // no earlier block of the layer has its sum
+	// pointer, unless it is 0, is where an ancestor has the same bytes; see pointerTo.
+	pointer int64
+	isNew   bool // the layer must store it
 	// copied, if set, says that the slots from this one on have the payload of an older chunk.
 	copied *copiedChunk
 }
@@ -55,6 +57,9 @@ func (w *worker) pack(ctx context.Context, s *batch) error {
 	err := w.findChanges(ctx, s)
 	if err != nil {
 		return err
+	}
+	if !s.gathers {
+		w.findPointers(s.in)
 	}
 	w.job.numberInOrder(s, w)
 	select {
@@ -141,7 +146,7 @@ func (w *worker) compare(ctx context.Context, s *batch, offset, length int64, se
 			return err
 		case sum == Sum{}:
 			w.addZeros(s.in, at, at+BlockSize)
-		case s.in.Base == nil || sum != s.baseSums[seen+i]:
+		case !s.isCompared() || sum != s.baseSums[seen+i]:
 			if !merging && len(w.blocks) != first+i {
 				copy(w.slot(len(w.blocks)), w.slot(first+i))
 			}
@@ -189,12 +194,12 @@ func (w *worker) numberBlocks(s *batch) error {
 	for _, e := range w.changes {
 		if e.at != zeros {
 			block := &w.blocks[e.at]
-			number, isNew, err := w.job.blocks.number(block.sum, &w.spool)
+			at, isNew, err := w.job.blocks.place(block, &w.spool)
 			if err != nil {
 				return err
 			}
 			block.isNew = isNew
-			e.at = number * BlockSize
+			e.at = at
 		}
 		s.version.extents = appendExtent(s.version.extents, e)
 	}

@@ -48,7 +48,7 @@ func (p *parser) bytes(what string, n int64) []byte {
 // overwrites the tail. Whoever made the layer may be hostile, so it checks every number.
 func (x *index) decodeTail(tail []byte, objectSize int64, charge func(int64) error) error {
 	n := len(tail) - footerSize
-	if n < 0 || string(tail[n+4:]) != magic || int(binary.BigEndian.Uint32(tail[n:])) != n {
+	if n < 0 || string(tail[n+4:]) != x.magic() || int(binary.BigEndian.Uint32(tail[n:])) != n {
 		return corrupt("its footer is wrong")
 	}
 	plain, err := x.open(tail, tail[:n])
@@ -57,7 +57,12 @@ func (x *index) decodeTail(tail []byte, objectSize int64, charge func(int64) err
 	}
 	p := &parser{rest: plain, charge: charge}
 	p.ancestors(x)
+	if !x.version2 {
+		p.targets(x)
+		x.hot = int(p.number("count of hot chunks", 0, int64(n)))
+	}
 	p.chunks(x)
+	p.require(x.hot <= len(x.chunks), "count of hot chunks")
 	p.pageSums(x)
 	for left := p.number("count of files", 0, int64(n)); left > 0 && p.err == nil; left-- {
 		v := p.version(x)
@@ -80,6 +85,28 @@ func (p *parser) ancestors(x *index) {
 	for i := range x.ancestors {
 		copy(x.ancestors[i][:], p.bytes("key", int64(len(Key{}))))
 	}
+}
+
+func (p *parser) targets(x *index) {
+	x.targets = make([]target, p.number("count of targets", 0, int64(x.depth)))
+	least := 0
+	for i := range x.targets {
+		t := &x.targets[i]
+		t.depth = int(p.number("target", int64(least), int64(x.depth-1)))
+		copy(t.tailSum[:], p.bytes("target", sumSize))
+		least = t.depth + 1
+	}
+}
+
+// pointer reads where an extent of so many bytes points. Only checkTargets can tell whether the ancestor has them.
+func (p *parser) pointer(x *index, length int64) (at int64) {
+	t := x.target(int(p.number("pointer", 0, int64(x.depth-1))))
+	first := p.number("pointer", 0, maxBlocks-length/BlockSize)
+	if !p.require(t != nil, "pointer") {
+		return zeros
+	}
+	t.blocks = max(t.blocks, first+length/BlockSize)
+	return pointerTo(t.depth, first*BlockSize)
 }
 
 func (p *parser) chunks(x *index) {
@@ -138,10 +165,10 @@ func (p *parser) version(x *index) *version {
 			e.at = zeros
 		case extentAt:
 			e.at = BlockSize * p.number("extent", 0, x.blocks)
-		default:
-			p.require(false, "extent")
+		case extentPointer:
+			e.at = p.pointer(x, end-start)
 		}
-		if e.at != zeros {
+		if e.isOwn() {
 			next = e.at + end - start
 			p.require(next <= x.blocks*BlockSize, "extent")
 		}

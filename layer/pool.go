@@ -35,6 +35,8 @@ type IndexPool struct {
 	decoding [64]sync.Mutex
 	// charging is held from the decision that some bytes fit until they are counted.
 	charging sync.Mutex
+	// tables has a limit of its own, which is half of the pool's.
+	tables *tableCache
 
 	mu      sync.Mutex
 	used    int64
@@ -49,7 +51,7 @@ type poolEntry struct {
 
 // NewIndexPool returns a pool of so many bytes.
 func NewIndexPool(limit int64) *IndexPool {
-	return &IndexPool{limit: limit, reading: semaphore.NewWeighted(limit), entries: map[string]poolEntry{}}
+	return &IndexPool{limit: limit, reading: semaphore.NewWeighted(limit), tables: newTableCache(limit / 2), entries: map[string]poolEntry{}}
 }
 
 // Limit returns the size of the pool.

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 )
 
-// SampleLastLayer returns about count of the blocks that the chain's last layer stores, by file and in order.
+// SampleLastLayer returns about count of the blocks that the chain's last layer stores or points to, by file and in order.
 // A block's chance is in proportion to its stored bytes, and a block may come more than once. It makes no request.
 func (c *Chain) SampleLastLayer(count int) map[string][]Extent {
 	weight := func(p Piece) float64 { return float64(p.Length) * float64(p.Chunk.Stored) / float64(p.Chunk.Size) }
@@ -38,7 +38,7 @@ func (c *Chain) lastLayersPieces() iter.Seq2[string, Piece] {
 				if e.at == zeros {
 					continue
 				}
-				if more := v.pieces(e, e.start, e.end, func(p Piece) bool { return yield(v.name, p) }); !more {
+				if more := c.pieces(v, e, e.start, e.end, func(p Piece) bool { return yield(v.name, p) }); !more {
 					return
 				}
 			}

@@ -30,15 +30,20 @@ func (m *Image) Sums(ctx context.Context, extents []Extent) ([]Sum, error) {
 	for _, e := range extents {
 		for p := range m.Pieces(e.Offset, RoundUp(e.Length)) {
 			if p.Chunk != nil {
-				wanted[p.Layer] = p.appendWanted(wanted[p.Layer], rest[(p.Offset-e.Offset)/BlockSize:])
+				wanted[p.Chunk.layer] = p.appendWanted(wanted[p.Chunk.layer], rest[(p.Offset-e.Offset)/BlockSize:])
 			}
 		}
 		rest = rest[RoundUp(e.Length)/BlockSize:]
 	}
+	return sums, m.chain.readAllSums(ctx, wanted)
+}
+
+// readAllSums fetches the sums that are wanted of each layer.
+func (c *Chain) readAllSums(ctx context.Context, wanted [][]sumsWanted) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(64)
 	for i, all := range wanted {
-		x := m.chain.indexes[i]
+		x := c.indexes[i]
 		slices.SortFunc(all, func(a, b sumsWanted) int { return cmp.Compare(a.page, b.page) })
 		for len(all) > 0 {
 			n := 1
@@ -47,10 +52,10 @@ func (m *Image) Sums(ctx context.Context, extents []Extent) ([]Sum, error) {
 			}
 			run := all[:n]
 			all = all[n:]
-			group.Go(func() error { return m.chain.readSums(ctx, x, run) })
+			group.Go(func() error { return c.readSums(ctx, x, run) })
 		}
 	}
-	return sums, group.Wait()
+	return group.Wait()
 }
 
 // appendWanted asks for the sums of a piece's blocks.

@@ -17,23 +17,29 @@ type sumTable struct {
 	loaded uint32
 }
 
-type sumSlot struct {
-	tag  uint32 // part of the hash, which avoids most comparisons of whole sums
-	next uint32 // the block's number plus one, or 0 if the slot is free
-}
+// A sumSlot is 0 if it is free. Its low numberBits have a block's number plus one. The others have a part of
+// the hash, which avoids most comparisons of whole sums.
+type sumSlot uint32
+
+const numberBits = 22 // enough for maxRemembered
+
+func (s sumSlot) tag() uint32    { return uint32(s) >> numberBits }
+func (s sumSlot) number() uint32 { return uint32(s)&(1<<numberBits-1) - 1 }
+
+func slotsFor(sums int) int { return 2 << bits.Len(uint(max(sums, 1)-1)) }
 
 func newSumTable(expected int) *sumTable {
 	return &sumTable{
 		seed:  maphash.MakeSeed(),
 		sums:  make([]Sum, 0, expected),
-		slots: make([]sumSlot, 2<<bits.Len(uint(max(expected, 1)-1))),
+		slots: make([]sumSlot, slotsFor(expected)),
 	}
 }
 
 // start returns where the search for a sum begins, and its tag.
 func (t *sumTable) start(sum Sum) (place int, tag uint32) {
 	hash := maphash.Comparable(t.seed, sum)
-	return int(hash & uint64(len(t.slots)-1)), uint32(hash >> 32)
+	return int(hash & uint64(len(t.slots)-1)), uint32(hash >> (32 + numberBits))
 }
 
 // warm brings the slots of some blocks into the processor's cache. No load depends on another, so they overlap.
@@ -45,7 +51,7 @@ func (t *sumTable) warm(blocks []pendingBlock) {
 			places[i], _ = t.start(blocks[i].sum)
 		}
 		for _, place := range places[:count] {
-			t.loaded += t.slots[place].next
+			t.loaded += uint32(t.slots[place])
 		}
 		blocks = blocks[count:]
 	}
@@ -56,7 +62,7 @@ func (t *sumTable) search(sum Sum) (slot *sumSlot, tag uint32) {
 	place, tag := t.start(sum)
 	for {
 		slot = &t.slots[place]
-		if slot.next == 0 || slot.tag == tag && t.sums[slot.next-1] == sum {
+		if *slot == 0 || slot.tag() == tag && t.sums[slot.number()] == sum {
 			return slot, tag
 		}
 		place = (place + 1) & (len(t.slots) - 1)
@@ -65,7 +71,7 @@ func (t *sumTable) search(sum Sum) (slot *sumSlot, tag uint32) {
 
 func (t *sumTable) find(sum Sum) (number uint32, found bool) {
 	slot, _ := t.search(sum)
-	return slot.next - 1, slot.next != 0
+	return slot.number(), *slot != 0
 }
 
 // add gives a sum the next number, which replaces any that it had.
@@ -76,8 +82,13 @@ func (t *sumTable) add(sum Sum) {
 		t.slots = make([]sumSlot, 2*len(t.slots))
 		first = 0
 	}
+	t.fillSlots(first)
+}
+
+// fillSlots enters the sums from a number on.
+func (t *sumTable) fillSlots(first int) {
 	for number := first; number < len(t.sums); number++ {
 		slot, tag := t.search(t.sums[number])
-		*slot = sumSlot{tag: tag, next: uint32(number) + 1}
+		*slot = sumSlot(tag<<numberBits | uint32(number+1))
 	}
 }

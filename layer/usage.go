@@ -17,18 +17,21 @@ func (c *Chain) Usage() []Usage {
 }
 
 func (c *Chain) measure() {
-	// Each chunk has a bit for each of its blocks, so that one which several files use counts once.
-	seen := map[*Chunk]uint64{}
+	seen := make([]blockSet, c.Depth())
+	for i, x := range c.indexes {
+		seen[i] = newBlockSet(x.blocks)
+	}
 	visible := make([]float64, c.Depth())
 	for _, m := range c.images {
 		for p := range m.Pieces(0, m.Size) {
 			if p.Chunk == nil {
 				continue
 			}
-			blocks := (uint64(1)<<(RoundUp(p.Length)/BlockSize) - 1) << (p.Skip / BlockSize)
-			added := bits.OnesCount64(blocks &^ seen[p.Chunk])
-			seen[p.Chunk] |= blocks
-			visible[p.Layer] += float64(added*BlockSize) * float64(p.Chunk.Stored) / float64(p.Chunk.Size)
+			if p.cut {
+				p.Length = RoundDown(p.Length) // some bytes of its last block are hidden
+			}
+			added := seen[p.Chunk.layer].add(p) // a block that several files use counts once
+			visible[p.Chunk.layer] += float64(added*BlockSize) * float64(p.Chunk.Stored) / float64(p.Chunk.Size)
 		}
 	}
 	for i, x := range c.indexes {
@@ -38,5 +41,27 @@ func (c *Chain) measure() {
 			u.Visible = int64(math.Round(float64(u.Stored) * visible[i] / float64(x.sumsAt)))
 		}
 		c.usage = append(c.usage, u)
+		c.visible = append(c.visible, slices.Clone(seen[i][:min(len(seen[i]), maxRemembered/64)]))
 	}
+}
+
+// A blockSet has a bit for each block of a layer.
+type blockSet []uint64
+
+func newBlockSet(blocks int64) blockSet { return make(blockSet, (blocks+63)/64) }
+
+func (s blockSet) has(block uint32) bool { return s[block/64]>>(block%64)&1 != 0 }
+
+// add adds the blocks of a piece, and returns how many of them are new.
+func (s blockSet) add(p Piece) (added int) {
+	block := int64(p.Chunk.first) + p.Skip/BlockSize
+	for left := RoundUp(p.Length) / BlockSize; left > 0; {
+		count := min(left, 64-block%64)
+		mask := (uint64(1)<<count - 1) << (block % 64)
+		added += bits.OnesCount64(mask &^ s[block/64])
+		s[block/64] |= mask
+		block += count
+		left -= count
+	}
+	return added
 }

@@ -35,9 +35,9 @@ func flagsFromVariables(w *world) {
 		w.check(err)
 		w.expect(snapshot.Namespace == namespace && strings.HasPrefix(chain[0].Spec.Kind, kind), chain)
 	}
-	wantPushed(run(0, "", "push", disk), "default", "files2+aes:")
-	wantPushed(run(0, "TIDEMARK_PUSH_NAMESPACE=a TIDEMARK_NO_ENCRYPTION=true", "push", disk), "a", "files2:")
-	wantPushed(run(0, "TIDEMARK_PUSH_NAMESPACE=a TIDEMARK_NO_ENCRYPTION=true TIDEMARK_PUSH_NO_ENCRYPTION=false", "push", "--namespace", "b", disk), "b", "files2+aes:")
+	wantPushed(run(0, "", "push", disk), "default", "files3+aes:")
+	wantPushed(run(0, "TIDEMARK_PUSH_NAMESPACE=a TIDEMARK_NO_ENCRYPTION=true", "push", disk), "a", "files3:")
+	wantPushed(run(0, "TIDEMARK_PUSH_NAMESPACE=a TIDEMARK_NO_ENCRYPTION=true TIDEMARK_PUSH_NO_ENCRYPTION=false", "push", "--namespace", "b", disk), "b", "files3+aes:")
 
 	w.wantText(run(2, "TIDEMARK_PUSH_NAMESPACE=", "push", disk), "empty")
 	w.wantText(run(2, "TIDEMARK_TIMEOUT=soon", "push", disk), "TIDEMARK_TIMEOUT")

@@ -72,6 +72,7 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		return nil, err
 	}
 	options.Omit = c.omit
+	options.WorkingSet = volume.WorkingSet{Pages: a.prefetcher.WorkingSet(v), Gather: req.Template}
 	snapshot, err := c.checkpoint.Publish(ctx, options)
 	if err != nil {
 		return nil, err

@@ -38,6 +38,8 @@ lost: the next one has the same changes.`,
 	flags.StringToStringVar(&req.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
 	// See volume.PublishOptions.Last for what this gains, and when to turn it on.
 	flags.BoolVar(&req.Last, "last", false, "the volume is about to leave this host, so merge its layers first if they need it; its VM must be paused")
+	// See layer.Input.Gather for what this gains, and when to turn it on.
+	flags.BoolVar(&req.Template, "template", false, "many hosts will resume the snapshot, so store all of its VM's working set together")
 	flags.StringVar(&req.Token, "token", "", "any new `string`; running the command again with it prints the same snapshot")
 	flags.StringVar(&req.SaveAs, "save-as", "", "make it the first checkpoint of this new `SANDBOX`, which the volume writes from then on")
 	ttl := addTTLFlag(cmd)

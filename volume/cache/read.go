@@ -165,7 +165,12 @@ func (c *Chain) request(ctx context.Context, chunks []*layer.Chunk, priority Pri
 const maxRun = requestSize - 2*pageSize
 
 func (c *Chain) wantRun(run []*layer.Chunk, priority Priority) want {
-	return c.want(run[0].Layer(), span{run[0].Offset, run[len(run)-1].End()}, priority)
+	w := c.want(run[0].Layer(), span{run[0].Offset, run[len(run)-1].End()}, priority)
+	// Whoever prefetches some of a layer's working set will soon want most of it.
+	if hot := c.layers.HotBytes(run[0].Layer()); priority == Soon && w.end <= hot {
+		w.around = span{w.start / requestSize * requestSize, min(hot, (w.end+requestSize-1)/requestSize*requestSize)}
+	}
+	return w
 }
 
 // File returns a reader of the file of that name, or nil. Its reads end when ctx does.

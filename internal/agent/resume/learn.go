@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/layer"
 )
 
 const (
@@ -153,12 +154,8 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	inherited := l.recorded
-	if inherited == nil {
-		inherited = l.memory.set
-	}
 	learnt := l.touched.mergedWith(l.memory.set)
-	if inherited.isNearlyAsGoodAs(learnt) {
+	if l.current().isNearlyAsGoodAs(learnt) {
 		return nil
 	}
 	err := checkpoint.SetFile(ListFile, learnt.encode())
@@ -166,6 +163,25 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 		l.recorded = learnt
 	}
 	return err
+}
+
+// WorkingSet returns the runs of pages in the working set that a volume has now, the most urgent first.
+func (p *Prefetcher) WorkingSet(v *volume.Volume) []layer.Extent {
+	l := p.learnerOf(v)
+	if l == nil || !isClosed(l.memory.listed) {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return runsOf(l.current())
+}
+
+// current returns the set that Record last wrote, or else the snapshot's. The caller must hold l.mu.
+func (l *learner) current() workingSet {
+	if l.recorded == nil {
+		return l.memory.set
+	}
+	return l.recorded
 }
 
 // toScan returns the processes to scan at a checkpoint. That is the VMM, or all the candidates if

@@ -65,6 +65,9 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, err
 		return nil, err
 	}
 	difference := difference{view: c.view, base: base, parent: below, covers: p.covers, omit: c.omit, omitted: omitted}
+	if memory := v.Mapped(); memory != nil && memory.Name() != c.omit {
+		difference.hotFile, difference.hot = memory.Name(), c.hot
+	}
 	return v.m.store(ctx, newLayer{
 		placement: v.placement,
 		cited:     cited,

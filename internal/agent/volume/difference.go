@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/layer"
@@ -17,6 +18,21 @@ type difference struct {
 	omit string
 	// omitted, if set, is what the view inherits of a file that is zeros in the base.
 	omitted *layer.Image
+	// hot is the working set of the file hotFile, which must not be the omitted one.
+	hotFile string
+	hot     WorkingSet
+}
+
+// A WorkingSet has the pages of a volume's memory file that a resumed VM is likely to need.
+type WorkingSet struct {
+	// Pages and Gather are as Hot and Gather in layer.Input.
+	Pages  []layer.Extent
+	Gather bool
+}
+
+// within leaves out the runs of pages that a truncated file no longer has.
+func (w WorkingSet) within(size int64) []layer.Extent {
+	return slices.DeleteFunc(slices.Clone(w.Pages), func(e layer.Extent) bool { return e.Offset+e.Length > size })
 }
 
 // inputs describes the new layer, whose reads end with ctx.
@@ -28,7 +44,11 @@ func (d difference) inputs(ctx context.Context) (inputs []layer.Input) {
 			input.Base = d.parent.Image(name)
 		}
 		input.Whole = input.Base == nil
-		if !input.Whole && input.Base.Size == size && len(input.Extents) == 0 {
+		if name == d.hotFile {
+			input.Hot, input.Gather = d.hot.within(size), d.hot.Gather
+		}
+		isUnchanged := !input.Whole && input.Base.Size == size && len(input.Extents) == 0
+		if isUnchanged && !input.Gather {
 			continue
 		}
 		inputs = append(inputs, input)

@@ -60,6 +60,7 @@ func overlayBase(base, omitted *chain, file string) overlay.Base {
 type content struct {
 	view *overlay.View
 	omit string // as in PublishOptions
+	hot  WorkingSet
 	// usable is how many of the base's first layers the checkpoint may lie on.
 	usable int
 }

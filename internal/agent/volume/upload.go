@@ -22,6 +22,7 @@ func (v *Volume) upload(ctx context.Context, generation uint64, o PublishOptions
 	if err != nil {
 		return nil, "", err
 	}
+	c.hot = o.WorkingSet
 	next, err = v.uploadContent(ctx, c, o.Last)
 	return next, v.fileToKeep(c), err
 }

@@ -141,9 +141,10 @@ class Volume:
         namespace: str = "",
         labels: Mapping[str, str] | None = None,
         ttl: timedelta | None = None,
-        # internal/cli/volume_checkpoint.go says what `last`, `as_is` and `accept_loss` gain, why they are off and
-        # when to set them.
+        # internal/cli/volume_checkpoint.go says what `last`, `template`, `as_is` and `accept_loss` gain, why they are
+        # off and when to set them.
         last: bool = False,
+        template: bool = False,
         vmm: messages.Firecracker | messages.Qemu | messages.NoVm | None = None,
         as_is: bool = False,
         accept_loss: bool = False,
@@ -158,7 +159,8 @@ class Volume:
         have a VM's memory and state is refused, unless `as_is` says that you have made them match
         the disks. `accept_loss` takes the files although the end of the agent's mount may have lost
         stores to their shared mappings. `save_as` names a new sandbox, which the volume writes from this
-        checkpoint on.
+        checkpoint on. `template` stores all of the VM's working set together, for a snapshot that many
+        hosts will resume.
         """
         request = messages.CheckpointVolumeRequest(
             name=self.name,
@@ -168,6 +170,7 @@ class Volume:
             labels=dict(labels or {}),
             ttl_ms=milliseconds(ttl),
             last=last,
+            template=template,
             firecracker=vmm if isinstance(vmm, messages.Firecracker) else None,
             qemu=vmm if isinstance(vmm, messages.Qemu) else None,
             no_vm=vmm if isinstance(vmm, messages.NoVm) else None,

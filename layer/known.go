@@ -1,0 +1,102 @@
+package layer
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// A build loads at most freeSums bytes of its ancestors' sums, and one more for each byte of its own data. So
+	// looking for pointers never costs much more than the build itself. Tables that are in memory do not count.
+	freeSums = 1 << 20
+	// sumsPatience is how long a build waits for those sums. Without them it only stores more.
+	sumsPatience = 5 * time.Second
+	// tablesWithoutPool is the memory for the tables of a build whose parent has no IndexPool.
+	tablesWithoutPool = 128 << 20
+)
+
+// knownBlocks finds the blocks of a new layer in its ancestors.
+//
+// It finds only those that the parent's files have. So a layer's size tells whoever chose its content nothing about
+// bytes that were overwritten or removed, and a layer never brings dead bytes back to life.
+type knownBlocks struct {
+	cache     *tableCache
+	ancestors []knownAncestor // root first
+}
+
+type knownAncestor struct {
+	depth   int
+	visible blockSet
+	entry   *tableEntry
+	table   *sumTable // nil if it could not be loaded
+}
+
+// loadKnownBlocks never fails. It leaves out an ancestor whose sums are too many, late or damaged.
+func (job *buildJob) loadKnownBlocks(ctx context.Context) *knownBlocks {
+	parent := job.Parent
+	if parent == nil || job.dataSize == 0 {
+		return &knownBlocks{}
+	}
+	k := &knownBlocks{cache: newTableCache(tablesWithoutPool)}
+	if parent.options.Pool != nil {
+		k.cache = parent.options.Pool.tables
+	}
+	ctx, cancel := context.WithTimeout(ctx, sumsPatience)
+	defer cancel()
+	allowance := freeSums + job.dataSize
+	var loading sync.WaitGroup
+	for depth, usage := range parent.Usage()[:parent.Depth()-job.Replaced] {
+		blocks := min(parent.indexes[depth].blocks, k.cache.mostBlocks())
+		if blocks == 0 || usage.Visible == 0 {
+			continue
+		}
+		entry, isNew := k.cache.take(Identity(parent.source.Chain()[depth]), blocks, blocks*sumSize <= allowance)
+		if isNew {
+			allowance -= blocks * sumSize
+			loading.Go(func() { entry.set(parent.loadTable(ctx, depth, blocks)) })
+		}
+		if entry != nil {
+			k.ancestors = append(k.ancestors, knownAncestor{depth: depth, visible: parent.visible[depth], entry: entry})
+		}
+	}
+	loading.Wait()
+	for i := range k.ancestors {
+		k.ancestors[i].table = k.ancestors[i].entry.await(ctx)
+	}
+	return k
+}
+
+// loadTable returns a table of a layer's first blocks, or nil if their sums cannot be read.
+func (c *Chain) loadTable(ctx context.Context, depth int, blocks int64) *sumTable {
+	table := newSumTable(int(blocks))
+	table.sums = table.sums[:blocks]
+	wanted := make([][]sumsWanted, depth+1)
+	for first := int64(0); first < blocks; first += sumsPerPage {
+		wanted[depth] = append(wanted[depth], sumsWanted{page: first / sumsPerPage, into: table.sums[first:min(first+sumsPerPage, blocks)]})
+	}
+	if err := c.readAllSums(ctx, wanted); err != nil {
+		return nil
+	}
+	table.fillSlots(0)
+	return table
+}
+
+// find returns a pointer to a block with a sum, or 0. It is safe for concurrent use.
+func (k *knownBlocks) find(sum Sum) int64 {
+	for _, a := range k.ancestors {
+		if a.table == nil {
+			continue
+		}
+		if number, found := a.table.find(sum); found && a.visible.has(number) {
+			return pointerTo(a.depth, int64(number)*BlockSize)
+		}
+	}
+	return 0
+}
+
+func (k *knownBlocks) release() {
+	for _, a := range k.ancestors {
+		k.cache.give(a.entry)
+	}
+}
