@@ -108,6 +108,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Checkpoints of a volume, through crashes and merges](checkpoints.md)
 - [When to merge, and what](merge-policy.md)
 - [Working sets: a list of pages, and no copy of them](working-sets.md)
+- [Storing a working set together](storing-working-sets-together.md)
 - [Where a cold resume spends its time](cold-resumes.md)
 - [Checkpointing a stock QEMU](qemu-checkpoints.md)
 - [Tracking a VM's writes, and copying ahead](tracking-writes.md)
