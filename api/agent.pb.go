@@ -896,8 +896,10 @@ type CheckpointVolumeRequest struct {
 	Labels    map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The volume is about to leave this host, so merge first if its chain needs it. A VM that is to be
 	// captured must have been paused.
-	Last  bool  `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
-	TtlMs int64 `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never
+	Last bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	// Many hosts will resume the snapshot, so store all of its VM's working set together, even the pages that have not changed.
+	Template bool  `protobuf:"varint,260,opt,name=template,proto3" json:"template,omitempty"`
+	TtlMs    int64 `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never
 	// The VMM to pause, capture and resume. By default it is the QEMU of PrepareQemu, if there is
 	// one. Otherwise the files are taken as they are, unless they have the saved memory of a VM,
 	// which would no longer match its disks.
@@ -996,6 +998,13 @@ func (x *CheckpointVolumeRequest) GetLabels() map[string]string {
 func (x *CheckpointVolumeRequest) GetLast() bool {
 	if x != nil {
 		return x.Last
+	}
+	return false
+}
+
+func (x *CheckpointVolumeRequest) GetTemplate() bool {
+	if x != nil {
+		return x.Template
 	}
 	return false
 }
@@ -1827,14 +1836,15 @@ const file_agent_proto_rawDesc = "" +
 	"\x05force\x18\x06 \x01(\bR\x05force\"Q\n" +
 	"\x19AttachFirecrackerResponse\x12\x16\n" +
 	"\x06loaded\x18\x01 \x01(\bR\x06loaded\x12\x1c\n" +
-	"\tuntracked\x18\x02 \x01(\tR\tuntracked\"\xb0\x04\n" +
+	"\tuntracked\x18\x02 \x01(\tR\tuntracked\"\xcd\x04\n" +
 	"\x17CheckpointVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18* \x01(\x04R\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12H\n" +
 	"\x06labels\x18\x04 \x03(\v20.tidemark.v1.CheckpointVolumeRequest.LabelsEntryR\x06labels\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\x12\x15\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\x12\x1b\n" +
+	"\btemplate\x18\x84\x02 \x01(\bR\btemplate\x12\x15\n" +
 	"\x06ttl_ms\x18( \x01(\x03R\x05ttlMs\x12<\n" +
 	"\vfirecracker\x18\x06 \x01(\v2\x18.tidemark.v1.FirecrackerH\x00R\vfirecracker\x12'\n" +
 	"\x04qemu\x18\a \x01(\v2\x11.tidemark.v1.QemuH\x00R\x04qemu\x12(\n" +

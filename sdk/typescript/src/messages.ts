@@ -209,6 +209,8 @@ export interface CheckpointVolumeRequest {
   /** The volume is about to leave this host, so merge first if its chain needs it. A VM that is to be
    * captured must have been paused. */
   last: boolean;
+  /** Many hosts will resume the snapshot, so store all of its VM's working set together, even the pages that have not changed. */
+  template: boolean;
   /** the snapshot expires after this long; 0 is never */
   ttlMs: number;
   firecracker?: Firecracker;

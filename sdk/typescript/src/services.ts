@@ -352,6 +352,7 @@ const schema: Schema = {
     namespace: { type: "string" },
     labels: { type: "string", shape: "map" },
     last: { type: "boolean" },
+    template: { type: "boolean" },
     ttlMs: { type: "number" },
     firecracker: { type: "Firecracker", shape: "optional" },
     qemu: { type: "Qemu", shape: "optional" },

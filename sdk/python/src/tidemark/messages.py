@@ -198,6 +198,8 @@ class CheckpointVolumeRequest:
     last: bool = False
     """The volume is about to leave this host, so merge first if its chain needs it. A VM that is to be
     captured must have been paused."""
+    template: bool = False
+    """Many hosts will resume the snapshot, so store all of its VM's working set together, even the pages that have not changed."""
     ttl_ms: int = 0
     """the snapshot expires after this long; 0 is never"""
     firecracker: Firecracker | None = None
