@@ -3,15 +3,15 @@ package arbiter
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/catalog"
 )
 
 const (
-	// maxQueued bounds the number of grants that wait for their turn, and so bounds their delay.
-	maxQueued = 4096
 	// A group takes no more grants once it has this many decisions or writes.
 	maxDecisions, maxWrites = 2048, 16384
 	// backgroundShare is how many background decisions each group has room for.
@@ -35,55 +35,60 @@ func gap(decisions int) time.Duration {
 	return min(max(min(others*step, usual), busy), longest)
 }
 
-// A call is a decision that waits for its turn.
-type call struct {
-	ctx    context.Context
-	decide func(*catalog.Tx)
-	done   chan error
-}
-
-// A result is the outcome of a group's commit.
-type result struct {
-	group *Group
-	err   error
-}
-
 // A Loop is an Arbiter for concurrent callers. While one group is being committed, it decides the
 // next one, so the groups grow with the load.
 type Loop struct {
-	order              *Order
-	grants, background chan call
-	stopped            chan struct{}
+	order      *Order
+	grants     queue
+	background chan Request
+	stopped    chan struct{}
 
-	inFlight bool // whether a group is being committed
-	share    int  // how many background decisions the open group has
+	// Only Run uses these.
+	open, inFlight []Request // those of the open group, and of the one that is being committed
+	failed         []failure
+	share          int   // how many background decisions the open group has
+	refusal        error // why the last decision is in no group
+	noteRefusal    func(error)
 }
 
 // NewLoop returns a loop that decides nothing until Run.
 func NewLoop(order *Order) *Loop {
-	return &Loop{
+	l := &Loop{
 		order:      order,
-		grants:     make(chan call, maxQueued),
-		background: make(chan call),
+		grants:     queue{filled: make(chan struct{}, 1)},
+		background: make(chan Request),
 		stopped:    make(chan struct{}),
 	}
+	l.noteRefusal = func(err error) { l.refusal = err }
+	return l
 }
 
 // Committed implements Arbiter.
 func (l *Loop) Committed() catalog.Committed { return l.order.Committed() }
 
+// Submit is Do with the priority Grant, for a caller that does not wait.
+func (l *Loop) Submit(b *batch.Batch, r Request) {
+	if err := l.grants.add(r); err != nil {
+		r.Continue(b, err)
+		return
+	}
+	b.AtEnd(&l.grants)
+}
+
 // Do implements Arbiter. A grant is refused if the queue is full. A background decision waits for room.
 func (l *Loop) Do(ctx context.Context, priority Priority, decide func(*catalog.Tx)) error {
-	c := call{ctx: ctx, decide: decide, done: make(chan error, 1)}
+	if batch.WouldWait(ctx) {
+		return ctx.Err()
+	}
+	w := &waiter{Context: ctx, decide: decide, done: make(chan error, 1)}
 	if priority == Grant {
-		select {
-		case l.grants <- c:
-		default:
-			return ErrOverloaded
+		if err := l.grants.add(w); err != nil {
+			return err
 		}
+		l.grants.Flush()
 	} else {
 		select {
-		case l.background <- c:
+		case l.background <- w:
 		case <-l.stopped:
 			return ErrEnded
 		case <-ctx.Done():
@@ -91,13 +96,17 @@ func (l *Loop) Do(ctx context.Context, priority Priority, decide func(*catalog.T
 		}
 	}
 	select {
-	case err := <-c.done:
+	case err := <-w.done:
 		return err
-	case <-l.stopped:
-		return ErrEnded
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// A result is the outcome of a group's commit.
+type result struct {
+	group *Group
+	err   error
 }
 
 // Run decides until ctx ends or a commit fails, and returns why it stopped.
@@ -113,29 +122,26 @@ func (l *Loop) Run(ctx context.Context) error {
 	}()
 	var pausing <-chan time.Time
 	for l.order.Err() == nil {
-		grants := l.grants
+		filled := l.grants.filled
 		background := l.background
 		if l.full() {
-			grants = nil
+			filled = nil
 		}
 		// Grants go first, but a background decision may compete with them for one turn in each
 		// group, so that the collector is never starved.
-		if l.share == backgroundShare || l.share > 0 && len(grants) > 0 {
+		if l.share == backgroundShare || l.share > 0 && l.grants.len() > 0 {
 			background = nil
 		}
 		select {
-		case c := <-grants:
-			l.decide(c)
+		case <-filled:
 			l.decideQueued(grantsAtOnce)
-		case c := <-background:
+		case r := <-background:
 			l.share++
-			l.decide(c)
+			l.decide(r)
 		case r := <-results:
-			l.inFlight = false
-			// Waking the callers of a large group takes as long as deciding it did, so another
-			// goroutine does that.
-			answer := l.order.Finish(r.group, r.err)
-			go answer()
+			l.order.Complete(r.group, r.err)
+			batch.Run(l.inFlight, l.order.Err())
+			l.inFlight = nil
 		case <-pausing:
 			pausing = nil
 		case <-ctx.Done():
@@ -144,24 +150,30 @@ func (l *Loop) Run(ctx context.Context) error {
 		if decisions, _ := l.order.Open(); decisions == 0 {
 			// Decisions that failed are in no group, so no cut would give their share back.
 			l.share = 0
-		} else if !l.inFlight && (pausing == nil || l.full()) {
-			l.decideQueued(maxQueued)
-			decisions, _ = l.order.Open()
-			if decisions > 1 {
-				pausing = time.After(gap(decisions))
+		} else if l.inFlight == nil && (pausing == nil || l.full()) {
+			l.decideQueued(l.grants.len())
+			if len(l.open) > 1 {
+				pausing = time.After(gap(len(l.open)))
 			}
 			cuts <- l.order.Cut()
-			l.inFlight = true
+			l.inFlight = l.open
+			l.open = make([]Request, 0, len(l.inFlight))
 			l.share = 0
 		}
+		batch.Run(l.failed, nil)
+		l.failed = nil
 	}
+	batch.Run(slices.Concat(l.inFlight, l.open, l.grants.close()), l.order.Err())
 	return l.order.Err()
 }
 
 // decideQueued decides some of the queued grants, without the cost of a select for each one.
 func (l *Loop) decideQueued(most int) {
-	for n := min(len(l.grants), most); n > 0 && !l.full(); n-- {
-		l.decide(<-l.grants)
+	var room [grantsAtOnce]Request
+	for ; most > 0 && !l.full(); most -= len(room) {
+		for _, r := range l.grants.take(room[:min(len(room), maxDecisions-len(l.open))]) {
+			l.decide(r)
+		}
 	}
 }
 
@@ -170,22 +182,28 @@ func (l *Loop) full() bool {
 	return decisions >= maxDecisions || writes >= maxWrites
 }
 
-func (l *Loop) decide(c call) {
-	if err := c.ctx.Err(); err != nil {
-		c.done <- err // The caller has gone, so the decision need not run.
-		return
+// decide adds a request to the open group, or to the failed ones.
+func (l *Loop) decide(r Request) {
+	l.refusal = r.Err()
+	if l.refusal == nil {
+		// The order answers at once only if the decision has failed. Run answers whole groups by itself.
+		l.order.Decide(func(tx *catalog.Tx) { decideOrAbort(r, tx) }, l.noteRefusal)
 	}
-	l.order.Decide(c.decideOrAbort, func(err error) { c.done <- err })
+	if l.refusal == nil {
+		l.open = append(l.open, r)
+	} else {
+		l.failed = append(l.failed, failure{r, l.refusal})
+	}
 }
 
 // decideOrAbort runs the decision. If that panics, the order undoes it, just as it undoes one that
 // cannot read a row. The other decisions of its group are committed as usual.
-func (c call) decideOrAbort(tx *catalog.Tx) {
+func decideOrAbort(r Request, tx *catalog.Tx) {
 	defer func() {
 		value := recover()
 		if value != nil {
 			tx.Abort(panics.Error("a decision", value))
 		}
 	}()
-	c.decide(tx)
+	r.Decide(tx)
 }

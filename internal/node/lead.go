@@ -85,7 +85,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			StoreTime: n.layers.EarliestTime, Admission: shard.OpenAdmission(), SideBySide: task.SideBySide,
 			Batches: n.batches, Sleep: clock.Sleep,
 		},
-		Owner: owner,
+		Loop: loop, Owner: owner,
 		Collector: &collector.Collector{
 			Shard: id, Arbiter: loop, Store: n.layers, Owner: collector.Thrifty(owner, &n.clock, owner.Spacing), Peers: n.router.Peers(), Clock: &n.clock,
 			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log, SideBySide: task.SideBySide,

@@ -21,30 +21,16 @@ import (
 // With a nil owner it waits for no record, which suits tests that have no bucket.
 func Answer[T any](ctx context.Context, a arbiter.Arbiter, o *Owner, priority arbiter.Priority, f func(*catalog.Tx) (T, error)) (T, error) {
 	var none T
-	if err := o.mayAnswer(ctx); err != nil {
+	if err := o.MayAnswer(ctx); err != nil {
 		return none, err
 	}
-	var outcome struct {
-		value  T
-		err    error
-		record recovery.RecordWrite
-	}
-	_, err := arbiter.Decide(ctx, a, priority, func(tx *catalog.Tx) (struct{}, error) {
-		if err := tx.State.Serving(); err != nil {
-			return struct{}{}, err
-		}
-		if o != nil && o.unnoted.Load() != nil {
-			recovery.NoteShipped(tx, *o.unnoted.Load())
-		}
-		before := *tx.State
-		outcome.value, outcome.err = f(tx)
-		if isFinal(outcome.err) {
-			tx.RevokeExemption() // Only a success is ever early (W2).
-		}
-		if o != nil {
-			outcome.record = o.recordFor(tx, tx.NoteWrites(&before))
-		}
-		return struct{}{}, nil
+	var value T
+	var outcome Outcome
+	err := a.Do(ctx, priority, func(tx *catalog.Tx) {
+		outcome = o.Decide(tx, func(tx *catalog.Tx) (err error) {
+			value, err = f(tx)
+			return err
+		})
 	})
 	if err == nil && outcome.record.Number != 0 {
 		err = o.awaitRecord(ctx, outcome.record)
@@ -52,7 +38,44 @@ func Answer[T any](ctx context.Context, a arbiter.Arbiter, o *Owner, priority ar
 	if err != nil {
 		return none, err
 	}
-	return outcome.value, outcome.err
+	return value, outcome.err
+}
+
+// An Outcome is the result of a decision, and what it must wait for.
+type Outcome struct {
+	err    error
+	record recovery.RecordWrite
+}
+
+// Err returns the decision's error.
+func (o Outcome) Err() error { return o.err }
+
+// Decide is the part of Answer that runs in the arbiter's order. A caller that does not use Answer must
+// ask MayAnswer first, and may use the outcome once it is committed and Awaits returns nil.
+func (o *Owner) Decide(tx *catalog.Tx, f func(*catalog.Tx) error) Outcome {
+	if err := tx.State.Serving(); err != nil {
+		return Outcome{err: err}
+	}
+	if o != nil && o.unnoted.Load() != nil {
+		recovery.NoteShipped(tx, *o.unnoted.Load())
+	}
+	before := *tx.State
+	outcome := Outcome{err: f(tx)}
+	if isFinal(outcome.err) {
+		tx.RevokeExemption() // Only a success is ever early (W2).
+	}
+	if o != nil {
+		outcome.record = o.recordFor(tx, tx.NoteWrites(&before))
+	}
+	return outcome
+}
+
+// Awaits returns the attempt that a committed outcome must wait for next, or nil if it may leave the shard.
+func (o *Owner) Awaits(outcome Outcome) *Attempt {
+	if outcome.record.Number == 0 {
+		return nil
+	}
+	return o.askFor(outcome.record)
 }
 
 // ShippedBelow returns a bound below which every stamp and serial of this history is shipped. It is
@@ -138,13 +161,13 @@ func (o *Owner) Confirm(ctx context.Context) error {
 	return err
 }
 
-// An attempt is one try at writing the records, as the waiting answers see it.
-type attempt struct {
+// An Attempt is one try at writing the records, as the waiting answers see it.
+type Attempt struct {
 	ended chan struct{}
 	err   error // it is set before ended is closed
 }
 
-func newAttempt() *attempt { return &attempt{ended: make(chan struct{})} }
+func newAttempt() *Attempt { return &Attempt{ended: make(chan struct{})} }
 
 // failuresOfAnOutage is how many attempts must fail in a row before answers stop waiting for the next.
 const failuresOfAnOutage = 2
@@ -167,23 +190,39 @@ func (o *Owner) endAttempt(err error) {
 // a round fails.
 func (o *Owner) awaitRecord(ctx context.Context, record recovery.RecordWrite) error {
 	for {
-		next := o.need(record)
+		next := o.askFor(record)
 		if next == nil {
 			return nil
 		}
-		o.asked.Notify()
-		if err := o.Await(ctx, next.ended); err != nil {
+		if err := o.AwaitAttempt(ctx, next); err != nil {
 			return err
-		}
-		if next.err != nil {
-			return o.unwritten(next.err)
 		}
 	}
 }
 
+// AwaitAttempt waits for the end of an attempt, and returns an error if it has failed.
+func (o *Owner) AwaitAttempt(ctx context.Context, next *Attempt) error {
+	if err := o.Await(ctx, next.ended); err != nil {
+		return err
+	}
+	if next.err != nil {
+		return o.unwritten(next.err)
+	}
+	return nil
+}
+
+// askFor is need, and also wakes the task that writes.
+func (o *Owner) askFor(record recovery.RecordWrite) *Attempt {
+	next := o.need(record)
+	if next != nil {
+		o.asked.Notify()
+	}
+	return next
+}
+
 // need asks for a record to be written, and returns the attempt to wait for. It returns nil if that
 // record or a later one has been written.
-func (o *Owner) need(record recovery.RecordWrite) *attempt {
+func (o *Owner) need(record recovery.RecordWrite) *Attempt {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if record.Number <= o.written {

@@ -150,7 +150,7 @@ type Owner struct {
 	everywhere       recovery.RecordWrite // the latest record that this epoch has put in every bucket
 	shippedAt        time.Duration        // when the bucket last had every decision, or the epoch began
 	nextWrite        time.Duration        // no write for answers begins before this
-	attempt          *attempt             // the write that ends next
+	attempt          *Attempt             // the write that ends next
 	failures         int                  // how many attempts have failed since the last that succeeded
 }
 

@@ -27,8 +27,8 @@ func (o *Owner) noteSuperseded(outcome error) {
 	}
 }
 
-// mayAnswer comes before each decision whose result leaves the shard.
-func (o *Owner) mayAnswer(ctx context.Context) error {
+// MayAnswer comes before each decision whose result leaves the shard.
+func (o *Owner) MayAnswer(ctx context.Context) error {
 	if o == nil || o.AwaitPoll == nil {
 		return nil
 	}

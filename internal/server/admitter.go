@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,7 @@ type admitter struct {
 	inProgress   [classes]atomic.Int64
 	storeStreams streamCounts
 	latency      *prometheus.HistogramVec
+	successes    sync.Map // procedure → its prometheus.Observer for calls with no error
 }
 
 func newAdmitter() *admitter {
@@ -30,6 +32,17 @@ func newAdmitter() *admitter {
 		Help:    "How long calls took, by method and by the reason of their error.",
 		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, 1, 5},
 	}, []string{"method", "reason"})}
+}
+
+func (d *admitter) observe(procedure string, err error, took time.Duration) {
+	observer, known := d.successes.Load(procedure)
+	if err != nil || !known {
+		observer = d.latency.WithLabelValues(path.Base(procedure), string(api.ReasonOf(err)))
+	}
+	if err == nil && !known {
+		d.successes.Store(procedure, observer)
+	}
+	observer.(prometheus.Observer).Observe(took.Seconds())
 }
 
 // An origin is the context of a call that has passed the admitter. It records where the call came
@@ -60,7 +73,7 @@ func (d *admitter) admit(ctx context.Context, procedure string, header http.Head
 	inProgress := d.inProgress[class].Add(1)
 	defer func() {
 		d.inProgress[class].Add(-1)
-		d.latency.WithLabelValues(path.Base(procedure), string(api.ReasonOf(err))).Observe(time.Since(began).Seconds())
+		d.observe(procedure, err, time.Since(began))
 	}()
 	if inProgress > nodeLimits[class] {
 		return "", class.overloaded("this node")

@@ -37,9 +37,27 @@ func noteGroups(ctx context.Context, groups string) {
 }
 
 func (l *Local) noteGroup(ctx context.Context) {
-	if group := l.Owner.Group(); group != 0 {
-		noteGroups(ctx, api.FormatGroup(uint32(l.ID), group))
+	noteGroups(ctx, l.route()[1:])
+}
+
+// A groupRoute saves formatting the same route for each call.
+type groupRoute struct {
+	group uint64
+	route string
+}
+
+// route returns the route of a call that this shard alone has answered (see mux.Wrapper).
+func (l *Local) route() string {
+	group := l.Owner.Group()
+	if group == 0 {
+		return " "
 	}
+	known := l.knownRoute.Load()
+	if known == nil || known.group != group {
+		known = &groupRoute{group, " " + api.FormatGroup(uint32(l.ID), group)}
+		l.knownRoute.Store(known)
+	}
+	return known.route
 }
 
 // A relayedCall is the context of a call to another node. It is a mux.Listener.

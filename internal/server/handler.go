@@ -49,6 +49,7 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 	}
 	muxConns := mux.NewHandler(services, admitter.admit)
 	muxConns.Door = entrance
+	muxConns.Start = r.starter(admitter)
 	if guard == nil {
 		serveMux.Handle("GET "+mux.Path, muxConns)
 	} else {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/config"
@@ -41,12 +42,16 @@ const (
 // Local is a shard that this node leads.
 type Local struct {
 	*shard.Shard
+	Loop       *arbiter.Loop
 	Collector  *collector.Collector
 	Scrubber   *collector.Scrubber
 	Owner      *ownership.Owner
 	Accountant *quota.Accountant
 	Retention  *retention.Worker
 	Detector   *hosts.Detector // only on shard 0
+
+	shipping   batch.Waits[*ownership.Attempt]
+	knownRoute atomic.Pointer[groupRoute]
 }
 
 // A Router knows where each shard is.
@@ -100,6 +105,12 @@ func (r *Router) Lead(local *Local) (resign func()) {
 // Called reports whether a call for any shard has come in since it was last asked.
 func (r *Router) Called() bool { return r.called.Swap(false) }
 
+func (r *Router) noteCalled() {
+	if !r.called.Load() {
+		r.called.Store(true)
+	}
+}
+
 // Peers returns the client with which this node's shards call the others.
 func (r *Router) Peers() api.PeerServiceClient { return calls{Router: r} }
 
@@ -125,18 +136,35 @@ func via[Req, Reply any](local func(*Local, context.Context, *Req) (*Reply, erro
 
 // byID routes a call to the shard that one of its fields names.
 func (m method[Req, Reply]) byID(ctx context.Context, c calls, field, id string, req *Req) (*Reply, error) {
+	to, err := shardNamed(field, id)
+	if err != nil {
+		return nil, err
+	}
+	return m.on(ctx, c, to, req)
+}
+
+func shardNamed(field, id string) (uint32, error) {
 	to, err := ids.Check(id)
 	if err != nil {
-		return nil, api.Errorf(api.InvalidArgument, "%s: %v", field, err)
+		return 0, api.Errorf(api.InvalidArgument, "%s: %v", field, err)
 	}
-	return m.on(ctx, c, uint32(to), req)
+	return uint32(to), nil
+}
+
+// routed routes a call that shardOf knows.
+func (m method[Req, Reply]) routed(ctx context.Context, c calls, req *Req) (*Reply, error) {
+	to, err := shardOf(req)
+	if err != nil {
+		return nil, err
+	}
+	return m.on(ctx, c, to, req)
 }
 
 // on routes a call to a shard. Every call can be repeated, so it tries again
 // while the shard is between leaders.
 func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req) (*Reply, error) {
-	if c.inbound && !c.called.Load() {
-		c.called.Store(true)
+	if c.inbound {
+		c.noteCalled()
 	}
 	if err := c.checkListed(ctx, to); err != nil {
 		return nil, err

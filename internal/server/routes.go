@@ -13,7 +13,52 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// This file says which shard decides each call. First, the public ones.
+// This file says which shard decides each call.
+
+// shardOf returns the shard of one of the busiest calls, which may be batched.
+func shardOf(request any) (uint32, error) {
+	switch req := request.(type) {
+	case *api.PinRequest:
+		switch {
+		case req.GetSandbox() != "":
+			return shardNamed("sandbox", req.GetSandbox())
+		case req.GetLayer() != "":
+			return shardNamed("layer", req.GetLayer())
+		}
+		return shardNamed("snapshot", req.GetSnapshot())
+	case *api.AddLayersRequest:
+		switch {
+		case req.Hold != "":
+			return shardNamed("hold", req.Hold)
+		case req.Beside != "":
+			return shardNamed("beside", req.Beside)
+		case req.Parent == "":
+			return shardNamed("holder", req.Holder)
+		}
+		return shardNamed("parent", req.Parent)
+	case *api.ReleaseRequest:
+		return shardNamed("hold", req.Hold)
+	case *api.SealRequest:
+		return shardNamed("layer", req.Layer)
+	case *api.PublishRequest:
+		return shardNamed("head", req.Head)
+	case *api.DeleteSnapshotRequest:
+		return shardNamed("snapshot", req.Snapshot)
+	case *api.PinForLinkRequest:
+		return shardNamed("layer", req.Layer)
+	case *api.ReleaseLinkRequest:
+		return shardNamed("hold", req.Hold)
+	case *api.AddForwardedRequest:
+		return req.Shard, nil
+	case *api.ConfirmLossesRequest:
+		return req.Shard, nil
+	case *api.HeartbeatRequest, *api.AnswerRollCallRequest, *api.GetNameRequest:
+		return 0, nil
+	}
+	return 0, errors.ErrUnsupported
+}
+
+// The public calls.
 
 func (c calls) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
 	return via((*Local).RegisterHost, (*peer).RegisterHost).on(ctx, c, 0, req)
@@ -24,7 +69,7 @@ func (c calls) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*a
 }
 
 func (c calls) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
-	return via((*Local).Heartbeat, (*peer).Heartbeat).on(ctx, c, 0, req)
+	return via((*Local).Heartbeat, (*peer).Heartbeat).routed(ctx, c, req)
 }
 
 func (c calls) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
@@ -32,34 +77,19 @@ func (c calls) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.F
 }
 
 func (c calls) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
-	if req.GetSandbox() != "" {
-		return via((*Local).Pin, (*peer).Pin).byID(ctx, c, "sandbox", req.GetSandbox(), req)
-	}
-	if req.GetLayer() != "" {
-		return via((*Local).Pin, (*peer).Pin).byID(ctx, c, "layer", req.GetLayer(), req)
-	}
-	return via((*Local).Pin, (*peer).Pin).byID(ctx, c, "snapshot", req.GetSnapshot(), req)
+	return via((*Local).Pin, (*peer).Pin).routed(ctx, c, req)
 }
 
 func (c calls) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
-	if req.Hold != "" {
-		return via((*Local).AddLayers, (*peer).AddLayers).byID(ctx, c, "hold", req.Hold, req)
-	}
-	if req.Beside != "" {
-		return via((*Local).AddLayers, (*peer).AddLayers).byID(ctx, c, "beside", req.Beside, req)
-	}
-	if req.Parent == "" {
-		return via((*Local).AddLayers, (*peer).AddLayers).byID(ctx, c, "holder", req.Holder, req)
-	}
-	return via((*Local).AddLayers, (*peer).AddLayers).byID(ctx, c, "parent", req.Parent, req)
+	return via((*Local).AddLayers, (*peer).AddLayers).routed(ctx, c, req)
 }
 
 func (c calls) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
-	return via((*Local).Release, (*peer).Release).byID(ctx, c, "hold", req.Hold, req)
+	return via((*Local).Release, (*peer).Release).routed(ctx, c, req)
 }
 
 func (c calls) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {
-	return via((*Local).Seal, (*peer).Seal).byID(ctx, c, "layer", req.Layer, req)
+	return via((*Local).Seal, (*peer).Seal).routed(ctx, c, req)
 }
 
 func (c calls) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.GetLayerResponse, error) {
@@ -67,11 +97,11 @@ func (c calls) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.Get
 }
 
 func (c calls) Publish(ctx context.Context, req *api.PublishRequest) (*api.PublishResponse, error) {
-	return via((*Local).Publish, (*peer).Publish).byID(ctx, c, "head", req.Head, req)
+	return via((*Local).Publish, (*peer).Publish).routed(ctx, c, req)
 }
 
 func (c calls) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	return via((*Local).DeleteSnapshot, (*peer).DeleteSnapshot).byID(ctx, c, "snapshot", req.Snapshot, req)
+	return via((*Local).DeleteSnapshot, (*peer).DeleteSnapshot).routed(ctx, c, req)
 }
 
 func (c calls) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error) {
@@ -83,7 +113,7 @@ func (c calls) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetNa
 }
 
 func (c calls) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
-	return via((*Local).GetName, (*peer).GetName).on(ctx, c, 0, req)
+	return via((*Local).GetName, (*peer).GetName).routed(ctx, c, req)
 }
 
 func (c calls) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.ListNamesResponse, error) {
@@ -148,7 +178,7 @@ func (c calls) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*api
 // The calls between shards.
 
 func (c calls) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
-	return via((*Local).AddForwarded, (*peer).AddForwarded).on(ctx, c, req.Shard, req)
+	return via((*Local).AddForwarded, (*peer).AddForwarded).routed(ctx, c, req)
 }
 
 func (c calls) ExpireForwards(ctx context.Context, req *api.ExpireForwardsRequest) (*api.ExpireForwardsResponse, error) {
@@ -156,11 +186,11 @@ func (c calls) ExpireForwards(ctx context.Context, req *api.ExpireForwardsReques
 }
 
 func (c calls) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
-	return via((*Local).PinForLink, (*peer).PinForLink).byID(ctx, c, "layer", req.Layer, req)
+	return via((*Local).PinForLink, (*peer).PinForLink).routed(ctx, c, req)
 }
 
 func (c calls) ReleaseLink(ctx context.Context, req *api.ReleaseLinkRequest) (*api.ReleaseResponse, error) {
-	return via((*Local).ReleaseLink, (*peer).ReleaseLink).byID(ctx, c, "hold", req.Hold, req)
+	return via((*Local).ReleaseLink, (*peer).ReleaseLink).routed(ctx, c, req)
 }
 
 func (c calls) CountShards(ctx context.Context, req *api.CountShardsRequest) (*api.CountShardsResponse, error) {
@@ -195,7 +225,7 @@ func (c calls) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.S
 }
 
 func (c calls) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
-	return via((*Local).ConfirmLosses, (*peer).ConfirmLosses).on(ctx, c, req.Shard, req)
+	return via((*Local).ConfirmLosses, (*peer).ConfirmLosses).routed(ctx, c, req)
 }
 
 func (c calls) ReportLosses(ctx context.Context, req *api.ReportLossesRequest) (*api.ReportLossesResponse, error) {

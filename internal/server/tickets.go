@@ -11,7 +11,7 @@ func (c calls) TakeTicket(ctx context.Context, req *api.TakeTicketRequest) (*api
 }
 
 func (c calls) AnswerRollCall(ctx context.Context, req *api.AnswerRollCallRequest) (*api.AnswerRollCallResponse, error) {
-	return via((*Local).AnswerRollCall, (*peer).AnswerRollCall).on(ctx, c, 0, req)
+	return via((*Local).AnswerRollCall, (*peer).AnswerRollCall).routed(ctx, c, req)
 }
 
 func (c calls) ReturnTicket(ctx context.Context, req *api.ReturnTicketRequest) (*api.ReturnTicketResponse, error) {

@@ -278,27 +278,39 @@ func (g *Guard) Intercept(next connect.UnaryFunc) connect.UnaryFunc {
 func (g *Guard) MuxConns(h *mux.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		upgrade := visitIn(req.Context())
-		who := upgrade.who
-		share := shareOf(who)
-		allow := func(procedure string, size int) (done func(error), err error) {
-			v := upgrade
-			v.call = procedure
-			v, err = g.admit(req.Context(), v, share, muxCallCost, size)
-			if err == nil && procedure != "" {
-				err = g.allow(who, procedure)
-			}
-			// Close another node's connection instead of only refusing its call. It would just
-			// retry on this connection, and a new one may use a newer certificate.
-			if err != nil && who.Role == certs.Node {
-				req.Context().Value(connKey{}).(net.Conn).Close()
-			}
-			return v.end, err
-		}
-		check := func(ctx context.Context, procedure string, request any, call func() (any, error)) error {
-			return g.run(ctx, who, procedure, request, call)
-		}
-		h.Checking(allow, check).ServeHTTP(w, req)
+		conn := req.Context().Value(connKey{}).(net.Conn)
+		h.Checking(&trunk{upgrade: upgrade, share: shareOf(upgrade.who), conn: conn}).ServeHTTP(w, req)
 	})
+}
+
+// A trunk is the mux.Checker of one connection.
+type trunk struct {
+	upgrade visit
+	share   string
+	conn    net.Conn
+}
+
+func (t *trunk) Allow(ctx context.Context, procedure string, size int) (done func(error), err error) {
+	v := t.upgrade
+	v.call = procedure
+	v, err = v.guard.admit(ctx, v, t.share, muxCallCost, size)
+	if err == nil && procedure != "" {
+		err = v.guard.allow(v.who, procedure)
+	}
+	// Close another node's connection instead of only refusing its call. It would just
+	// retry on this connection, and a new one may use a newer certificate.
+	if err != nil && v.who.Role == certs.Node {
+		t.conn.Close()
+	}
+	return v.end, err
+}
+
+func (t *trunk) Check(ctx context.Context, procedure string, request any) error {
+	return t.upgrade.guard.check(ctx, t.upgrade.who, procedure, request)
+}
+
+func (t *trunk) CheckReply(ctx context.Context, request, reply any, err error) error {
+	return t.upgrade.guard.checkReply(ctx, t.upgrade.who, request, reply, err)
 }
 
 // authenticate returns an error unless the caller has a valid credential. It runs for every call,

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tidemark/tidemark/internal/transport/poll"
 )
 
 const (
@@ -256,7 +258,7 @@ func (l *Listener) removeOldest(g *group) *conn {
 // hangUp closes connections that have already been removed from their groups.
 func hangUp(conns []*conn) {
 	for _, c := range conns {
-		c.TCPConn.Close()
+		c.closeSocket()
 	}
 }
 
@@ -270,6 +272,9 @@ type conn struct {
 	// pace is the rate limiter of the connection's group. It applies only if paced is set.
 	pace  atomic.Pointer[rate.Limiter]
 	paced atomic.Bool
+	// polled takes the place of TCPConn after TakeSocket. The mutex keeps that from undoing a close.
+	polled  atomic.Pointer[poll.Conn]
+	closing sync.Mutex
 
 	// The listener's mutex guards these.
 	group  *group
@@ -283,7 +288,7 @@ func (c *conn) Close() error {
 		c.listener.remove(c)
 	}
 	c.listener.mu.Unlock()
-	return c.TCPConn.Close()
+	return c.closeSocket()
 }
 
 type connKey struct{}

@@ -40,6 +40,9 @@ func newPace(who Caller) *rate.Limiter {
 }
 
 func (c *conn) Read(p []byte) (int, error) {
+	if socket := c.polled.Load(); socket != nil {
+		return socket.Read(p)
+	}
 	pace := c.pace.Load()
 	if pace == nil || !c.paced.Load() {
 		return c.TCPConn.Read(p)

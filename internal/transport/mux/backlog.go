@@ -82,6 +82,25 @@ func (b *backlog) add(j job, now time.Time) step {
 	return startDraining
 }
 
+// takeCredit reports whether a batched call may start at once. It starts no goroutine, so it need not yield.
+func (b *backlog) takeCredit(now time.Time) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.age(now)
+	if len(b.waiting) > 0 || b.credit < 1 {
+		return false
+	}
+	b.credit--
+	return true
+}
+
+// refund undoes takeCredit, for a call that needs a goroutine after all.
+func (b *backlog) refund() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.credit++
+}
+
 // next decides about the oldest call. It hands that call over, if it is to be started or refused.
 func (b *backlog) next(now time.Time) (job, step) {
 	b.mu.Lock()
@@ -186,7 +205,8 @@ var errBacklog = api.Errorf(api.Overloaded, "this connection has too many calls 
 
 // shed refuses a call that has not been started.
 func (s *session) shed(j job) {
-	s.finish(j)
-	j.ended(errBacklog)
-	s.refuse(j.call, errBacklog)
+	j.paced = false // It has taken no credit.
+	if mustFlush := s.conclude(&j, "", nil, errBacklog); mustFlush {
+		go s.flush(true)
+	}
 }

@@ -26,13 +26,17 @@ func FuzzRequests(f *testing.F) {
 	// The calls that node lacks fail, because they have no URL to go to.
 	n := &node{Services: NewClient("", http.DefaultClient)}
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		s := NewHandler(n, n.wrap).newSession(playback(stream), nil)
-		s.serve(t.Context())
-		eventually(t, "the calls to end", func() bool {
-			s.calls.Lock()
-			defer s.calls.Unlock()
-			return len(s.running) == 0
-		})
+		for _, start := range []Starter{nil, parking(func(*Call) {})} {
+			h := NewHandler(n, n.wrap)
+			h.Start = start
+			s := h.newSession(playback(stream), nil)
+			s.serve(t.Context())
+			eventually(t, "the calls to end", func() bool {
+				s.calls.Lock()
+				defer s.calls.Unlock()
+				return len(s.running) == 0
+			})
+		}
 	})
 }
 

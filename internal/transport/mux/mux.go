@@ -180,21 +180,45 @@ func (l *framedConn) flush(busy bool) {
 	if busy {
 		runtime.Gosched()
 	}
-	for {
-		l.mu.Lock()
-		batch := l.unsent
-		l.unsent = nil
-		l.flushing = batch != nil
-		l.mu.Unlock()
-		if batch == nil {
-			return
-		}
-		_, err := l.conn.Write(*batch)
-		l.account.Release(len(*batch))
-		recycle(batch)
-		if err != nil {
-			l.end(err)
-		}
+	for frames := l.takeUnsent(); frames != nil; frames = l.takeUnsent() {
+		_, err := l.conn.Write(*frames)
+		l.sent(frames, err)
+	}
+}
+
+// takeUnsent returns the frames to write next. If there are none, the caller's flushing has ended.
+func (l *framedConn) takeUnsent() *[]byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	frames := l.unsent
+	l.unsent = nil
+	l.flushing = frames != nil
+	return frames
+}
+
+// endFlushing ends the caller's flushing and returns true, unless frames are unsent.
+func (l *framedConn) endFlushing() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.flushing = l.unsent != nil
+	return !l.flushing
+}
+
+func (l *framedConn) unsentBytes() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.unsent == nil {
+		return 0
+	}
+	return len(*l.unsent)
+}
+
+// sent follows the write of some frames.
+func (l *framedConn) sent(frames *[]byte, err error) {
+	l.account.Release(len(*frames))
+	recycle(frames)
+	if err != nil {
+		l.end(err)
 	}
 }
 
@@ -215,7 +239,7 @@ func (f frame) done() {
 }
 
 func (l *framedConn) read() (frame, error) {
-	f, size, err := l.readHeader()
+	f, size, err := l.peekHeader()
 	if err != nil {
 		return frame{}, err
 	}
@@ -223,8 +247,8 @@ func (l *framedConn) read() (frame, error) {
 	return f, err
 }
 
-// readHeader returns a frame without its payload, and the size of the payload.
-func (l *framedConn) readHeader() (frame, int, error) {
+// peekHeader returns a frame without its payload, and the size of the payload. The frame stays unread.
+func (l *framedConn) peekHeader() (frame, int, error) {
 	header, err := l.reader.Peek(headerSize)
 	if err != nil {
 		return frame{}, 0, err
@@ -234,11 +258,12 @@ func (l *framedConn) readHeader() (frame, int, error) {
 	if size > maxPayload {
 		return frame{}, 0, errTooLarge
 	}
-	_, _ = l.reader.Discard(headerSize) // it has just been peeked at
 	return f, size, nil
 }
 
+// readPayload reads the frame that peekHeader has found.
 func (l *framedConn) readPayload(size int) (*[]byte, error) {
+	_, _ = l.reader.Discard(headerSize) // it is in the buffer
 	payload := payloads.Get().(*[]byte)
 	*payload = slices.Grow((*payload)[:0], size)[:size]
 	_, err := io.ReadFull(l.reader, *payload)

@@ -1,10 +1,11 @@
 package mux
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/transport/door"
 	"github.com/tidemark/tidemark/internal/transport/limit"
+	"github.com/tidemark/tidemark/internal/transport/poll"
 )
 
 // Services are what a node answers calls with.
@@ -33,43 +35,53 @@ type Wrapper func(ctx context.Context, procedure string, header http.Header, cal
 // A Handler accepts mux connections. Closing an http.Server does not end them; ending
 // its BaseContext does.
 type Handler struct {
-	// Door may turn calls away. Set it before the handler is used.
-	Door *door.Door
+	// Door may turn calls away, and Start may make them in batches. Set them before the handler is used.
+	Door  *door.Door
+	Start Starter
 
 	wrap    Wrapper
-	allow   Allow
-	check   Check
-	methods [methods]method
+	checker Checker
+	methods *[methods]method
 	// idle sends a job to a worker goroutine that is waiting for one. All sessions share the
 	// workers.
 	idle chan job
 }
 
-// An Allow may delay or refuse a call before its request, of size bytes, is read. Either way, done
-// is called with the call's outcome. For a ping or an abandon, the procedure is empty and done is
-// not called.
-type Allow func(procedure string, size int) (done func(error), err error)
+// A Checker decides which calls one connection may make. Each method may be given a batch.Hurry.
+type Checker interface {
+	// Allow may delay or refuse a call before its request, of size bytes, is read. Either way, done
+	// is called with the call's outcome. For a ping or an abandon, the procedure is empty and done is
+	// not called. Allow must not pass ctx to another goroutine.
+	Allow(ctx context.Context, procedure string, size int) (done func(error), err error)
+	// Check may refuse or amend a decoded request. It may see the same one twice.
+	Check(ctx context.Context, procedure string, request any) error
+	// CheckReply is given a call's outcome, and returns the error for the caller.
+	CheckReply(ctx context.Context, request, reply any, err error) error
+}
 
-// A Check runs once a call's request is decoded. It makes the call, and may refuse either the
-// request or the reply.
-type Check func(ctx context.Context, procedure string, request any, call func() (reply any, err error)) error
+type allowAll struct{}
 
-func allowAll(string, int) (done func(error), err error) { return func(error) {}, nil }
+func (allowAll) Allow(context.Context, string, int) (func(error), error) { return func(error) {}, nil }
+func (allowAll) Check(context.Context, string, any) error                { return nil }
+func (allowAll) CheckReply(_ context.Context, _, _ any, err error) error { return err }
 
-// Checking returns a handler like h, whose calls must pass allow and check.
-func (h *Handler) Checking(allow Allow, check Check) *Handler {
-	return &Handler{Door: h.Door, wrap: h.wrap, allow: allow, check: check, methods: h.methods, idle: h.idle}
+// Checking returns a handler like h, whose calls must pass a checker.
+func (h *Handler) Checking(checker Checker) *Handler {
+	checked := *h
+	checked.checker = checker
+	return &checked
 }
 
 type method struct {
-	procedure string
-	input     protoreflect.MessageDescriptor
-	call      func(ctx context.Context, request []byte, check Check) (proto.Message, error)
+	procedure  string
+	input      protoreflect.MessageDescriptor
+	newRequest func() proto.Message
+	call       func(ctx context.Context, request proto.Message) (proto.Message, error)
 }
 
 // NewHandler returns a handler to mount at Path.
 func NewHandler(s Services, wrap Wrapper) *Handler {
-	return &Handler{wrap: wrap, allow: allowAll, idle: make(chan job), methods: [methods]method{
+	return &Handler{wrap: wrap, checker: allowAll{}, idle: make(chan job), methods: &[methods]method{
 		pin:            serve(api.RepositoryServicePinProcedure, s.Pin),
 		release:        serve(api.RepositoryServiceReleaseProcedure, s.Release),
 		addLayers:      serve(api.RepositoryServiceAddLayersProcedure, s.AddLayers),
@@ -91,21 +103,9 @@ func NewHandler(s Services, wrap Wrapper) *Handler {
 }
 
 func serve[Req any, Reply proto.Message](procedure string, call func(context.Context, *Req) (Reply, error)) method {
-	input := any(new(Req)).(proto.Message).ProtoReflect().Descriptor()
-	return method{procedure, input, func(ctx context.Context, request []byte, check Check) (proto.Message, error) {
-		req := new(Req)
-		if err := proto.Unmarshal(request, any(req).(proto.Message)); err != nil {
-			return nil, api.Errorf(api.InvalidArgument, "request: %v", err)
-		}
-		if check == nil {
-			return call(ctx, req)
-		}
-		var reply Reply
-		err := check(ctx, procedure, req, func() (_ any, err error) {
-			reply, err = call(ctx, req)
-			return reply, err
-		})
-		return reply, err
+	newRequest := func() proto.Message { return any(new(Req)).(proto.Message) }
+	return method{procedure, newRequest().ProtoReflect().Descriptor(), newRequest, func(ctx context.Context, request proto.Message) (proto.Message, error) {
+		return call(ctx, any(request).(*Req))
 	}}
 }
 
@@ -125,24 +125,6 @@ func TimeoutOf(procedure string) time.Duration {
 // ending it frees the memory that a burst of calls has left behind.
 const workerLife = 5 * time.Second
 
-// stallTimeout is how long a client may take to send the rest of a frame, or to
-// read one write's worth of replies. A mux connection that is merely idle stays open.
-const stallTimeout = 20 * time.Second
-
-// maxPaidFrames caps a session's credit of free control frames (see paceControlFrame). It is more
-// than a client abandons at once when a shard fails over.
-const maxPaidFrames = 4096
-
-// A timedConn fails a write that stalls.
-type timedConn struct{ net.Conn }
-
-func (c timedConn) Write(p []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
-		return 0, err
-	}
-	return c.Conn.Write(p)
-}
-
 func (h *Handler) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	if req.Header.Get("Upgrade") != protocol {
 		http.Error(w, "this node speaks "+protocol, http.StatusUpgradeRequired)
@@ -153,7 +135,14 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		http.Error(w, "a trunk needs HTTP/1.1", http.StatusUpgradeRequired)
 		return
 	}
-	s := h.newSession(newFramedConn(timedConn{conn}, buffered), req.Header)
+	early, _ := buffered.Peek(buffered.Reader.Buffered()) // it asks for no more than there is
+	stream, socket := takeSocket(conn)
+	s := h.newSession(newFramedConn(stream, io.MultiReader(bytes.NewReader(early), stream)), req.Header)
+	if socket != nil {
+		s.conn = drainedConn{stream, socket}
+		s.stream = stream
+		s.socket = socket
+	}
 	s.account = limit.AccountOf(req.Context())
 	const accepted = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n"
 	if _, err := fmt.Fprintf(s.conn, accepted, protocol, methodsHeader, methods); err != nil {
@@ -166,174 +155,45 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 type session struct {
 	*Handler
 	*framedConn
-	header   http.Header
-	fromNode bool
-	// paidFrames is how many more pings or abandons are free. Only the goroutine that reads uses
-	// it.
+	// These are nil unless the connection is polled. Writes to the stream do not wait.
+	socket *poll.Conn
+	stream io.Writer
+
+	header         http.Header
+	fromNode       bool
+	statesProtocol bool // false for a client of protocol 1
+	// Only whoever reads uses these. paidFrames is how many more pings or abandons are free.
 	paidFrames int
+	readErr    error
 	// backlog is nil if the client is a node. Its connection carries the calls of many callers,
 	// and the failures of one must not delay the others.
 	backlog *backlog
 
 	calls   sync.Mutex
-	running map[uint32]context.CancelFunc
+	running map[uint32]*Call
+	sweep   *time.Timer // runs stopOverdue
 }
 
 type job struct {
 	frame
-	session  *session
-	ctx      context.Context
-	pass     door.Pass
-	reserved int         // in the caller's account
-	ended    func(error) // from Allow
-	paced    bool        // it goes through the session's backlog
+	session   *session
+	ctx       context.Context // nil while the call is batched
+	request   proto.Message   // once it is decoded, the frame has no payload
+	pass      door.Pass
+	reserved  int         // in the caller's account
+	ended     func(error) // from Allow
+	paced     bool        // it goes through the session's backlog
+	hasCredit bool        // from that backlog's takeCredit
 }
 
 func (h *Handler) newSession(l *framedConn, header http.Header) *session {
-	s := &session{Handler: h, framedConn: l, header: header, fromNode: header.Get(FromHeader) != "", running: map[uint32]context.CancelFunc{}}
+	s := &session{Handler: h, framedConn: l, header: header, running: map[uint32]*Call{}}
+	s.fromNode = header.Get(FromHeader) != ""
+	s.statesProtocol = header.Get(api.ProtocolHeader) != ""
 	if !s.fromNode {
 		s.backlog = newBacklog(time.Now())
 	}
 	return s
-}
-
-// serve answers calls until the connection or ctx ends, and then cancels the rest.
-func (s *session) serve(ctx context.Context) {
-	defer context.AfterFunc(ctx, func() { s.end(ctx.Err()) })()
-	for {
-		if err := s.receive(); err != nil {
-			s.end(err)
-			break
-		}
-	}
-	s.calls.Lock()
-	defer s.calls.Unlock()
-	for _, cancel := range s.running {
-		cancel()
-	}
-}
-
-// receive deals with one frame. It returns an error only if the connection must end.
-func (s *session) receive() error {
-	f, size, err := s.readHeader()
-	if err != nil {
-		return err
-	}
-	if size > s.reader.Buffered() {
-		stalled := time.AfterFunc(stallTimeout, func() { s.end(errStalled) })
-		defer stalled.Stop()
-	}
-	isRetry := f.kind&retryFlag != 0
-	f.kind &^= retryFlag
-	switch {
-	case f.kind >= methods:
-		return errors.ErrUnsupported
-	case f.kind == ping:
-		err = s.send(f.call, succeeded, nil, nil)
-	case f.kind == abandon:
-		s.abandon(f.call)
-	default:
-		return s.receiveCall(f, size, isRetry)
-	}
-	if err != nil {
-		return err
-	}
-	s.paceControlFrame(size)
-	_, err = s.reader.Discard(size)
-	return err
-}
-
-// paceControlFrame slows down a flood of pings or abandons. Each call earns one free control frame,
-// and any others wait for their turn as calls do.
-func (s *session) paceControlFrame(size int) {
-	if s.paidFrames > 0 && size == 0 {
-		s.paidFrames--
-		return
-	}
-	_, _ = s.allow("", size) // there is nothing to refuse
-}
-
-func (s *session) abandon(call uint32) {
-	s.calls.Lock()
-	defer s.calls.Unlock()
-	if cancel, running := s.running[call]; running {
-		cancel()
-	}
-}
-
-// receiveCall reads a call's request and starts the call. If the call is refused, it skips the
-// request, so that it costs no memory.
-func (s *session) receiveCall(f frame, size int, isRetry bool) error {
-	procedure := s.methods[f.kind].procedure
-	reserved := limit.CallCost(procedure) + size
-	ended, refusal := s.allow(procedure, size)
-	s.paidFrames = min(s.paidFrames+1, maxPaidFrames)
-	var pass door.Pass
-	if refusal == nil {
-		pass, refusal = s.admit(procedure, isRetry, reserved)
-	}
-	if refusal != nil {
-		ended(refusal)
-		s.refuse(f.call, refusal)
-		_, err := s.reader.Discard(size)
-		return err
-	}
-	var err error
-	f.payload, err = s.readPayload(size)
-	if err == nil {
-		err = s.dispatch(job{frame: f, session: s, reserved: reserved, pass: pass, ended: ended})
-	}
-	if err != nil {
-		s.account.Release(reserved)
-		pass.Leave()
-	}
-	return err
-}
-
-// admit takes a call through the door, and reserves its memory.
-func (s *session) admit(procedure string, isRetry bool, bytes int) (door.Pass, error) {
-	pass, err := s.Door.Enter(door.Call{Procedure: procedure, IsRetry: isRetry, FromNode: s.fromNode})
-	if err != nil {
-		return pass, err
-	}
-	err = s.account.ReserveFor(procedure, bytes)
-	if err != nil {
-		pass.Leave()
-	}
-	return pass, err
-}
-
-// refuse answers a call with an error, and does not wait for the connection.
-func (s *session) refuse(call uint32, refusal error) {
-	mustFlush := s.reply(call, "", nil, refusal)
-	if mustFlush {
-		go s.flush(true)
-	}
-}
-
-func (s *session) dispatch(j job) error {
-	if err := s.register(&j); err != nil {
-		return err
-	}
-	j.paced = s.backlog != nil && limit.NeedsStore(s.methods[j.kind].procedure)
-	if j.paced {
-		s.pace(j)
-	} else {
-		s.start(j)
-	}
-	return nil
-}
-
-// register gives a call its context. From then on its time runs, and it can be abandoned.
-func (s *session) register(j *job) error {
-	s.calls.Lock()
-	defer s.calls.Unlock()
-	if _, running := s.running[j.call]; running {
-		return errors.ErrUnsupported
-	}
-	// The calls have no parent context, whose lock they would all contend for.
-	j.ctx, s.running[j.call] = context.WithTimeout(context.Background(), TimeoutOf(s.methods[j.kind].procedure))
-	return nil
 }
 
 func (s *session) start(j job) {
@@ -355,48 +215,74 @@ func work(j job, more <-chan job) {
 	}
 }
 
-func (s *session) run(j job) (reply proto.Message, route string, err error) {
-	m := s.methods[j.kind]
-	defer s.finish(j)
-	defer panics.Recover(m.procedure, &err)
-	request := *j.payload
-	cost, err := limit.DecodingCost(m.procedure, len(request), limit.ProtoValues(request, m.input))
+// decode decodes a call's request, unless that has been done.
+func (s *session) decode(j *job) error {
+	if j.request != nil {
+		return nil
+	}
+	m := &s.methods[j.kind]
+	encoded := *j.payload
+	cost, err := limit.DecodingCost(m.procedure, len(encoded), limit.ProtoValues(encoded, m.input))
 	if err != nil {
-		return nil, "", err
+		return err
 	}
 	if err := s.account.ReserveFor(m.procedure, cost); err != nil {
-		return nil, "", err
-	}
-	defer s.account.Release(cost)
-	route, err = s.wrap(j.ctx, m.procedure, s.header, func(ctx context.Context) (err error) {
-		reply, err = m.call(ctx, request, s.check)
 		return err
-	})
-	return reply, route, err
+	}
+	j.reserved += cost
+	request := m.newRequest()
+	if err := proto.Unmarshal(encoded, request); err != nil {
+		return api.Errorf(api.InvalidArgument, "request: %v", err)
+	}
+	j.request = request
+	j.done()
+	j.payload = nil
+	return nil
 }
 
-func (s *session) finish(j job) {
-	j.done()
-	j.pass.Leave()
-	s.account.Release(j.reserved)
-	s.calls.Lock()
-	defer s.calls.Unlock()
-	s.running[j.call]()
-	delete(s.running, j.call)
+func (s *session) run(j *job) (reply proto.Message, route string, err error) {
+	m := &s.methods[j.kind]
+	defer panics.Recover(m.procedure, &err)
+	route, err = s.wrap(j.ctx, m.procedure, s.header, func(ctx context.Context) (err error) {
+		if err := s.decode(j); err != nil {
+			return err
+		}
+		if err := s.checker.Check(ctx, m.procedure, j.request); err != nil {
+			return err
+		}
+		reply, err = m.call(ctx, j.request)
+		return s.checker.CheckReply(ctx, j.request, reply, err)
+	})
+	return reply, route, err
 }
 
 // answer runs a call and sends its reply. It writes to the connection itself, unless another
 // goroutine is already writing.
 func (s *session) answer(j job) {
-	reply, route, err := s.run(j)
+	reply, route, err := s.run(&j)
+	if mustFlush := s.conclude(&j, route, reply, err); mustFlush {
+		s.flush(s.busy())
+	}
+}
+
+// conclude frees all that a call has taken, and queues its reply.
+func (s *session) conclude(j *job, route string, reply proto.Message, err error) (mustFlush bool) {
+	if j.payload != nil {
+		j.done()
+	}
+	j.pass.Leave()
+	s.account.Release(j.reserved)
+	s.calls.Lock()
+	if cancel := s.running[j.call].cancel; cancel != nil {
+		cancel()
+	}
+	delete(s.running, j.call)
+	s.calls.Unlock()
 	j.ended(err)
 	if j.paced {
 		s.backlog.ended(err, time.Now())
 	}
-	mustFlush := s.reply(j.call, route, reply, err)
-	if mustFlush {
-		s.flush(s.busy())
-	}
+	return s.reply(j.call, route, reply, err)
 }
 
 func (s *session) busy() bool {
@@ -407,7 +293,7 @@ func (s *session) busy() bool {
 
 // reply queues a reply, and reports whether the caller must call flush.
 func (s *session) reply(call uint32, route string, reply proto.Message, err error) (mustFlush bool) {
-	if s.header.Get(api.ProtocolHeader) == "" { // A client of protocol 1 would take the groups for part of the URL.
+	if !s.statesProtocol { // A client of protocol 1 would take the groups for part of the URL.
 		route, _, _ = strings.Cut(route, " ")
 	}
 	prefix := append(be.AppendUint16(make([]byte, 0, 64), uint16(len(route))), route...)
@@ -425,7 +311,7 @@ func (s *session) reply(call uint32, route string, reply proto.Message, err erro
 		if api.IsElsewhere(err) {
 			kind = failedElsewhere
 		}
-		if cause := api.CauseOf(err); cause != "" && s.header.Get(api.ProtocolHeader) != "" {
+		if cause := api.CauseOf(err); cause != "" && s.statesProtocol {
 			kind = failedWithCause
 			message = string(cause) + " " + message
 		}

@@ -1,0 +1,210 @@
+package mux
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/batch"
+	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/transport/door"
+	"github.com/tidemark/tidemark/internal/transport/limit"
+	"github.com/tidemark/tidemark/internal/transport/poll"
+)
+
+// A session's frames are usually read in batches, together with those of other sessions. Its own
+// goroutine takes over whenever that would mean waiting, or there are too many.
+
+// maxPaidFrames caps a session's credit of free control frames (see receiveControl). It is more
+// than a client abandons at once when a shard fails over.
+const maxPaidFrames = 4096
+
+// framesInTurn is how many of one session's frames a shared batch reads.
+const framesInTurn = 16
+
+// errMustWait leaves a frame unread, for the session's goroutine.
+var errMustWait = errors.New("the frame cannot be read without waiting")
+
+// serve answers calls until the connection or ctx ends, and then stops the rest.
+func (s *session) serve(ctx context.Context) {
+	defer context.AfterFunc(ctx, func() { s.end(ctx.Err()) })()
+	for s.readErr == nil {
+		if s.socket != nil {
+			s.socket.Poll(s.receiveReady)
+		}
+		if s.readErr == nil {
+			s.readErr = s.receiveAlone(ctx)
+		}
+	}
+	s.end(s.readErr)
+	s.calls.Lock()
+	running := slices.Collect(maps.Values(s.running))
+	if s.sweep != nil {
+		s.sweep.Stop()
+	}
+	s.calls.Unlock()
+	stopAll(running, context.Canceled)
+}
+
+// receiveReady reads the frames that have arrived. It returns false if the session's goroutine must go on.
+func (s *session) receiveReady(b *batch.Batch) bool {
+	defer panics.Recover("reading a trunk", &s.readErr)
+	ctx := new(batch.Hurry)
+	for range framesInTurn {
+		f, size, err := s.peekHeader()
+		if errors.Is(err, poll.ErrEmpty) {
+			return true
+		}
+		if err == nil {
+			err = s.receive(ctx, b, f, size)
+		}
+		if err == errMustWait {
+			break
+		}
+		if err != nil {
+			s.readErr = err
+			break
+		}
+	}
+	return false
+}
+
+// A flushing context ends a batch before its goroutine waits. Only that goroutine may ask it for Done.
+type flushing struct {
+	context.Context
+	batch batch.Batch
+}
+
+func (f *flushing) Done() <-chan struct{} {
+	f.batch.End()
+	return f.Context.Done()
+}
+
+// receiveAlone waits for a frame, and reads on until the buffer is empty.
+func (s *session) receiveAlone(parent context.Context) error {
+	ctx := &flushing{Context: parent}
+	defer ctx.batch.End()
+	for frames := 1; ; frames++ {
+		if frames%batch.Size == 0 || s.reader.Buffered() < headerSize {
+			ctx.batch.End()
+		}
+		f, size, err := s.peekHeader()
+		if err == nil {
+			err = s.receive(ctx, &ctx.batch, f, size)
+		}
+		if err != nil || s.reader.Buffered() == 0 {
+			return err
+		}
+	}
+}
+
+// receive deals with one frame, whose header has been peeked at. Any error but errMustWait ends the connection.
+func (s *session) receive(ctx context.Context, b *batch.Batch, f frame, size int) error {
+	if headerSize+size > s.reader.Buffered() {
+		if batch.WouldWait(ctx) {
+			return errMustWait
+		}
+		b.End()
+		stalled := time.AfterFunc(stallTimeout, func() { s.end(errStalled) })
+		defer stalled.Stop()
+	}
+	isRetry := f.kind&retryFlag != 0
+	f.kind &^= retryFlag
+	switch {
+	case f.kind >= methods:
+		return errors.ErrUnsupported
+	case f.kind == ping, f.kind == abandon:
+		return s.receiveControl(ctx, b, f, size)
+	}
+	return s.receiveCall(ctx, b, f, size, isRetry)
+}
+
+// receiveControl also slows down a flood of pings or abandons. Each call earns one free control frame,
+// and any others wait for their turn as calls do.
+func (s *session) receiveControl(ctx context.Context, b *batch.Batch, f frame, size int) error {
+	paid := s.paidFrames > 0 && size == 0
+	if !paid && batch.WouldWait(ctx) {
+		return errMustWait
+	}
+	if f.kind == abandon {
+		s.abandon(b, f.call)
+	} else if mustFlush, _ := s.queue(f.call, succeeded, nil, nil); mustFlush { // a frame with no payload cannot fail to encode
+		b.AtEnd(s)
+	}
+	if paid {
+		s.paidFrames--
+	} else {
+		_, _ = s.checker.Allow(ctx, "", size) // there is nothing to refuse
+	}
+	return s.skip(b, size)
+}
+
+// skip discards a frame.
+func (s *session) skip(b *batch.Batch, size int) error {
+	if headerSize+size > s.reader.Buffered() {
+		b.End()
+	}
+	_, err := s.reader.Discard(headerSize + size)
+	return err
+}
+
+func (s *session) abandon(b *batch.Batch, number uint32) {
+	s.calls.Lock()
+	c := s.running[number]
+	s.calls.Unlock()
+	if c != nil {
+		c.stop(b, context.Canceled)
+	}
+}
+
+// receiveCall reads a call's request and starts the call. If the call is refused, it skips the
+// request, so that it costs no memory.
+func (s *session) receiveCall(ctx context.Context, b *batch.Batch, f frame, size int, isRetry bool) error {
+	procedure := s.methods[f.kind].procedure
+	reserved := limit.CallCost(procedure) + size
+	ended, refusal := s.checker.Allow(ctx, procedure, size)
+	if ctx.Err() != nil && refusal != nil && batch.WouldWait(ctx) {
+		return errMustWait
+	}
+	s.paidFrames = min(s.paidFrames+1, maxPaidFrames)
+	var pass door.Pass
+	if refusal == nil {
+		pass, refusal = s.admit(procedure, isRetry, reserved)
+	}
+	if refusal != nil {
+		ended(refusal)
+		if mustFlush := s.reply(f.call, "", nil, refusal); mustFlush {
+			b.AtEnd(s)
+		}
+		return s.skip(b, size)
+	}
+	var err error
+	f.payload, err = s.readPayload(size)
+	paced := s.backlog != nil && limit.NeedsStore(procedure)
+	c := &Call{job: job{frame: f, session: s, reserved: reserved, pass: pass, ended: ended, paced: paced}, began: time.Now()}
+	if err == nil && !s.register(c) {
+		err = errors.ErrUnsupported
+	}
+	if err != nil {
+		s.account.Release(reserved)
+		pass.Leave()
+		return err
+	}
+	s.dispatch(b, c)
+	return nil
+}
+
+// admit takes a call through the door, and reserves its memory.
+func (s *session) admit(procedure string, isRetry bool, bytes int) (door.Pass, error) {
+	pass, err := s.Door.Enter(door.Call{Procedure: procedure, IsRetry: isRetry, FromNode: s.fromNode})
+	if err != nil {
+		return pass, err
+	}
+	err = s.account.ReserveFor(procedure, bytes)
+	if err != nil {
+		pass.Leave()
+	}
+	return pass, err
+}
