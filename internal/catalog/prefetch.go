@@ -1,5 +1,10 @@
 package catalog
 
+import (
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
 // PrefetchExpiry reads the rows that ExpireTokens will read. Old tokens and tombstones may have moved to
 // the disk, and a decision that waited for them would delay all the others. Prefetching affects only speed.
 func (c Committed) PrefetchExpiry(limit int) {
@@ -8,3 +13,6 @@ func (c Committed) PrefetchExpiry(limit int) {
 		lives(c.View, e.TokenRecord)
 	}
 }
+
+// PrefetchToken is PrefetchExpiry for the decision on one token.
+func (c Committed) PrefetchToken(token ids.Token) { c.Has(schema.TokenKey(token)) }

@@ -43,6 +43,9 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 	if f.err != nil {
 		return f.err
 	}
+	if err := s.prefetchOldToken(ctx, pin.Token); err != nil {
+		return err
+	}
 	if err := s.checkNumber(ctx, pin.Holder); err != nil {
 		return err
 	}
