@@ -79,6 +79,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [What a reference costs, and how to make that a tenth](ten-times.md)
 - [Rows in packed pages, and not in typed records](packed-pages.md)
 - [Rules that cost microseconds](lean-rules.md)
+- [A recount before every deletion](recount.md)
 - [A committee of witnesses, and batches of seals](witness-committee.md)
 - [The disk, on one machine](log-sync.md)
 - [Young rows stay in memory](write-back.md)

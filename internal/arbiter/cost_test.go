@@ -43,6 +43,11 @@ func (s *tablesShard) Commit(_ engine.Guard, batch *engine.Batch) func() error {
 	return func() error { return err }
 }
 
+// queuesOnly makes a recount free. Its cost goes by time and not by reference, so it has a benchmark of its own.
+type queuesOnly struct{ *tablesShard }
+
+func (queuesOnly) Skim(_, _ []byte, _ func(key, value []byte) bool) error { return nil }
+
 // A layerKind is what a workload's layers look like.
 type layerKind struct {
 	name, kind string
@@ -178,7 +183,8 @@ func (w *workload) collect() {
 		covered = catalogtest.Cover(tx)
 	})
 	w.commit()
-	doomed := w.order.Committed().Doomed(covered, schema.From(0), all).Doomed
+	view := w.order.Committed()
+	doomed := view.Doomed(catalogtest.Recount(catalog.NewCommitted(0, queuesOnly{w.rows}), covered), schema.From(0), all).Doomed
 	w.decide(func(tx *catalog.Tx) {
 		tx.Confirm(doomed)
 		tx.AdvanceHorizon()
@@ -205,6 +211,7 @@ func BenchmarkCatalog(b *testing.B) {
 	b.Run("Reference", w.benchmarkReference)
 	b.Run("ColdChain", w.benchmarkColdChain)
 	b.Run("Mark", w.benchmarkMark)
+	b.Run("Recount", w.benchmarkRecount)
 	b.Run("Load", w.benchmarkLoad)
 }
 
@@ -262,6 +269,17 @@ func (w *workload) benchmarkMark(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(layers), "ns/layer")
+}
+
+func (w *workload) benchmarkRecount(b *testing.B) {
+	w.b = b
+	olderThanAll := schema.Layer{ID: ids.Layer{Serial: 1}, Orphan: true}
+	w.decide(func(tx *catalog.Tx) { tx.CondemnRow(olderThanAll, 0) })
+	w.commit()
+	for b.Loop() {
+		catalogtest.Recount(w.order.Committed(), catalog.Covered{})
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(w.order.state.Counts.Layers), "ns/layer")
 }
 
 func (w *workload) benchmarkLoad(b *testing.B) {

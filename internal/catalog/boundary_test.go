@@ -60,6 +60,7 @@ func TestOnlyTheRightCodeMakesProofs(t *testing.T) {
 	allowed := map[string][]string{
 		"NewCovered":  {"recovery.RecordWritten"},
 		"Covered{}":   {"catalog.NewCovered", "catalog.Later"},
+		"Recounted{}": {"catalog.clearCohorts"},
 		"Committed{}": {"catalog.NewCommitted"},
 		"Doomed{}":    {"catalog.doom"},
 		"doom":        {"catalog.Doomed", "catalog.DoomedParents"},
@@ -165,7 +166,7 @@ func TestTheCatalogHasNoIOClockOrGoroutines(t *testing.T) {
 	const module = "github.com/tidemark/tidemark/"
 	pure := []string{
 		"bytes", "cmp", "crypto/sha256", "encoding/base64", "encoding/binary", "encoding/json", "errors", "fmt", "iter", "hash/crc32",
-		"maps", "math", "slices", "sort", "strconv", "strings", "time", "github.com/dustin/go-humanize",
+		"maps", "math", "math/bits", "slices", "sort", "strconv", "strings", "time", "github.com/dustin/go-humanize",
 		"google.golang.org/protobuf/proto", module + "api", module + "internal/engine", module + "internal/ids",
 	}
 	clocks := []string{"time.Now", "time.Since", "time.Until", "time.Sleep", "time.After", "time.AfterFunc", "time.Tick", "time.NewTimer", "time.NewTicker"}

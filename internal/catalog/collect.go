@@ -6,7 +6,7 @@ import (
 )
 
 // Collecting a layer takes four steps. It is proposed, here or by the full mark. Condemn
-// checks that it has no reference. Doomed hands it to the store, which deletes its objects.
+// checks that it has no reference. After a recount, Doomed hands it to the store, which deletes its objects.
 // Confirm records that they are gone.
 
 // referenceDropped is the incremental mark: a layer is proposed in the decision that
@@ -118,27 +118,29 @@ type DoomedPage struct {
 	// Last is the place of the last entry that was read, or 0. Entries that wait
 	// for their children are passed over; DoomedParents brings them back.
 	Last uint64
-	// Uncovered says that the next entry, whose place is Next, waits for a later Covered.
+	// Uncovered says that the next entry, whose place is Next, waits for a later Covered. If Next is set without it, that
+	// entry waits for its recount.
 	Uncovered bool
 	Next      uint64
 }
 
 // Doomed reads the delete queue, and returns the layers that may be deleted now. Their children are
-// gone, and their condemnation is covered, which means that this catalog has written its ownership
-// records since (I7, I15). It returns none while the collector is paused, or if a read fails.
-func (c Committed) Doomed(covered Covered, span schema.Span, limit int) (page DoomedPage) {
+// gone, they are recounted, and their
+// condemnation is covered, which means that this catalog has written its ownership records since (I5, I7, I15).
+// It returns none while the collector is paused, or if a read fails.
+func (c Committed) Doomed(proofs Proofs, span schema.Span, limit int) (page DoomedPage) {
 	entries := c.Queue(schema.TableCondemned, span, limit)
 	if len(entries) == 0 || c.paused() {
 		return DoomedPage{}
 	}
 	for _, q := range entries {
-		if !covered.Covers(q.Place) {
-			page.Uncovered = true
+		page.Uncovered = !proofs.Covers(q.Place)
+		if page.Uncovered || !proofs.Reaches(q.Place) {
 			page.Next = q.Place
 			break
 		}
 		page.Last = q.Place
-		if l, found := c.LayerOrLink(q.Serial); found && c.deletable(l) {
+		if l, _ := c.LayerOrLink(q.Serial); c.deletable(l) && !proofs.Keeps(q.Serial) {
 			page.Doomed = append(page.Doomed, doom(l, q))
 		}
 	}
@@ -149,7 +151,7 @@ func (c Committed) Doomed(covered Covered, span schema.Span, limit int) (page Do
 }
 
 // DoomedParents returns the parents that were waiting only for these deletions.
-func (c Committed) DoomedParents(covered Covered, deleted []Doomed) []Doomed {
+func (c Committed) DoomedParents(proofs Proofs, deleted []Doomed) []Doomed {
 	if len(deleted) == 0 || c.paused() {
 		return nil
 	}
@@ -158,8 +160,12 @@ func (c Committed) DoomedParents(covered Covered, deleted []Doomed) []Doomed {
 		if child.parent == 0 {
 			continue
 		}
-		l, found := c.LayerOrLink(child.parent)
-		if found && l.End != nil && !l.IsLink && !l.Orphan && covered.Covers(l.End.Place) && c.deletable(l) {
+		l, _ := c.LayerOrLink(child.parent)
+		if l.End == nil || l.Orphan { // A link has no End.
+			continue
+		}
+		recounted := proofs.Reaches(l.End.Place) && !proofs.Keeps(l.ID.Serial)
+		if recounted && proofs.Covers(l.End.Place) && c.deletable(l) {
 			parents = append(parents, doom(l, schema.QueueEntry{Place: l.End.Place, Serial: l.ID.Serial}))
 		}
 	}

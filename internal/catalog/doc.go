@@ -38,7 +38,8 @@
 //     one order, so a grant either came first and protects the layer, or comes later and
 //     is refused. A condemned layer never becomes usable again.
 //  4. The store deletes only what comes with a [Doomed]. That value is made only from a
-//     committed, condemned row whose children are already deleted (proofs.go).
+//     committed, condemned row whose children are already deleted (proofs.go). In case a reference
+//     has been lost, a recount first checks that no other row rests on the layer (recount.go).
 //  5. A copy of the catalog, such as an old disk, lacks the original's newer references.
 //     So a Doomed also needs a [Covered], which shows that this catalog still owned the
 //     bucket after it had condemned the layer (proofs.go). A catalog that takes the bucket

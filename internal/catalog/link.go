@@ -224,19 +224,19 @@ type DyingLinkPage struct {
 }
 
 // DyingLinks reads the queue of dying links. Releasing a link's hold lets its
-// parent be deleted, so it needs the same proof as a deletion (I7, I15).
-func (c Committed) DyingLinks(covered Covered, span schema.Span, limit int) (page DyingLinkPage) {
+// parent be deleted, so it needs the same proofs as a deletion (I7, I15).
+func (c Committed) DyingLinks(proofs Proofs, span schema.Span, limit int) (page DyingLinkPage) {
 	entries := c.Queue(schema.TableDyingLink, span, limit)
 	if len(entries) == 0 || c.paused() {
 		return DyingLinkPage{}
 	}
 	for _, q := range entries {
-		if !covered.Covers(q.Place) {
-			page.Uncovered = true
+		page.Uncovered = !proofs.Covers(q.Place)
+		if page.Uncovered || !proofs.Reaches(q.Place) {
 			break
 		}
 		page.Last = q.Place
-		if l, found := c.LayerOrLink(q.Serial); found && l.IsLink && c.deletable(l) {
+		if l, _ := c.LayerOrLink(q.Serial); !proofs.Keeps(q.Serial) && l.IsLink && c.deletable(l) {
 			page.Links = append(page.Links, DyingLink{LinkPin{l.Parent, l.Token}, q})
 		}
 	}

@@ -25,11 +25,13 @@ type MarkPage struct {
 func (c Committed) Mark(after uint64, limit int) MarkPage {
 	var page MarkPage
 	usable := make([]uint64, 0, min(limit, 1024))
-	page.Seen = c.Scan(schema.LayerKey(after+1), schema.Table(schema.TableLayer).End(), limit, func(k schema.Key, data []byte) {
-		page.Last = k.LastSerial()
+	c.Skim(schema.LayerKey(after+1), schema.Table(schema.TableLayer).End(), func(k, data []byte) bool {
+		page.Seen++
+		page.Last = schema.Key(k).LastSerial()
 		if len(data) > 0 && schema.LayerState(data[0]).Usable() { // A row begins with its state.
 			usable = append(usable, page.Last)
 		}
+		return page.Seen < limit
 	})
 	page.Leaves = slices.DeleteFunc(c.Unreferenced(usable), func(serial uint64) bool {
 		l, _ := c.LayerOrLink(serial)

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -9,7 +11,7 @@ import (
 // Each of these types is a proof: to have a value of it shows that certain checks were made.
 // Their fields are private where Go allows it, and boundary_test.go checks the rest.
 
-// A Doomed is the proof that a layer may be deleted: its condemnation is committed and covered,
+// A Doomed is the proof that a layer may be deleted: its condemnation is committed, covered and recounted,
 // and its children are gone. Only a Committed makes one, and store.Layers.Delete accepts nothing
 // else (I6, I7, I15).
 type Doomed struct {
@@ -58,6 +60,25 @@ func (c Covered) Covers(place uint64) bool { return place < c.below }
 
 // Later returns the one that covers more.
 func (c Covered) Later(other Covered) Covered { return Covered{max(c.below, other.below)} }
+
+// A Recounted is the proof that no row rests on the layers and links that were condemned before a certain
+// commit, whatever their references say (I5). Only a Recount makes one, and the zero value clears nothing.
+type Recounted struct {
+	below uint64
+	kept  []uint64 // the exceptions, which only a bug can cause
+}
+
+// Reaches reports whether a queue's entry has been recounted.
+func (r Recounted) Reaches(place uint64) bool { return place < r.below }
+
+// Keeps reports whether something was found to rest on a layer or link.
+func (r Recounted) Keeps(serial uint64) bool { return slices.Contains(r.kept, serial) }
+
+// Proofs are the two that every deletion needs.
+type Proofs struct {
+	Covered
+	Recounted
+}
 
 // Committed is a view of the rows that the engine has committed, which may be out of date. The
 // rules read the queues of things to destroy only through it, and a Tx cannot become one. So no

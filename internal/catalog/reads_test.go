@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
 	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
@@ -47,8 +48,8 @@ func FuzzReads(f *testing.F) {
 		inspect.Deletions(view().View, 1, inspect.Bookmark{}, 10)
 		view().Holds(0, 0, 10)
 		view().Proposals(schema.From(0), 10)
-		view().DyingLinks(catalog.NewCovered(10), schema.From(0), 10)
-		if doomed := view().Doomed(catalog.NewCovered(10), schema.From(0), 10).Doomed; len(doomed) > 0 {
+		view().DyingLinks(catalogtest.Recount(view(), catalog.NewCovered(10)), schema.From(0), 10)
+		if doomed := view().Doomed(catalogtest.Recount(view(), catalog.NewCovered(10)), schema.From(0), 10).Doomed; len(doomed) > 0 {
 			t.Fatalf("one row alone doomed %v", doomed[0].Layer())
 		}
 	})

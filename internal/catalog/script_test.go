@@ -148,7 +148,7 @@ func (s *script) run(words []string) (out string) {
 		if words[0] == "delete" {
 			s.decide(func(tx *catalog.Tx) { s.covered = catalogtest.Cover(tx) })
 		}
-		s.doomed = view.Doomed(s.covered, schema.From(0), math.MaxInt).Doomed
+		s.doomed = view.Doomed(catalogtest.Recount(view, s.covered), schema.From(0), math.MaxInt).Doomed
 		var names []string
 		for _, d := range s.doomed {
 			names = append(names, s.name(d.Layer()))

@@ -71,6 +71,10 @@ func (o promptOwner) Covered() (covered catalog.Covered) {
 	return covered
 }
 
+func (c *Collector) allProofs() catalog.Proofs {
+	return catalogtest.Recount(c.Arbiter.Committed(), c.Owner.Covered())
+}
+
 // withGarbage returns a collector that has a layer proposed.
 func withGarbage(t *testing.T, trouble error) *Collector {
 	order, err := arbiter.Begin(t.Context(), memory.New(), arbiter.Settings{Clock: &clock.System{}, TokenWindow: time.Hour})
@@ -103,7 +107,7 @@ func TestWhicheverChoreFirstMeetsAnAlarmPauses(t *testing.T) {
 			t.Errorf("after %s, the pause is %q", name, paused)
 		}
 		must(t, c.do(t.Context(), recovery.Resume))
-		if len(c.Arbiter.Committed().Doomed(c.Owner.Covered(), schema.From(0), 1).Doomed) > 0 {
+		if len(c.Arbiter.Committed().Doomed(c.allProofs(), schema.From(0), 1).Doomed) > 0 {
 			t.Errorf("%s has condemned a layer", name)
 		}
 	}

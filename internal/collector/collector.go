@@ -1,5 +1,5 @@
 // Package collector reclaims one shard's garbage. It marks layers, asks the arbiter to condemn
-// them, and deletes their objects (mark.go, sweep.go, link.go). It also compares the bucket with
+// them, and deletes their objects (mark.go, recount.go, sweep.go, link.go). It also compares the bucket with
 // the rows (scan.go, missing.go), and reads layers back to check them (scrub.go).
 //
 // The collector decides nothing itself, and all its progress is stored in the catalog. So a
@@ -91,12 +91,14 @@ const (
 
 // Tasks returns the collector's work. It is called once.
 func (c *Collector) Tasks() []task.Task {
-	s := &sweep{Collector: c, condemned: task.NewNotifier()}
+	r := &recount{Collector: c, condemned: task.NewNotifier()}
+	s := &sweep{Collector: c, recount: r, condemned: task.NewNotifier()}
 	tasks := []task.Task{
 		{Name: "mark", Step: (&mark{Collector: c}).step},
 		{Name: "condemn", Step: s.condemn},
+		{Name: "recount", Step: r.step, Notifier: r.condemned},
 		{Name: "delete again", Step: s.deleteAgain},
-		{Name: "unlink", Step: (&unlink{Collector: c, failedAt: map[ids.Shard]uint64{}}).step},
+		{Name: "unlink", Step: (&unlink{Collector: c, recount: r, failedAt: map[ids.Shard]uint64{}}).step},
 		{Name: "reconcile", Step: (&reconcile{Collector: c}).step},
 		{Name: "reconcile recent layers", Step: (&reconcileRecent{Collector: c}).step},
 		{Name: "look again for missing layers", Step: (&lookAgain{Collector: c}).step},

@@ -17,8 +17,9 @@ import (
 // and again, and releases their holds.
 type unlink struct {
 	*Collector
-	after uint64
-	down  []ids.Shard // shards that have failed in this pass
+	recount *recount
+	after   uint64
+	down    []ids.Shard // shards that have failed in this pass
 
 	// failedAt has the place in the queue at which each shard last failed. The next pass skips that
 	// shard's links up to there, in case the fault was with the link and not with the shard.
@@ -27,7 +28,7 @@ type unlink struct {
 
 func (u *unlink) step(ctx context.Context) (time.Duration, error) {
 	view := u.Arbiter.Committed()
-	page := view.DyingLinks(u.Owner.Covered(), schema.From(u.after), u.Sizes.Batch)
+	page := view.DyingLinks(u.recount.proofs(), schema.From(u.after), u.Sizes.Batch)
 	if page.Uncovered {
 		u.Owner.Ask()
 	}

@@ -37,9 +37,12 @@ func TestLinksThatKeepFailingDoNotBlockTheRest(t *testing.T) {
 			peers.failing[parent.String()] = serial < failing
 			must(t, c.do(t.Context(), func(tx *catalog.Tx) { abandonLink(tx, parent) }))
 		}
-		u := &unlink{Collector: c, failedAt: map[ids.Shard]uint64{}}
+		r := &recount{Collector: c}
+		_, err := r.step(t.Context())
+		must(t, err)
+		u := &unlink{Collector: c, recount: r, failedAt: map[ids.Shard]uint64{}}
 		dying := func() int {
-			return len(c.Arbiter.Committed().DyingLinks(c.Owner.Covered(), schema.From(0), 2*links).Links)
+			return len(c.Arbiter.Committed().DyingLinks(c.allProofs(), schema.From(0), 2*links).Links)
 		}
 		if dying() != links {
 			t.Fatalf("%d links are dying at the start", dying())

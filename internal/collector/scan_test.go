@@ -83,7 +83,7 @@ func TestObjectsThatThisHistoryNeverIssuedStayUntilTheirLossIsAccepted(t *testin
 		recovery.BeginSalvage(tx, schema.FirstSerial(state.Serials.Block()+1))
 		catalogtest.Own(tx)
 	}))
-	doomed := func() int { return len(view.Doomed(c.Owner.Covered(), schema.From(0), 100).Doomed) }
+	doomed := func() int { return len(view.Doomed(c.allProofs(), schema.From(0), 100).Doomed) }
 	reconcileOnce(t, c, func() {})
 	shown, err := c.Status(t.Context())
 	must(t, err)
@@ -113,7 +113,7 @@ func TestTheObjectOfALostEarlyGrantIsAnOrphan(t *testing.T) {
 	c.Store = &strewn{serials: []uint64{7, lost, schema.FirstSerial(9) + 1}}
 	must(t, c.do(t.Context(), catalogtest.Own)) // the next epoch
 	reconcileOnce(t, c, func() {})
-	doomed := view.Doomed(c.Owner.Covered(), schema.From(0), 100).Doomed
+	doomed := view.Doomed(c.allProofs(), schema.From(0), 100).Doomed
 	if len(doomed) != 1 || doomed[0].Layer().Serial != lost {
 		t.Errorf("%v are doomed, and only the serial %d should be", doomed, lost)
 	}
@@ -153,7 +153,7 @@ func TestALateUploadIsFoundWithoutListingTheOlderLayers(t *testing.T) {
 		}))
 	}
 	must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Condemn(view.Proposals(schema.From(0), 100)) }))
-	doomed := func() []catalog.Doomed { return view.Doomed(c.Owner.Covered(), schema.From(0), 100).Doomed }
+	doomed := func() []catalog.Doomed { return view.Doomed(c.allProofs(), schema.From(0), 100).Doomed }
 	gone := doomed()
 	must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Confirm(gone) }))
 

@@ -19,10 +19,11 @@ const deleteTimeout = 15 * time.Second
 // sweep takes layers from proposed to deleted. One task condemns them, several
 // tasks called sweepers delete them, and one more retries the deletions that have failed.
 //
-// A dead chain is condemned from its leaf upwards. It then waits once for the ownership record to
+// A dead chain is condemned from its leaf upwards. It then waits once for its recount and for the ownership record to
 // be written, and is deleted in the same order, as fast as commits and DELETEs allow.
 type sweep struct {
 	*Collector
+	recount   *recount
 	condemned task.Notifier
 	checked   uint64 // the last place in the queue of proposals that has been dealt with
 
@@ -52,6 +53,7 @@ func (s *sweep) condemn(ctx context.Context) (time.Duration, error) {
 		return slowInterval, err
 	}
 	s.checked = proposals[len(proposals)-1].Place()
+	s.recount.wake()
 	s.condemned.Notify()
 	return pauseUnless(len(proposals) == s.Sizes.Batch || result.proposedParents, pollInterval), nil
 }
@@ -68,7 +70,7 @@ func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 	case len(doomed) > 0:
 	case page.Last != 0:
 		return 0, nil // Every entry of this page is waiting for its children.
-	case page.Uncovered:
+	case page.Next != 0:
 		return pollInterval, nil
 	default:
 		return idleInterval, view.Err()
@@ -86,17 +88,17 @@ func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 // next entries of the queue. So a deep chain is deleted in small batches that follow each other
 // quickly.
 func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPage) {
-	covered := s.Owner.Covered()
+	proofs := s.recount.proofs()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	children := s.deleted[:min(len(s.deleted), s.Sizes.Batch)]
 	s.deleted = s.deleted[len(children):]
-	doomed := view.DoomedParents(covered, children)
+	doomed := view.DoomedParents(proofs, children)
 	var page catalog.DoomedPage
 	if len(doomed) == 0 {
-		page = view.Doomed(covered, schema.From(s.taken), s.Sizes.Batch)
+		page = view.Doomed(proofs, schema.From(s.taken), s.Sizes.Batch)
 		s.taken = max(s.taken, page.Last)
-		if page.Uncovered {
+		if page.Next != 0 {
 			// Skip ahead, or each read would again pass over all the entries that earlier epochs
 			// have deleted.
 			s.taken = page.Next - 1
@@ -116,7 +118,7 @@ func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPa
 func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
 	ctx = s.Store.Backdate(ctx, s.Shard)
 	view := s.Arbiter.Committed()
-	page := view.Doomed(s.Owner.Covered(), s.again, s.Sizes.Batch)
+	page := view.Doomed(s.recount.proofs(), s.again, s.Sizes.Batch)
 	if page.Last == 0 {
 		s.mu.Lock()
 		s.again = schema.Span{Through: s.aged}

@@ -19,6 +19,12 @@ type QuickReader interface {
 	Follow(key []byte, step func(value []byte) (next []byte)) (found bool, err error)
 }
 
+// A Skimmer is a Reader with a quicker Scan of one table. Its rows are not from one moment, and it may
+// leave out those that have Ended. As with Follow, visit must be quick, and must not read any rows itself.
+type Skimmer interface {
+	Skim(from, to []byte, visit func(key, value []byte) bool) error
+}
+
 // Quick returns rows itself if that is a QuickReader, and otherwise one that uses its Get and Scan.
 func Quick(rows Reader) QuickReader {
 	if quick, ok := rows.(QuickReader); ok {

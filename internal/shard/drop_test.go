@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -153,9 +154,9 @@ func TestALayerThatWasGivenUpWaitsForItsChildrenOnOtherShards(t *testing.T) {
 	}
 
 	view := p.shards[1].Arbiter.Committed()
-	children := view.Doomed(p.record(1), schema.From(0), 1000).Doomed
+	children := view.Doomed(catalogtest.Recount(view, p.record(1)), schema.From(0), 1000).Doomed
 	p.do(1, func(tx *catalog.Tx) { tx.Confirm(children) })
-	for _, link := range view.DyingLinks(p.record(1), schema.From(0), 1000).Links {
+	for _, link := range view.DyingLinks(catalogtest.Recount(view, p.record(1)), schema.From(0), 1000).Links {
 		p.do(1, func(tx *catalog.Tx) { tx.ConfirmLink(link) })
 	}
 	if doomed := p.collect(); doomed != 1 {

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -311,7 +312,7 @@ func (p *pair) collect() int {
 	p.do(0, func(tx *catalog.Tx) { tx.Propose(leaves) })
 	proposals := view.Proposals(schema.From(0), 1000)
 	p.do(0, func(tx *catalog.Tx) { tx.Condemn(proposals) })
-	return len(view.Doomed(p.record(0), schema.From(0), 1000).Doomed)
+	return len(view.Doomed(catalogtest.Recount(view, p.record(0)), schema.From(0), 1000).Doomed)
 }
 
 func (*bucket) Founded(context.Context, ids.Shard) (bool, error) { return false, nil }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
+	"github.com/tidemark/tidemark/internal/engine/tables"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -30,6 +32,7 @@ type version struct {
 type ledger struct {
 	version
 	guard     engine.Guard
+	packed    *tables.Tables                      // nil, or the present version as a real replica keeps it
 	coldStart uint64                              // comes from a counter, because a random value would not replay
 	committed func(before version, keys []string) // if it is set, it is called after each commit
 }
@@ -42,6 +45,7 @@ func newLedger() ledger {
 // install replaces the rows and the log.
 func (l *ledger) install(v version) {
 	l.version = v
+	l.packed = nil
 	l.guard = v.point().Guard
 }
 
@@ -73,6 +77,9 @@ func (l *ledger) apply(guard engine.Guard, batch *engine.Batch) error {
 		}
 		return nil
 	})
+	if l.packed != nil {
+		err = errors.Join(err, l.packed.Apply(batch))
+	}
 	if l.committed != nil {
 		l.committed(before, keys)
 	}
@@ -128,12 +135,32 @@ func (r *replica) readFails() bool {
 	return fails
 }
 
+// rows returns the real tables if the replica is up to date. The oracle reads the versions, and so checks those tables.
+func (r *replica) rows() engine.Reader {
+	l := r.ledger
+	if r.seen.rows != l.rows {
+		return r.seen
+	}
+	if l.packed == nil {
+		var all engine.Batch
+		l.rows.Scan(func(key string, value []byte) bool {
+			all.Add(engine.Put, []byte(key), value)
+			return true
+		})
+		l.packed = tables.New()
+		if err := l.packed.Apply(&all); err != nil {
+			panic(err)
+		}
+	}
+	return l.packed
+}
+
 func (r *replica) Get(key []byte) ([]byte, bool, error) {
 	r.read()
 	if r.readFails() {
 		return nil, false, errRead
 	}
-	return r.seen.Get(key)
+	return r.rows().Get(key)
 }
 
 // Scan overwrites each row after the visit, which exposes a caller that keeps the bytes.
@@ -145,8 +172,8 @@ func (r *replica) Scan(from, to []byte, visit func(key, value []byte) bool) (err
 		err = errRead
 	}
 	var row []byte
-	r.seen.rows.Ascend(string(from), func(key string, value []byte) bool {
-		if key >= string(to) || left == 0 {
+	failed := r.rows().Scan(from, to, func(key, value []byte) bool {
+		if left == 0 {
 			return false
 		}
 		left--
@@ -154,7 +181,7 @@ func (r *replica) Scan(from, to []byte, visit func(key, value []byte) bool) (err
 		defer clear(row)
 		return visit(row[:len(key):len(key)], row[len(key):])
 	})
-	return err
+	return cmp.Or(failed, err)
 }
 
 func (r *replica) ColdStart() uint64 { return r.coldStart }

@@ -25,3 +25,11 @@ func Cover(tx *catalog.Tx) catalog.Covered {
 	write, _ := recovery.JudgeRecords(tx, recovery.Reading{Writer: recovery.Writer{Epoch: "test"}}) // with no bucket, nothing can be wrong
 	return recovery.RecordWritten(tx, write)
 }
+
+// Recount adds to a Covered the proof of a whole recount.
+func Recount(view catalog.Committed, covered catalog.Covered) catalog.Proofs {
+	var r catalog.Recount
+	r.Admit(view, math.MaxInt)
+	r.Read(view, math.MaxInt)
+	return catalog.Proofs{Covered: covered, Recounted: r.Proof()}
+}

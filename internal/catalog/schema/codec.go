@@ -2,6 +2,7 @@ package schema
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
@@ -60,9 +61,21 @@ func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](c *codec, v 
 
 // uvarint reads a number, or 0 if the data is damaged.
 func (c *codec) uvarint() uint64 {
-	if data := c.data; len(data) > 0 && data[0] < 0x80 {
+	if len(c.data) > 0 && c.data[0] < 0x80 {
+		n := c.data[0]
 		c.data = c.data[1:]
-		return uint64(data[0])
+		return uint64(n)
+	}
+	const continues = 0x8080808080808080
+	if len(c.data) >= 8 { // Serials and times take six to eight bytes, which a loop would be slow for.
+		w := binary.LittleEndian.Uint64(c.data)
+		if ends := ^w & continues; ends != 0 {
+			c.data = c.data[bits.TrailingZeros64(ends)/8+1:]
+			w &= (ends - 1) ^ ends
+			w = w&0x007f007f007f007f | w&0x7f007f007f007f00>>1
+			w = w&0x00003fff00003fff | w&0x3fff00003fff0000>>2
+			return w&0x000000000fffffff | w&0x0fffffff00000000>>4
+		}
 	}
 	n, size := binary.Uvarint(c.data)
 	if size <= 0 {

@@ -43,3 +43,16 @@ func FuzzRows(f *testing.F) {
 		}
 	})
 }
+
+func TestNumbersOfEveryLengthAreRead(t *testing.T) {
+	for shift := range 65 {
+		for after := range 10 {
+			want := uint64(0xfedcba9876543217) >> shift
+			data := append(Encode(&Pointer{want}), bytes.Repeat([]byte{0x7f}, after)...)
+			c := codec{data: data, reading: true}
+			if got := c.uvarint(); got != want || len(c.data) != after {
+				t.Errorf("%x was read as %x, with %d bytes left of %d", want, got, len(c.data), after)
+			}
+		}
+	}
+}

@@ -26,3 +26,15 @@ func hasEnded(key, value []byte, now time.Time) bool {
 	}
 	return key[0] == TableTombstone
 }
+
+// Skim is Scan for a pass over one large table, on the terms of engine.Skimmer.
+func (v *View) Skim(from, to Key, visit func(k, data []byte) (goOn bool)) {
+	if v.err != nil {
+		return
+	}
+	scan := v.Reader.Scan
+	if rows, can := v.Reader.(engine.Skimmer); can {
+		scan = rows.Skim
+	}
+	v.Fail(scan(from, to, visit))
+}

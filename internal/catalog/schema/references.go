@@ -1,9 +1,6 @@
 package schema
 
-import (
-	"iter"
-	"math"
-)
+import "iter"
 
 // A ReferenceKind says what refers to a layer. Those of TableReference are stored.
 type ReferenceKind byte
@@ -100,14 +97,15 @@ func (v *View) absentFrom(table byte, serials []uint64) []uint64 {
 	var left []uint64
 	from := Table(table).Serial(serials[0])
 	to := Table(table).Serial(serials[len(serials)-1]).End()
-	v.Scan(from, to, math.MaxInt, func(k Key, _ []byte) {
-		kept := k.SerialAt(1)
+	v.Skim(from, to, func(k, _ []byte) bool {
+		kept := Key(k).SerialAt(1)
 		for len(serials) > 0 && serials[0] <= kept {
 			if serials[0] < kept {
 				left = append(left, serials[0])
 			}
 			serials = serials[1:]
 		}
+		return true
 	})
 	return append(left, serials...)
 }

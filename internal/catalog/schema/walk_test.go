@@ -55,3 +55,31 @@ func checkPlace(t *testing.T, data []byte, want Layer) {
 		t.Errorf("%+v was read as %+v", want, got)
 	}
 }
+
+func TestASnapshotsHeadIsFoundWhateverComesBeforeIt(t *testing.T) {
+	options := []func(*Snapshot){
+		func(s *Snapshot) { s.Deleted = true },
+		func(s *Snapshot) { s.Created = 90_000 },
+		func(s *Snapshot) { s.Intent = 300 },
+		func(s *Snapshot) { s.ReplacedBy = ids.Snapshot{Shard: 2, Serial: 400} },
+		func(s *Snapshot) { s.PublishedBy = "somebody" },
+		func(s *Snapshot) { s.Key = "wrapped" },
+		func(s *Snapshot) { s.Expires = 500 },
+		func(s *Snapshot) { s.Origin = Origin{1, 2, 3, 4} },
+	}
+	for chosen := range 1 << len(options) {
+		s := Snapshot{ID: ids.Snapshot{Serial: 1000}, Head: ids.Layer{Serial: 77}}
+		for i, option := range options {
+			if chosen>>i&1 == 1 {
+				option(&s)
+			}
+		}
+		want := s.Reference()
+		if s.Deleted {
+			want = Reference{}
+		}
+		if got := ReferenceOf(SnapshotKey(s.ID.Serial), Encode(&s)); got != want {
+			t.Errorf("%+v has the reference %+v", s, got)
+		}
+	}
+}

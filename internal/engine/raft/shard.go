@@ -27,6 +27,7 @@ var (
 // A shard is a replica during one term in which it leads.
 type shard struct {
 	engine.QuickReader
+	engine.Skimmer
 	r     *replica
 	term  uint64
 	began time.Time
@@ -43,7 +44,7 @@ type shard struct {
 }
 
 func newShard(ctx context.Context, r *replica, term uint64) *shard {
-	s := &shard{QuickReader: r.rows, r: r, term: term, began: time.Now()}
+	s := &shard{QuickReader: r.rows, Skimmer: r.rows, r: r, term: term, began: time.Now()}
 	s.tenure = cluster.Tenure(r.changes.recent(s.began))
 	s.ctx, s.end = context.WithCancel(ctx)
 	return s
