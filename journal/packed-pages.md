@@ -32,18 +32,52 @@ It has 300,000 layers, and no snapshot is more popular than another.
 
 | Change | Measure | Before | After |
 |---|---|--:|--:|
-| A search reads seven slots at once, so that their misses overlap | A reference | 34.9 µs | 31.6 µs |
+| The overlay in pages, instead of maps. It took a reference from 103 allocations to 69, but gained no time while the cache stayed. | A reference | 44.3 µs | 44.1 µs |
+| No cache of rows in the arbiter, which leaves 25 allocations | A reference | 44.1 µs | 30.1 µs |
+| A search reads seven slots at once, so that their misses overlap | A reference, in another run | 34.9 µs | 31.6 µs |
 | A bit for each key that a group has written; batches that start large enough | A reference | 31.6 µs | 29.9 µs |
 | The same search in the indexes | A cold read, in 20 million rows | 2.11 µs | 1.83 µs |
 | Asking for a page's slots together with its header | The same | 1.83 µs | 1.78 µs |
 | Asking for a node's page numbers together with its keys | The same, in another run | 1.97 µs | 1.79 µs |
 | Appending with no search | Adding a row at a table's end | 145 ns | 93 ns |
 | Copying a page's values at once, and its keys with no calls | The full mark, for a layer | 138 ns | 98 ns |
+| Repacking small tables and queues less often | Applying a reference | 5.85 µs | 5.61 µs |
+| The same, in the cluster below | Merging pages, as a share of applying | 27% | 11% |
+| Storing the kinds of files without their base64 | Bytes for a layer; encrypted | 155; 203 | 139; 174 |
+
+## Where that leaves the rows
+
+This is from `tidemark-lab bench` and `budget.py`, at facf52f1, with three nodes at 3,000 references a second. They saturated the three cores that they shared with the store and the generator.
+The first column is [the earlier budget](ten-times.md#the-budget), on the same kind of cores at 1,000 a second. It also differs by leaner rules, and by the engine's move to these tables.
+
+| µs for a reference | eefcf109 | Now |
+|---|--:|--:|
+| Arbiters deciding, with cutting and proposing | 144 | 66 |
+| Applying, three times | 94 | 43 |
+| Reads outside decisions; ancestors' times; walking chains | 67; 69; 60 | 5; 9; 19 |
+| Pebble's background | 53 | 0 |
+| **All** | **487** | **142** |
+
+**That is far from the roofline of 11 µs.** With a core to itself, on the same busy machine, the benchmark above took 23 µs to decide, cut and collect, 5.6 to apply on each replica, and 8 for a chain of 20.
+That makes about 46 µs. The rest of the 142 is probably the cold caches of processes that share cores, and the cost of small commits.
+
+The tables' own code was an eighth of the nodes' profile or a little more, and its largest item is the first touch of a page. Decoding and encoding were small, so typed log entries would gain little.
+The next gain must come from touching fewer rows: a reference writes about 13, each on three replicas.
+
+Loading took 144 ns a row, with 3.6 rows for a layer. That would be 53 core-seconds for 100 million layers, without reading the checkpoint.
+
+## Memory
+
+The first estimate was 90 bytes for a layer. It was made for the benchmark's filler, and left out a real layer's kind and a real snapshot's publisher.
+[The measured sizes](../docs/internals/tables.md#memory) miss the aim of 100, and encrypted layers miss the limit of 150 too.
+Of their 174 bytes, 90 are the checksum, the kind and a third of a wrapped key. Only moving those to the disk would save much more, and cold pins would then wait for it.
 
 ## What failed or was left out
 
 - **Huge pages** made cold reads 10 to 20% faster. But loading took 314 ns a row instead of 130, which is 7 ms for each huge page, all under the shard's lock. They were taken out again.
   To try them, call `Madvise` with `MADV_HUGEPAGE` in `mapMemory`.
+- **Whole keys in the overlay's pages,** and no clearing of new pages, should have saved the rewriting of a page when its prefix shrinks. A reference took 28.9 µs against 29.4, which is noise.
+  The patch is in `lab/alternatives/whole-keys`.
 - **Asking for all of a node's keys at once** gained nothing beyond the seven.
 - **Copying pages on write** would let readers take no lock. But a batch touches many pages, each for one row, and a view that lasts a minute could double the memory. Views save old rows instead.
-- **Splitting a full page in halves** is cheaper than sharing with its neighbours. But a restart leaves all pages full, so one new row in each would double the memory.
+- **Splitting a full page in halves** is cheaper than sharing with its neighbours. But a restart leaves all pages full, so one new row in each would double the memory. Only small tables are split so.
