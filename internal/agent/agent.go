@@ -76,12 +76,6 @@ type Options struct {
 	// taken then fail instead of being sent again. Turn it on only to test what older kernels do. See "Kernels
 	// that cannot resend" in journal/surviving-the-agent.md.
 	NoResend bool
-	// TrackWrites makes a capture copy only what its VM has changed since the last one, mostly before the pause.
-	//
-	// A VM that has once written 2 GiB then pauses for some milliseconds instead of some hundred. It is off, and only
-	// tidemark-lab can turn it on, because the conditions in journal/breaking-the-tracked-capture.md are not met.
-	// Turn it on to check those, or to measure. See journal/tracking-writes.md.
-	TrackWrites bool
 
 	Client *client.Client
 	Log    *slog.Logger
@@ -94,7 +88,7 @@ type agent struct {
 	health   health.Registry
 	locks    keyedLocks
 	captures *vmm.Allowance
-	trackers *vmm.Trackers            // nil without TrackWrites
+	trackers vmm.Trackers
 	kinds    atomic.Pointer[[]string] // the kinds of the present problems, for heartbeats
 
 	// ready is closed once the fields below it are set.
@@ -156,9 +150,6 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 		return err
 	}
 	a := &agent{Options: o, began: time.Now(), captures: vmm.NewAllowance(captureBytes), ready: make(chan struct{})}
-	if o.TrackWrites {
-		a.trackers = &vmm.Trackers{}
-	}
 	stopCalls, err := a.listen()
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 func (a *agent) firecrackers() firecracker.Capturer {
 	return firecracker.Capturer{
 		Dir: filepath.Join(a.State, "firecracker"), FS: a.fs, Files: a.filesOf, Lock: a.locks.lock,
-		Trackers: a.trackers, Allowance: a.captures, NeedsFullCapture: a.needsFullCapture,
+		Trackers: &a.trackers, Allowance: a.captures, NeedsFullCapture: a.needsFullCapture,
 	}
 }
 

@@ -10,9 +10,6 @@ import (
 )
 
 func (a *agent) AttachFirecracker(ctx context.Context, req *api.AttachFirecrackerRequest) (*api.AttachFirecrackerResponse, error) {
-	if !a.TrackWrites {
-		return nil, api.Errorf(api.InvalidArgument, "this agent attaches no Firecracker; load the VM as docs/how-to/firecracker.md says")
-	}
 	var load map[string]any
 	if err := json.Unmarshal([]byte(cmp.Or(req.LoadOptions, "{}")), &load); err != nil {
 		return nil, api.Errorf(api.InvalidArgument, "the load options must be a JSON object: %v", err)

@@ -77,6 +77,29 @@ func TestUnpluggedMemoryIsZerosInTheSnapshot(t *testing.T) {
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
 }
 
+// The file from which a VM was loaded can have old bytes where the VM has no memory plugged in.
+func TestMemoryThatIsPluggedInAgainIsSavedAsTheVMSeesIt(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	for name, nextKind := range map[string]string{"old-bytes": "Full", "zeros": "Diff"} {
+		memory := noise(mib)
+		if name == "zeros" {
+			clear(memory[mib-100*page:])
+		}
+		h.open(name, w.push(files{"memory": memory}))
+		dir, err := os.MkdirTemp(filepath.Dir(h.State), "fc")
+		w.check(err)
+		f := w.loadFirecracker(dir, h.Path(name, "memory"))
+		f.run(1)
+		f.change(func() { f.unplugged = 100 })
+		w.writeAt(h.Path(name, "memory.diff"), make([]byte, mib), noise(page), 0) // so a full snapshot follows
+		h.volume("checkpoint", name, "--firecracker", f.socket)
+		f.change(func() { f.unplugged = 0 })
+		w.wantSnapshot(h.volume("checkpoint", name, "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+		f.wantKinds(w, "Full", nextKind)
+	}
+}
+
 func TestAMemoryFileThatIsTooSmallIsExplained(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost()

@@ -306,6 +306,22 @@ func TestAPushedVMIsNotCheckpointedWithoutItsVMM(t *testing.T) {
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), files{"memory": make([]byte, mib), "disk": content["disk"]})
 }
 
+// A capture that fails has given the volume some of the VM's pages, and not the state that belongs to them.
+func TestWhatAFailedCaptureLeavesIsNotPublishedAsItIs(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.open("vm", w.push(files{"memory": noise(mib), "state": noise(100)}))
+	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	f.run(1, 2)
+	h.wantRefusal(1, "/missing/state", "checkpoint", "vm", "--firecracker", f.socket, "--firecracker-dir", "/missing")
+	h.KillServer()
+	h.wantRefusal(2, "has failed while it saved the VM", "checkpoint", "vm", "--as-is")
+
+	w.check(os.Remove(h.Path("vm", "state")))
+	w.check(errors.Join(f.writeState(h.Path("vm", "state")), f.writeMemory(h.Path("vm", "memory.diff"), true)))
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--as-is"), files{"memory": f.memory, "state": f.devices})
+}
+
 // A state file can have any name, and then only the caller knows whether the volume has a VM.
 func TestAStateOfAnotherNameIsNotPairedWithANewerDisk(t *testing.T) {
 	w := newWorld(t, 1)

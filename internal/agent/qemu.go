@@ -140,6 +140,11 @@ func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, req *api.C
 		return captured{}, api.Errorf(api.InvalidArgument,
 			"volume %s has the memory of a VM, which must be saved with its disks; name its VMM, or leave the VM out with --no-vm", v.Name())
 	}
+	if a.fs.HasHadCapture(v) && v.File(vmm.StateFile) != nil {
+		return captured{}, api.Errorf(api.InvalidArgument,
+			"a checkpoint of volume %s has failed while it saved the VM, so the memory may not match the state; "+
+				"name its VMM again, leave the VM out with --no-vm, or remove %s before you save the VM yourself", v.Name(), vmm.StateFile)
+	}
 	if !req.AsIs {
 		if err := a.refuseSavedVM(ctx, v); err != nil {
 			return captured{}, err
@@ -178,7 +183,8 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 		return captured{}, err
 	}
 	checkpoint, stats, err := a.captureQEMUEitherWay(ctx, v, vmm.QEMUOptions{
-		QMP: socket, Files: a.filesOf(v), WorkDir: a.qemuWorkDir(), Allowance: a.captures, Freeze: watch.Freeze, Last: last,
+		QMP: socket, Files: a.filesOf(v), WorkDir: a.qemuWorkDir(), Allowance: a.captures, Last: last,
+		Begin: func() error { return a.fs.NoteCapture(v) }, Freeze: watch.Freeze,
 	})
 	if errors.Is(err, vmm.ErrNotRunning) {
 		return captured{}, fmt.Errorf("%w; --no-vm saves the disks without the VM", err)

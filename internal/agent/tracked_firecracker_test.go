@@ -16,7 +16,6 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 // A standInProcess is a standIn, as its owner sees it.
@@ -200,9 +199,9 @@ func TestAttachingAFirecracker(t *testing.T) {
 		_, err = second.attach("fork", options)
 		w.wantError("the load options "+options, err, api.InvalidArgument)
 	}
-	command := exec.CommandContext(w.ctx, localtest.LabBinary(t), "volume", "firecracker", "fork", second.where.Socket, "--paused", "--agent", h.State)
-	if output, err := command.CombinedOutput(); err != nil || !strings.Contains(second.call("GET", "/", nil), "Paused") {
-		t.Fatalf("the command has not loaded a paused VM: %v: %s", err, output)
+	h.volume("firecracker", "fork", second.where.Socket, "--paused")
+	if state := second.call("GET", "/", nil); !strings.Contains(state, "Paused") {
+		t.Fatalf("the command has not loaded a paused VM: %s", state)
 	}
 
 	third := h.launchStandIn()
@@ -220,7 +219,4 @@ func TestAttachingAFirecracker(t *testing.T) {
 	byHand.call("PUT", "/snapshot/load", loadRequest{Backend: map[string]string{"backend_path": h.Path("plain", "memory")}})
 	byHand.order(order{Write: [2]int{10, 10}})
 	w.wantMemoryOfItsState(h.volume("checkpoint", "plain", "--firecracker", byHand.where.Socket))
-
-	_, err = standInProcess{w.startHost(), f.where}.attach("vm", "")
-	w.wantError("an agent of the product", err, api.InvalidArgument)
 }

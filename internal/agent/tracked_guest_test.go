@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -18,10 +19,11 @@ import (
 // A drivenQEMU is a qemu for which the test also plays the guest's drivers, through QEMU's protocol "qtest".
 type drivenQEMU struct {
 	*qemu
-	qtest   *bufio.ReadWriter
-	disk    uint64 // the address of the disk's registers
-	reads   uint16 // how many the disk has been asked for
-	address int64  // of the guest's memory in QEMU
+	qtest    *bufio.ReadWriter
+	device   uint64 // the address of its one device's registers
+	queue    uint64 // the number of the one queue that is used
+	requests uint16 // how many that has been given
+	address  int64  // of the guest's memory in QEMU
 }
 
 // These are the guest's addresses of the disk's queue, which takes one request at a time.
@@ -39,15 +41,21 @@ const (
 func (h host) startDrivenQEMU(volume, diskOptions string) *drivenQEMU {
 	cmd, dir := h.qemuCommand(volume)
 	*diskOption(cmd) += "," + diskOptions
-	cmd.Args = append(cmd.Args, "-device", "virtio-blk-device,drive=disk", "-global", "virtio-mmio.ioeventfd=off",
-		"-qtest", "unix:"+dir+"/qtest,server=on,wait=off", "-qtest-log", os.DevNull)
-	q := &drivenQEMU{qemu: h.launchQEMU(cmd, dir)}
+	cmd.Args = append(cmd.Args, "-device", "virtio-blk-device,drive=disk")
+	const blockDevice = 2
+	return h.drive(cmd, dir, blockDevice, 0)
+}
+
+// drive starts a command from qemuCommand, and sets up one queue of its device of some kind.
+func (h host) drive(cmd *exec.Cmd, dir string, kind, queue uint64) *drivenQEMU {
+	cmd.Args = append(cmd.Args, "-global", "virtio-mmio.ioeventfd=off", "-qtest", "unix:"+dir+"/qtest,server=on,wait=off", "-qtest-log", os.DevNull)
+	q := &drivenQEMU{qemu: h.launchQEMU(cmd, dir), queue: queue}
 	q.awaitRunning()
 	conn, err := net.Dial("unix", dir+"/qtest")
 	h.w.check(err)
 	h.w.Cleanup(func() { conn.Close() })
 	q.qtest = bufio.NewReadWriter(bufio.NewReader(conn), bufio.NewWriter(conn))
-	q.setUpDisk()
+	q.setUpDevice(kind)
 
 	process, err := procfs.NewProc(cmd.Process.Pid)
 	h.w.check(err)
@@ -73,17 +81,19 @@ func (q *drivenQEMU) ask(format string, arguments ...any) (number uint64) {
 	return number
 }
 
-// setUpDisk follows the legacy interface of virtio over MMIO.
-func (q *drivenQEMU) setUpDisk() {
-	const firstSlot, slotBytes, blockDevice = 0xfeb00000, 512, 2
-	const deviceID, pageSize, length, alignment, queuePage, status, ready = 0x08, 0x28, 0x38, 0x3c, 0x40, 0x70, 7
-	q.disk = firstSlot
-	for q.ask("readl %d", q.disk+deviceID) != blockDevice {
-		q.disk += slotBytes
+// setUpDevice follows the legacy interface of virtio over MMIO.
+func (q *drivenQEMU) setUpDevice(kind uint64) {
+	const firstSlot, slotBytes = 0xfeb00000, 512
+	const deviceID, pageSize, chosen, length, alignment, queuePage, status, ready = 0x08, 0x28, 0x30, 0x38, 0x3c, 0x40, 0x70, 7
+	q.device = firstSlot
+	for q.ask("readl %d", q.device+deviceID) != kind {
+		q.device += slotBytes
 	}
 	q.write(queueAt, make([]byte, 3*page))
-	for _, set := range [][2]uint64{{pageSize, page}, {length, queueLength}, {alignment, page}, {queuePage, queueAt / page}, {status, ready}} {
-		q.ask("writel %d %d", q.disk+set[0], set[1])
+	for _, set := range [][2]uint64{
+		{pageSize, page}, {chosen, q.queue}, {length, queueLength}, {alignment, page}, {queuePage, queueAt / page}, {status, ready},
+	} {
+		q.ask("writel %d %d", q.device+set[0], set[1])
 	}
 }
 
@@ -91,23 +101,34 @@ func (q *drivenQEMU) write(address int, data []byte) {
 	q.ask("write %d %d 0x%x", address, len(data), data)
 }
 
-// beginRead asks the disk to read into the guest's memory. The read before must have ended.
-func (q *drivenQEMU) beginRead(address, length, diskOffset int) {
-	type descriptor struct {
-		Address     uint64
-		Length      uint32
-		Flags, Next uint16
-	}
-	const hasNext, isWritten, notify = 1, 2, 0x50
-	descriptors, err := binary.Append(nil, binary.LittleEndian, []descriptor{
-		{requestAt, 16, hasNext, 1}, {uint64(address), uint32(length), hasNext | isWritten, 2}, {requestAt + 16, 1, isWritten, 0},
-	})
+// A descriptor is one buffer of a request.
+type descriptor struct {
+	Address     uint64
+	Length      uint32
+	Flags, Next uint16
+}
+
+// These are a descriptor's flags.
+const hasNext, isWritten = 1, 2
+
+// submit gives the device a request. The one before must have ended.
+func (q *drivenQEMU) submit(request ...descriptor) {
+	const notify = 0x50
+	descriptors, err := binary.Append(nil, binary.LittleEndian, request)
 	q.w.check(err)
 	q.write(queueAt, descriptors)
+	q.requests++
+	q.ask("writew %d %d", availableAt+2, q.requests)
+	q.ask("writel %d %d", q.device+notify, q.queue)
+}
+
+// beginRead asks the disk to read into the guest's memory.
+func (q *drivenQEMU) beginRead(address, length, diskOffset int) {
 	q.ask("writeq %d %d", requestAt+8, diskOffset/512)
-	q.reads++
-	q.ask("writew %d %d", availableAt+2, q.reads)
-	q.ask("writel %d 0", q.disk+notify)
+	q.submit(
+		descriptor{requestAt, 16, hasNext, 1},
+		descriptor{uint64(address), uint32(length), hasNext | isWritten, 2},
+		descriptor{requestAt + 16, 1, isWritten, 0})
 }
 
 // memory returns the guest's memory as the process has it now.

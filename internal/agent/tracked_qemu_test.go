@@ -1,18 +1,23 @@
 package agent_test
 
 import (
+	"context"
+	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm/tracktest"
-	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 var trackedLaps = flag.Int("tracked-laps", 1, "how often each fault occurs in the random life of a tracked VM; give a long run a -duration too")
@@ -20,9 +25,7 @@ var trackedLaps = flag.Int("tracked-laps", 1, "how often each fault occurs in th
 func (w *world) newTrackingHost(flags ...string) host {
 	w.Helper()
 	tracktest.Need(w)
-	h := w.newHost(append(flags, "--track-writes")...)
-	h.Command[0] = localtest.LabBinary(w)
-	return h
+	return w.newHost(flags...)
 }
 
 func (w *world) startTrackingHost() host {
@@ -75,11 +78,43 @@ func TestATrackedQEMUCostsWhatHasChanged(t *testing.T) {
 	q.kill()
 	h.volume("checkpoint", "vm", "--no-vm")
 	h.startDrivenQEMU("vm", "cache=writeback").wantCopied(h, 0)
+}
 
-	output, err := w.tidemark("agent", "--mount", t.TempDir(), "--state", t.TempDir(), "--track-writes", "--check")
-	if err == nil || !strings.Contains(output, "only tidemark-lab") {
-		t.Errorf("the product was given --track-writes, and ended with %v: %s", err, output)
-	}
+// A fault can wait for the store while it holds QEMU's lock on its mappings. Closing a userfaultfd needs that lock.
+func TestAServerIsReplacedWhileItsTrackedQEMUWaitsForTheStore(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startTrackingHost()
+	h.open("vm", w.pushQEMUFiles())
+	q := h.startDrivenQEMU("vm", "cache=writeback")
+	w.refusing.Store(true)
+	h.KillServer()
+	w.check(os.RemoveAll(h.State + "/cache"))
+	h.KillServer()
+	awaitStop := q.expectStop()
+	caller, leave := context.WithCancel(w.ctx)
+	defer leave()
+	go func() { _, _ = h.CheckpointVolume(caller, &api.CheckpointVolumeRequest{Name: "vm"}) }()
+	awaitStop()
+	q.awaitRunning()
+
+	const last = qemuMemory - page
+	memory, err := os.Open(h.Path("vm", "memory"))
+	w.check(err)
+	w.check(errors.Join(unix.Fadvise(int(memory.Fd()), qemuMemory/2, 0, unix.FADV_DONTNEED), memory.Close()))
+	// The kernel keeps the lock throughout a read of this kind.
+	reader := exec.Command("dd", fmt.Sprintf("if=/proc/%d/mem", q.cmd.Process.Pid), "bs=4096", "count=1", fmt.Sprint("skip=", (q.address+last)/page))
+	w.check(reader.Start())
+	defer w.refusing.Store(false)
+	w.eventually("the read waits for the store", func() bool {
+		stack, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stack", reader.Process.Pid))
+		return strings.Contains(string(stack), "access_remote_vm")
+	})
+	leave()
+	h.KillServer()
+	w.refusing.Store(false)
+	w.check(reader.Wait())
+	q.write(last, noise(page))
+	q.wantMemoryIn(h.checkpoint("vm"))
 }
 
 func TestAQEMUThatCannotBeTrackedIsCapturedInFull(t *testing.T) {

@@ -10,10 +10,7 @@ import (
 
 // captureQEMUEitherWay takes what a QEMU has changed if its writes can be tracked, and otherwise all that it has written.
 func (a *agent) captureQEMUEitherWay(ctx context.Context, v *volume.Volume, o vmm.QEMUOptions) (*volume.Checkpoint, vmm.Stats, error) {
-	if a.trackers == nil {
-		return vmm.CaptureQEMU(ctx, v, o)
-	}
-	checkpoint, tracked, err := vmm.CaptureTrackedQEMU(ctx, v, o, a.trackers)
+	checkpoint, tracked, err := vmm.CaptureTrackedQEMU(ctx, v, o, &a.trackers)
 	if !a.needsFullCapture(ctx, v, err) {
 		return checkpoint, tracked, err
 	}

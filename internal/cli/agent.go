@@ -65,8 +65,6 @@ func init() {
 	flags.BoolVar(&f.jsonLogs, "json", false, "log JSON, one object on each line")
 	// See agent.Options for what this, --group and --no-encryption gain, and when to turn them on.
 	flags.BoolVar(&f.NoResend, "no-resend", false, "behave as on a kernel before 6.9, to try out what that means")
-	flags.BoolVar(&f.TrackWrites, "track-writes", false, "copy only what a VM has changed since its last checkpoint; only for tidemark-lab")
-	cobra.CheckErr(flags.MarkHidden("track-writes"))
 	flags.BoolVar(&f.checkOnly, supervisor.CheckFlag, false, "only check the flags and the files that they name")
 	cobra.CheckErr(flags.MarkHidden(supervisor.CheckFlag))
 	addNoEncryptionFlag(agentCommand, &f.NoEncryption)
@@ -113,9 +111,6 @@ func (f *agentFlags) complete() error {
 	}
 	f.Log = slog.New(logs)
 	slog.SetDefault(f.Log) // for libraries
-	if f.TrackWrites && !isLab {
-		return errors.New("only tidemark-lab accepts --track-writes; leave it out")
-	}
 	if f.MemoryBytes < agent.MinMemoryBytes {
 		return fmt.Errorf("--max-memory must be at least %s", byteCount(agent.MinMemoryBytes))
 	}

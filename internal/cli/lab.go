@@ -23,7 +23,6 @@ func LabMain(store StoreMain, commands ...*cobra.Command) {
 		cmd.GroupID = group.ID
 		root.AddCommand(cmd)
 	}
-	volumeGroup.AddCommand(volumeFirecrackerCommand())
 	Main()
 }
 

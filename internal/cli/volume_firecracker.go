@@ -11,8 +11,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// volumeFirecrackerCommand is only in tidemark-lab, for as long as agent.Options.TrackWrites is off.
-func volumeFirecrackerCommand() *cobra.Command {
+func init() {
 	req := &api.AttachFirecrackerRequest{Firecracker: &api.Firecracker{}}
 	cmd := &cobra.Command{
 		Use:   "firecracker NAME SOCKET",
@@ -45,5 +44,5 @@ a saved VM, that is loaded and resumed. Otherwise configure and boot one afterwa
 		}
 		return a.object(resp, nil)
 	})
-	return cmd
+	volumeGroup.AddCommand(cmd)
 }

@@ -14,13 +14,13 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 )
 
-// qemuOpener is the process that `volume qemu` leaves beside a QEMU before 8.2.
+// qemuOpener is the process that `volume qemu` leaves beside a QEMU before 8.2, or one with a balloon.
 var qemuOpener = &cobra.Command{
-	Use:    "qemu-opener MEMORY",
-	Short:  "Open a memory file for an old QEMU",
+	Use:    "qemu-opener MEMORY BALLOON",
+	Short:  "Open a memory file for QEMU",
 	Hidden: true,
-	Args:   cobra.ExactArgs(1),
-	RunE:   func(_ *cobra.Command, args []string) error { return vmm.RunOpener(args[0]) },
+	Args:   cobra.ExactArgs(2),
+	RunE:   func(_ *cobra.Command, args []string) error { return vmm.RunOpener(args[0], vmm.Balloon(args[1])) },
 }
 
 func init() {

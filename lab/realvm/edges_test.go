@@ -76,6 +76,7 @@ func TestFirecrackerEdges(t *testing.T) {
 
 	// Above 3 GiB the memory has two regions.
 	run("TwoRegions", func(h host) {
+		h.unattached = true
 		const size, gap = 3*gib + 64*mib, 3*gib - guestsOwnBytes
 		h.open("vm", h.pushTemplate(size, 0))
 		f := h.runFirecracker("vm")

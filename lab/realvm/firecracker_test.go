@@ -22,8 +22,8 @@ import (
 )
 
 var (
-	firecrackerPath  = flag.String("firecracker", "", "the absolute `path` of a Firecracker, with its jailer beside it")
-	firecrackerFlags = flag.String("firecracker-flags", "", "more flags for the small guest's Firecracker, such as a seccomp filter")
+	firecrackerPath = flag.String("firecracker", "", "the absolute `path` of a Firecracker, with its jailer beside it")
+	seccompFilter   = flag.String("seccomp-filter", "", "the absolute `path` of a compiled filter, for a Firecracker that was built without one")
 )
 
 func needFirecracker(t *testing.T) {
@@ -67,7 +67,9 @@ func (r rig) launchLocalFirecracker(dir string) firecracker {
 func (h host) launchFirecrackerIn(dir string) firecracker {
 	socket := filepath.Join(h.tempDir(), "api")
 	cmd := exec.Command(*firecrackerPath, "--api-sock", socket, "--level", "Error")
-	cmd.Args = append(cmd.Args, strings.Fields(*firecrackerFlags)...)
+	if *seccompFilter != "" {
+		cmd.Args = append(cmd.Args, "--seccomp-filter", *seccompFilter)
+	}
 	cmd.Dir = dir
 	f := firecracker{vm: h.spawn(filepath.Base(dir), cmd), dir: dir, socket: socket}
 	f.request.Vmm = &api.CheckpointVolumeRequest_Firecracker{Firecracker: &api.Firecracker{Socket: socket}}
@@ -89,7 +91,7 @@ func (h host) runFirecracker(volume string) firecracker {
 
 func (f firecracker) start() {
 	f.t.Helper()
-	if f.tracksWrites() {
+	if f.Agent != nil && !f.unattached {
 		if isLoaded := f.attach(); isLoaded {
 			return
 		}

@@ -1,9 +1,13 @@
 # The tests run this before the commands of docs/how-to/firecracker.md, with either guest.
 
-# A released Firecracker is linked statically. Any other needs its libraries in the jail.
+# A released Firecracker is linked statically. Any other needs its libraries in the jail, and may be given a filter.
 jailer() {
 	for library in $LIBRARIES; do cp -L --parents "$library" "$ROOT"; done
-	exec jailer "$@"
+	local wrapper=$(command -v firecracker)
+	local unfiltered=${wrapper%/*}/unfiltered
+	[ -d "$unfiltered" ] || exec jailer "$@"
+	cp "$unfiltered/filter" "$ROOT"
+	exec jailer "${@/#$wrapper/$unfiltered/firecracker}" -- --seccomp-filter /filter
 }
 
 verdicts() { grep -ac 'verdict: ' "/run/$1.log" || true; }
@@ -34,8 +38,9 @@ after_guide() {
 	for name in box local; do
 		VOLUME=$(tidemark volume open $name --sandbox acme/$name)
 		start $name "$VOLUME"
-		load $name .
+		attach $name
 		verify_guest $name
 		stop $name
 	done
+	if grep -a 'not tracked' /run/*.log; then exit 1; fi
 }

@@ -39,6 +39,16 @@ func (r rig) install(dir string) {
 	for name, path := range map[string]string{"tidemark": localtest.Binary(r.t), "firecracker": *firecrackerPath, "jailer": jailerPath()} {
 		r.output(exec.Command("cp", path, dir+"/"+name))
 	}
+	if *seccompFilter == "" {
+		return
+	}
+	// The function jailer in guide.sh knows this directory too.
+	const wrapper = `#!/bin/sh
+exec "${0%/*}/unfiltered/firecracker" --seccomp-filter "${0%/*}/unfiltered/filter" "$@"`
+	r.check(os.Mkdir(dir+"/unfiltered", 0o755))
+	r.check(os.Rename(dir+"/firecracker", dir+"/unfiltered/firecracker"))
+	r.check(os.WriteFile(dir+"/unfiltered/filter", r.read(*seccompFilter), 0o644))
+	r.check(os.WriteFile(dir+"/firecracker", []byte(wrapper), 0o755))
 }
 
 func TestFirecrackerGuide(t *testing.T) {

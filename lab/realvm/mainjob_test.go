@@ -16,7 +16,11 @@ import (
 )
 
 func TestFirecrackerMainJob(t *testing.T) {
-	newFirecrackerRig(t).mainJob(func(h host, volume string) *vm { return h.runFirecracker(volume).vm })
+	r := newFirecrackerRig(t)
+	job := func(r rig) { r.mainJob(func(h host, volume string) *vm { return h.runFirecracker(volume).vm }) }
+	r.run("Attached", job)
+	r.unattached = true
+	r.run("Unattached", job)
 }
 
 // mainJob boots a sandbox that never stops writing. On each of three hosts it is checkpointed and
@@ -63,6 +67,9 @@ func (r rig) mainJob(start starter) {
 		v.setPaused(true)
 		v.checkpoint(&api.CheckpointVolumeRequest{Last: true})
 		v.close(false)
+		if !r.unattached {
+			h.wantNoFallback()
+		}
 		h = r.newHost()
 		h.openSandbox("vm", box)
 		h.wantMoment("vm", least, math.MaxUint64)

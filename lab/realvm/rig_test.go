@@ -35,6 +35,8 @@ type rig struct {
 	t       *testing.T
 	cluster *local.Cluster
 	store   *slowstore.Proxy
+	// unattached makes Firecrackers boot and load without asking the agent, which then saves them by their own snapshots.
+	unattached bool
 }
 
 func newRig(t *testing.T) rig { return newRigOf(t, local.Options{}) }
@@ -49,7 +51,7 @@ func newRigOf(t *testing.T, o local.Options) rig {
 
 // run runs a subtest on the same cluster.
 func (r rig) run(name string, test func(rig)) {
-	r.t.Run(name, func(t *testing.T) { test(rig{t: t, cluster: r.cluster, store: r.store}) })
+	r.t.Run(name, func(t *testing.T) { test(rig{t: t, cluster: r.cluster, store: r.store, unattached: r.unattached}) })
 }
 
 func (r rig) check(err error) {
@@ -138,10 +140,13 @@ type host struct {
 }
 
 func (r rig) newHost() host {
-	if *trackWrites {
-		return r.newTrackingHost()
-	}
-	return host{r, agenttest.Start(r.t, r.cluster)}
+	h := host{r, agenttest.Start(r.t, r.cluster)}
+	r.t.Cleanup(func() {
+		if lines := h.fallbacks(); lines != nil && !r.unattached {
+			r.t.Log(lines)
+		}
+	})
+	return h
 }
 
 func (h host) create(volume string, files map[string]int64) {

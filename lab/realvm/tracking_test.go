@@ -3,37 +3,28 @@
 package realvm
 
 import (
-	"flag"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/agent/agenttest"
-	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
-const trackingFlag = "--track-writes"
-
-var trackWrites = flag.Bool("track-writes", false, "give the small guest's agents "+trackingFlag+", and attach its Firecrackers")
-
-// newTrackingHost returns one that logs, at the test's end, why it has taken any full capture.
-func (r rig) newTrackingHost() host {
-	agent := agenttest.New(r.t, r.cluster, trackingFlag)
-	agent.Command[0] = localtest.LabBinary(r.t)
-	agent.Launch()
-	agent.AwaitReady()
-	r.t.Cleanup(func() {
-		for line := range strings.Lines(string(r.read(agent.Log))) {
-			if strings.Contains(line, "not tracked") {
-				r.t.Log(line)
-			}
+// fallbacks returns the lines in which the agent has said why it could not track a VM.
+func (h host) fallbacks() (lines []string) {
+	for line := range strings.Lines(string(h.read(h.Log))) {
+		if strings.Contains(line, "not tracked") {
+			lines = append(lines, line)
 		}
-	})
-	return host{r, agent}
+	}
+	return lines
 }
 
-func (h host) tracksWrites() bool { return h.Agent != nil && slices.Contains(h.Command, trackingFlag) }
+func (h host) wantNoFallback() {
+	h.t.Helper()
+	if lines := h.fallbacks(); lines != nil {
+		h.t.Fatal("every capture should have been tracked: ", lines)
+	}
+}
 
 // attach reports whether the agent has loaded a VM.
 func (f firecracker) attach() (isLoaded bool) {
@@ -49,9 +40,6 @@ func (f firecracker) attach() (isLoaded bool) {
 
 // Above 3 GiB the memory has two regions, and the agent must find both.
 func TestFirecrackerIsTrackedInBothRegions(t *testing.T) {
-	if !*trackWrites {
-		t.Skip("it needs -track-writes")
-	}
 	const size, gap = 3*gib + 64*mib, 3*gib - guestsOwnBytes
 	h := newFirecrackerRig(t).newHost()
 	h.create("booted", map[string]int64{"memory": size})

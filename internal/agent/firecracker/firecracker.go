@@ -1,5 +1,5 @@
-// Package firecracker checkpoints a stock Firecracker through its API. Firecracker
-// itself writes its state and its dirty pages into the volume's files.
+// Package firecracker checkpoints a stock Firecracker through its API. If the agent was attached to it,
+// the agent copies the pages that have changed. Otherwise Firecracker writes a snapshot into the volume's files.
 //
 // The agent's tests use a stand-in, and those of lab/realvm use the real program.
 // docs/how-to/firecracker.md says what was run.
@@ -38,7 +38,6 @@ type Capturer struct {
 	// Lock keeps two captures of one process apart, even if they are for different volumes.
 	Lock func(ctx context.Context, key string) (unlock func(), err error)
 
-	// Trackers, if set, lets a capture copy only what has changed. The fields after it are needed only then.
 	Trackers  *vmm.Trackers
 	Allowance *vmm.Allowance
 	// NeedsFullCapture is given the outcome of a tracked capture, and says whether to take an untracked one.
@@ -100,18 +99,20 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 	if err != nil {
 		return Capture{}, err
 	}
+	err = c.FS.NoteCapture(v)
+	if err != nil {
+		return Capture{}, err
+	}
 	capture := Capture{PID: pid, Version: info.Version}
-	if c.Trackers != nil {
-		tracked := trackedCapture{Capturer: c, volume: v, process: p, directory: directory, last: last, result: &capture}
-		err = tracked.run(ctx, info)
-		if !c.NeedsFullCapture(ctx, v, err) {
-			return capture, err
-		}
-		// A pause that it has failed to end must not pass for the owner's.
-		err = c.ResumeInterrupted(v)
-		if err != nil {
-			return Capture{}, err
-		}
+	tracked := trackedCapture{Capturer: c, volume: v, process: p, directory: directory, last: last, result: &capture}
+	err = tracked.run(ctx, info)
+	if !c.NeedsFullCapture(ctx, v, err) {
+		return capture, err
+	}
+	// A pause that it has failed to end must not pass for the owner's.
+	err = c.ResumeInterrupted(v)
+	if err != nil {
+		return Capture{}, err
 	}
 	todo, err := c.prepare(ctx, v, p, pid)
 	if err != nil {
@@ -206,7 +207,12 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, todo plan, dir
 	if err != nil {
 		return nil, err
 	}
-	err = watch.ClaimMemory(todo.identity)
+	writer := todo.identity
+	if watch.HasZeroedMappedBytes() {
+		// If the VM plugs that memory in, it sees those bytes. It has not written them, so no diff would have them.
+		writer = "with unplugged memory, " + writer
+	}
+	err = watch.ClaimMemory(writer)
 	if err != nil {
 		checkpoint.Discard()
 		return nil, err

@@ -9,6 +9,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/agent/isolated"
 )
 
 const pushThreads = 8
@@ -16,7 +18,7 @@ const pushThreads = 8
 // A Pusher puts bytes into the kernel's page cache before any process asks for them.
 //
 // A push blocks while one of its pages is locked by an unanswered read, so pushes run on isolated
-// threads (see startIsolated).
+// threads (see package isolated).
 type Pusher struct {
 	device int
 	jobs   chan func()
@@ -26,7 +28,7 @@ type Pusher struct {
 func NewPusher(device int) (*Pusher, error) {
 	p := &Pusher{device: device, jobs: make(chan func())}
 	for range pushThreads {
-		err := startIsolated(device, p.run)
+		err := isolated.Start(p.run, device)
 		if err != nil {
 			return nil, fmt.Errorf("starting a thread to push pages: %w", err)
 		}

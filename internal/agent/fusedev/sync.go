@@ -3,54 +3,19 @@ package fusedev
 import (
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
-)
 
-// maxIdleSyncThreads bounds the threads that wait for the next call of Sync.
-const maxIdleSyncThreads = 8
+	"github.com/tidemark/tidemark/internal/agent/isolated"
+)
 
 // ErrUnreachable means that a path does not lead to the expected file, as after an unmount.
 var ErrUnreachable = errors.New("the file cannot be reached by its path")
 
-// A Syncer has the kernel write back the dirty pages of files in the server's own mount. Each call
-// gets an isolated thread to itself, so a file that waits for the store delays no other.
-type Syncer struct {
-	jobs chan func()
-	idle atomic.Int32
-}
-
-// NewSyncer returns a Syncer, which starts threads as it needs them.
-func NewSyncer() *Syncer { return &Syncer{jobs: make(chan func())} }
-
-// Sync calls fsync on the file at path, which must have the given device and inode numbers. It
-// returns a bare unix.Errno only if fsync itself has failed.
-func (s *Syncer) Sync(path string, device, inode uint64) error {
-	done := make(chan error, 1)
-	job := func() { done <- syncFile(path, device, inode) }
-	select {
-	case s.jobs <- job:
-	default:
-		err := startIsolated(noDescriptor, func() { s.work(job) })
-		if err != nil {
-			return fmt.Errorf("starting a thread to sync a file: %w", err)
-		}
-	}
-	return <-done
-}
-
-func (s *Syncer) work(job func()) {
-	for {
-		job()
-		idle := s.idle.Add(1)
-		if idle > maxIdleSyncThreads {
-			s.idle.Add(-1)
-			return
-		}
-		job = <-s.jobs
-		s.idle.Add(-1)
-	}
+// Sync has the kernel write back the dirty pages of a file in the server's own mount. The file at path must
+// have the given device and inode numbers. Sync returns a bare unix.Errno only if fsync itself has failed.
+func Sync(path string, device, inode uint64) error {
+	return isolated.Do(func() error { return syncFile(path, device, inode) })
 }
 
 func syncFile(path string, device, inode uint64) error {

@@ -82,20 +82,29 @@ func (m blockMap) run(block, limit int64) (kind Kind, end int64) {
 	return kind, limit
 }
 
-// edit returns the bytes that give some blocks of one page a Kind, and their
-// offset in the map. It changes nothing.
-func (m blockMap) edit(from, to int64, kind Kind) (edited []byte, offset int64) {
-	offset = from / blocksPerByte
-	edited = make([]byte, (to-1)/blocksPerByte+1-offset)
+// An edit is a copy of some bytes of one page, and their offset in the map.
+type edit struct {
+	marks  []byte
+	offset int64
+}
+
+// edit copies the marks of some blocks of one page.
+func (m blockMap) edit(from, to int64) edit {
+	e := edit{offset: from / blocksPerByte}
+	e.marks = make([]byte, (to-1)/blocksPerByte+1-e.offset)
 	if p := m[from/blocksPerPage]; p != nil {
-		copy(edited, p[offset%pageSize:])
+		copy(e.marks, p[e.offset%pageSize:])
 	}
+	return e
+}
+
+// set gives some of the edit's blocks a Kind.
+func (e edit) set(from, to int64, kind Kind) {
 	for block := from; block < to; block++ {
-		b := &edited[block/blocksPerByte-offset]
+		b := &e.marks[block/blocksPerByte-e.offset]
 		shift := block % blocksPerByte * 2
 		*b = *b&^(0b11<<shift) | byte(kind)<<shift
 	}
-	return edited, offset
 }
 
 // after returns the page as an edit would leave it.

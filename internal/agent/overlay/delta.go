@@ -223,25 +223,33 @@ func (d *delta) mark(from, to int64, kind Kind) error {
 			continue
 		}
 		end = min(to, from-from%blocksPerPage+blocksPerPage)
-		edited, offset := d.blocks.edit(from, end, kind)
-		number := offset / pageSize
-		next := d.blocks.after(edited, offset)
-		growth := costOfPage(&next) - costOfPage(d.blocks[number])
+		e := d.blocks.edit(from, end)
+		e.set(from, end, kind)
 		// Only tidy marks blocks as Inherited, and a truncation depends on it.
-		if err := d.dir.budget.checkMap(d.priority, growth); err != nil && kind != Inherited && !d.generation.frozen.Load() {
+		if err := d.applyEdit(e, kind == Inherited); err != nil {
 			return err
 		}
-		sum := d.mapSum + sumOfPage(number, &next) - sumOfPage(number, d.blocks[number])
-		if err := d.writeMap("mark blocks", edited, headerSize+offset, sum); err != nil {
-			return err
-		}
-		d.dir.budget.disk.used.Add(d.blocks.writtenGrowth(edited, offset))
-		d.mu.Lock()
-		d.blocks.set(number, &next)
-		d.mu.Unlock()
-		d.dir.budget.mapBytes.add(growth)
 		from = end
 	}
+	return nil
+}
+
+func (d *delta) applyEdit(e edit, mayExceedBudget bool) error {
+	number := e.offset / pageSize
+	next := d.blocks.after(e.marks, e.offset)
+	growth := costOfPage(&next) - costOfPage(d.blocks[number])
+	if err := d.dir.budget.checkMap(d.priority, growth); err != nil && !mayExceedBudget && !d.generation.frozen.Load() {
+		return err
+	}
+	sum := d.mapSum + sumOfPage(number, &next) - sumOfPage(number, d.blocks[number])
+	if err := d.writeMap("mark blocks", e.marks, headerSize+e.offset, sum); err != nil {
+		return err
+	}
+	d.dir.budget.disk.used.Add(d.blocks.writtenGrowth(e.marks, e.offset))
+	d.mu.Lock()
+	d.blocks.set(number, &next)
+	d.mu.Unlock()
+	d.dir.budget.mapBytes.add(growth)
 	return nil
 }
 

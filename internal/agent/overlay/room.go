@@ -58,15 +58,19 @@ func (d *delta) checkWrite(from, to int64) error {
 	if d.priority != ordinary || d.generation.frozen.Load() {
 		return nil
 	}
-	var growth int64
+	return d.dir.checkRoom(d.unwrittenIn(from, to))
+}
+
+// unwrittenIn returns the size of the blocks that a range touches, and that are not Written.
+func (d *delta) unwrittenIn(from, to int64) (bytes int64) {
 	for block, last := from/blockSize, (to-1)/blockSize; block <= last; {
 		kind, end := d.blocks.run(block, last+1)
 		if kind != Written {
-			growth += (end - block) * blockSize
+			bytes += (end - block) * blockSize
 		}
 		block = end
 	}
-	return d.dir.checkRoom(growth)
+	return bytes
 }
 
 // writtenIn returns the size of the blocks that a part of a map marks as Written.

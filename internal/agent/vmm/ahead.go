@@ -135,7 +135,7 @@ func (r *Rest) AddTo(ctx context.Context, checkpoint *volume.Checkpoint) error {
 
 func (r *Rest) addTo(to target) error {
 	r.pages.unmap()
-	return r.tracker.apply(r.changes, r.pages, to)
+	return r.tracker.apply(r.changes, func(slab Region) io.ReaderAt { return regionReader{slab, r.pages} }, to)
 }
 
 // Close releases the Rest's buffer.

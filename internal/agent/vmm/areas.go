@@ -11,7 +11,7 @@ import (
 // survey finds every area registered.
 func (t *Tracker) registerAreas() error {
 	for _, region := range t.regions {
-		if err := t.userfaultfd.register(region); err != nil {
+		if err := t.owner.Do(func() error { return t.userfaultfd.register(region) }); err != nil {
 			return err
 		}
 	}

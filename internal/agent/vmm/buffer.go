@@ -76,7 +76,7 @@ func (b *buffer) fill(m *mapping, extents []layer.Extent) error {
 	)
 	var copies errgroup.Group
 	copies.SetLimit(min(runtime.NumCPU(), 8))
-	var runs []unix.RemoteIovec
+	var runs []layer.Extent
 	var batchStart, end int64
 	send := func() {
 		from := runs
@@ -85,7 +85,7 @@ func (b *buffer) fill(m *mapping, extents []layer.Extent) error {
 		stop := end
 		copies.Go(func() error {
 			defer b.dropUnlessResident(start, stop)
-			return readProcess(m.pid, to, from)
+			return processReader{m.pid, m.start}.ReadBatch(to, from)
 		})
 		runs = nil
 		batchStart = end
@@ -96,7 +96,7 @@ func (b *buffer) fill(m *mapping, extents []layer.Extent) error {
 		b.starts = append(b.starts, end)
 		for done := int64(0); done < extent.Length; {
 			length := min(extent.Length-done, batchStart+batchBytes-end)
-			runs = append(runs, unix.RemoteIovec{Base: uintptr(m.start + extent.Offset + done), Len: int(length)})
+			runs = append(runs, layer.Extent{Offset: extent.Offset + done, Length: length})
 			done += length
 			end += length
 			if end-batchStart == batchBytes || len(runs) == batchRuns {
@@ -116,20 +116,6 @@ func (b *buffer) dropUnlessResident(start, end int64) {
 	if end > b.resident {
 		_ = unix.Madvise(b.window[max(start, b.resident):end], unix.MADV_DONTNEED) // if it fails, unmap does it
 	}
-}
-
-// readProcess fills a slice from ranges of another process's memory.
-func readProcess(pid int, to []byte, from []unix.RemoteIovec) error {
-	local := unix.Iovec{Base: &to[0]}
-	local.SetLen(len(to))
-	n, err := unix.ProcessVMReadv(pid, []unix.Iovec{local}, from, 0)
-	if err == nil && n < len(to) {
-		err = unix.EFAULT
-	}
-	if err != nil {
-		return fmt.Errorf("copying the memory of process %d: %w", pid, err)
-	}
-	return nil
 }
 
 // ReadAt reads at an offset of the memory file. The range must lie within one captured extent.

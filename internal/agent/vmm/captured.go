@@ -9,6 +9,7 @@ import (
 	"io/fs"
 
 	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/layer"
 )
 
 // capturedFile lists the pages in which a volume's memory may differ from the file that its VM
@@ -89,10 +90,12 @@ func writeCapturedNow(ctx context.Context, v *volume.Volume, set pageSet) error 
 		return err
 	}
 	content := encodeCaptured(v.Mapped(), set)
-	if _, err := file.WriteAt(ctx, content, 0); err != nil {
+	size := int64(len(content))
+	err = file.Add(ctx, []layer.Extent{{Length: size}}, bytes.NewReader(content))
+	if err != nil || file.Size() == size {
 		return err
 	}
-	return file.Truncate(int64(len(content)))
+	return file.Truncate(size)
 }
 
 func encodeCaptured(image *volume.Image, set pageSet) []byte {

@@ -6,9 +6,10 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/agent/isolated"
 )
 
 // discards collects the pages that a VMM gives back with MADV_DONTNEED, as QEMU's balloon does.
@@ -18,7 +19,7 @@ import (
 // for all pages takes twenty times as long as a survey. So the kernel tells us of each discard, and holds it
 // back until we have read that, or have died.
 type discards struct {
-	events  *os.File // or nil
+	close   func() // it returns once no descriptor of the collector is left
 	regions []Region
 
 	mu    sync.Mutex // held from the reading of an event until it is noted
@@ -28,45 +29,54 @@ type discards struct {
 
 // collectDiscards finds none unless the Userfaultfd was made with ReportDiscards.
 func collectDiscards(u Userfaultfd, regions []Region, size int64) (*discards, error) {
-	d := &discards{regions: regions, pages: newPageSet(size)}
+	d := &discards{regions: regions, pages: newPageSet(size), close: func() {}}
 	if u.features != ReportDiscards {
 		return d, nil
 	}
-	fd, err := unix.FcntlInt(uintptr(u.fd), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return nil, os.NewSyscallError("fcntl", err)
+	var pipe [2]int
+	if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {
+		return nil, os.NewSyscallError("pipe", err)
 	}
-	d.events = os.NewFile(uintptr(fd), "userfaultfd")
-	// Only a file that Go polls has deadlines. Nobody would read from any other, so QEMU would wait for ever.
-	if err := d.events.SetReadDeadline(time.Time{}); err != nil {
-		d.close()
+	stopped, stop := pipe[0], pipe[1]
+	defer unix.Close(stopped)
+	done := make(chan struct{})
+	collect := func() {
+		defer close(done)
+		defer unix.Close(u.fd)
+		d.readUntil(stopped, u.fd)
+	}
+	if err := isolated.Start(collect, u.fd, stopped); err != nil {
+		unix.Close(stop)
 		return nil, err
 	}
-	events, _ := d.events.SyscallConn()        // it fails only without a file
-	go func() { _ = events.Read(d.readAll) }() // that ends when the file is closed
+	d.close = func() {
+		unix.Close(stop)
+		<-done
+	}
 	return d, nil
 }
 
-func (d *discards) readAll(fd uintptr) (isDone bool) {
-	for {
-		if err := d.readOne(int(fd)); err != nil {
-			return false
-		}
+// readUntil notes events until a pipe's other end is closed.
+func (d *discards) readUntil(stopped, events int) {
+	fds := []unix.PollFd{{Fd: int32(stopped), Events: unix.POLLIN}, {Fd: int32(events), Events: unix.POLLIN}}
+	for fds[0].Revents == 0 {
+		_, _ = unix.Poll(fds, -1) // after an interruption there is merely nothing to read
+		d.readOne(events)
 	}
 }
 
-func (d *discards) readOne(fd int) error {
+func (d *discards) readOne(fd int) {
 	const removal = 0x15 // UFFD_EVENT_REMOVE
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var event [32]byte
 	_, err := unix.Read(fd, event[:])
 	if err == unix.EAGAIN {
-		return err
+		return
 	}
 	if err != nil || event[0] != removal {
 		d.err = fmt.Errorf("reading the VM's discards gave the event %#x, and the error %v", event[0], err)
-		return err
+		return
 	}
 	for _, region := range d.regions {
 		start := max(int64(binary.NativeEndian.Uint64(event[8:])), region.Address)
@@ -75,7 +85,6 @@ func (d *discards) readOne(fd int) error {
 			d.pages.add(region.offsetOf(start), end-start)
 		}
 	}
-	return nil
 }
 
 // sinceLastPause returns the pages that have been discarded, or are just about to be.
@@ -91,5 +100,3 @@ func (d *discards) forget(pages pageSet) {
 	defer d.mu.Unlock()
 	d.pages = d.pages.without(pages)
 }
-
-func (d *discards) close() { _ = d.events.Close() }

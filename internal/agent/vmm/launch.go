@@ -1,6 +1,7 @@
 package vmm
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -21,10 +22,13 @@ type Launch struct {
 	State      string // the path of the state to resume from, or "" to boot
 	// Version is QEMU's, such as "8.2.1". Without it, QEMU counts as older than 8.2.
 	Version string
-	// Opener is a command that calls RunOpener with Memory. Exec needs it for a QEMU before 8.2.
+	// Opener is a command that calls RunOpener with Memory, and with a Balloon that Exec appends.
+	// Exec needs it for a QEMU before 8.2, and for one with a balloon.
 	Opener []string
 	// Lock, if set, is from LockMonitor. QEMU inherits it, and so keeps it until it exits.
 	Lock *os.File
+
+	balloon Balloon
 }
 
 // LockMonitor reserves the path at which a QEMU is to listen, for as long as the returned file is open. A second
@@ -42,15 +46,15 @@ func LockMonitor(socket string) (*os.File, error) {
 	return lock, nil
 }
 
-// opensReadOnly reports whether QEMU can be told to map a read-only file as the VM's memory.
-func (l Launch) opensReadOnly() bool { return l.isAtLeast(8, 2) }
+// opensReadOnly reports whether QEMU is told to map a read-only file as the VM's memory. Its balloon would then free nothing.
+func (l Launch) opensReadOnly() bool { return isAtLeast(l.Version, 8, 2) && l.balloon == NoBalloon }
 
 // opensState reports whether QEMU can be told to resume from a path. QEMU 11 can resume from a plain file in no other way.
-func (l Launch) opensState() bool { return l.isAtLeast(8, 2) }
+func (l Launch) opensState() bool { return isAtLeast(l.Version, 8, 2) }
 
-func (l Launch) isAtLeast(leastMajor, leastMinor int) bool {
+func isAtLeast(version string, leastMajor, leastMinor int) bool {
 	var major, minor int
-	_, _ = fmt.Sscanf(l.Version, "%d.%d", &major, &minor) // an unreadable version counts as old
+	_, _ = fmt.Sscanf(version, "%d.%d", &major, &minor) // an unreadable version counts as old
 	return major > leastMajor || major == leastMajor && minor >= leastMinor
 }
 
@@ -95,10 +99,15 @@ func (l Launch) Exec(program string, arguments []string) error {
 	if err != nil {
 		return fmt.Errorf("installing the filter for MADV_HUGEPAGE: %w", err)
 	}
+	l.balloon = balloonIn(arguments)
 	if !l.opensReadOnly() {
-		err = startOpener(l.Opener)
+		err = startOpener(l.Opener, l.balloon)
+		if errors.Is(err, unix.EBUSY) && isAtLeast(l.Version, 8, 2) {
+			fmt.Fprintf(os.Stderr, "The VM's balloon will free no memory: %v.\n", err)
+			l.balloon, err = NoBalloon, nil
+		}
 		if err != nil {
-			return fmt.Errorf("starting the process that opens the memory file for a QEMU before 8.2: %w", err)
+			return fmt.Errorf("starting the process that opens the memory file for QEMU: %w", err)
 		}
 	}
 	if l.Lock != nil {
@@ -117,10 +126,11 @@ func (l Launch) Exec(program string, arguments []string) error {
 // On a file, the advice makes the kernel read 4 MiB for each page fault, whatever
 // the read-ahead. QEMU's other memory, such as its translated code, keeps its huge pages.
 func refuseHugePages(length int64) error {
-	_, err := installFilter(unix.SECCOMP_RET_ERRNO|uint32(unix.EINVAL), 0,
-		condition{offset: syscallNumber, value: unix.SYS_MADVISE},
-		condition{offset: thirdArgument, value: unix.MADV_HUGEPAGE},
-		condition{offset: secondArgument, value: uint32(length)},
-		condition{offset: secondArgument + 4, value: uint32(length >> 32)})
+	_, err := installFilter(unix.SECCOMP_RET_ERRNO|uint32(unix.EINVAL), 0, rule{
+		{offset: syscallNumber, value: unix.SYS_MADVISE},
+		{offset: thirdArgument, value: unix.MADV_HUGEPAGE},
+		{offset: secondArgument, value: uint32(length)},
+		{offset: secondArgument + 4, value: uint32(length >> 32)},
+	})
 	return err
 }

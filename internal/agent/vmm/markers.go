@@ -11,8 +11,8 @@ import (
 )
 
 // When a protected page is discarded or evicted, the kernel leaves a marker in its place. PAGEMAP_SCAN shows that as
-// a private page in swap space. We must not copy it, because the kernel would then read the memory file, and the
-// server would wait for its own mount. That wait can outlast SIGKILL, and then no next server starts.
+// a private page in swap space. We must not copy it, because the kernel would then read the memory file, and a
+// paused VM could have to wait for the store.
 
 // removeMarkers takes out of a set of private pages those candidates that turn out not to be private.
 func (m *mapping) removeMarkers(private, candidates pageSet) error {
@@ -23,12 +23,22 @@ func (m *mapping) removeMarkers(private, candidates pageSet) error {
 	})
 }
 
-// mayHaveMarkers reports whether a mapping of one area is registered for asynchronous protection.
-func (m *mapping) mayHaveMarkers() (isRegistered bool) {
-	firstPage := mapping{start: m.start, size: int64(os.Getpagesize()), pagemap: m.pagemap}
-	// A kernel that fails this has no such protection.
-	_ = firstPage.walk(pageFilter{anyOf: pageIsRegistered}, 0, func(int64, int64, uint64) { isRegistered = true })
-	return isRegistered
+// ownPages returns the pages of which a process has a copy of its own. Markers can outlast their Tracker.
+func (m *mapping) ownPages() (pageSet, error) {
+	own, swapped := newPageSet(m.size), newPageSet(m.size)
+	err := m.walk(written, pageIsSwapped, func(offset, length int64, categories uint64) {
+		own.add(offset, length)
+		if categories&pageIsSwapped != 0 {
+			swapped.add(offset, length)
+		}
+	})
+	if errors.Is(err, unix.ENOTTY) {
+		return m.pages(written) // such a kernel tracks nothing
+	}
+	if err != nil {
+		return nil, err
+	}
+	return own, m.removeMarkers(own, swapped)
 }
 
 // checkMarkersShow returns an error unless we recognise a marker that we have made ourselves.

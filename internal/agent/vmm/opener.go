@@ -18,7 +18,7 @@ import (
 //
 // So a seccomp filter passes such calls to another process, the opener, which answers the one for
 // the memory file with a read-only descriptor. The opener is a convenience and not a guard: without
-// it, QEMU's call fails.
+// it, QEMU's call fails. It also serves a balloon; see balloon.go.
 
 // listenerFD is the opener's descriptor of the filter's listener.
 const listenerFD = 3
@@ -27,17 +27,26 @@ const listenerFD = 3
 const largeFileFlag = 0x8000
 
 // startOpener installs the filter on this thread, and starts the opener with the given command.
-func startOpener(command []string) error {
-	listener, err := installFilter(unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER,
-		condition{offset: syscallNumber, value: unix.SYS_OPENAT},
+func startOpener(command []string, balloon Balloon) error {
+	rules := []rule{{
+		{offset: syscallNumber, value: unix.SYS_OPENAT},
 		// QEMU adds O_CLOEXEC for nearly all its other files, so few calls reach the opener.
-		condition{offset: thirdArgument, value: unix.O_RDWR, ignored: largeFileFlag})
+		{offset: thirdArgument, value: unix.O_RDWR, ignored: largeFileFlag},
+	}}
+	if balloon != NoBalloon {
+		if _, err := unix.FcntlInt(memoryFD, unix.F_GETFD, 0); err == nil {
+			return fmt.Errorf("a QEMU with a balloon must not inherit descriptor %d", memoryFD)
+		}
+		rules = append(rules, punchingMemory)
+	}
+	listener, err := installFilter(unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, rules...)
 	if err != nil {
 		return fmt.Errorf("installing a filter, which needs Linux 5.9 and no other seccomp listener: %w", err)
 	}
 	file := os.NewFile(listener, "seccomp listener")
 	defer file.Close()
 	cmd := exec.Command(command[0], command[1:]...)
+	cmd.Args = append(cmd.Args, string(balloon))
 	cmd.ExtraFiles = []*os.File{file}
 	// The opener must keep no mount busy, and must get none of a terminal's signals.
 	cmd.Dir = "/"
@@ -77,9 +86,26 @@ type (
 	}
 )
 
+// passOn has the kernel carry a call out.
+func (call seccompNotification) passOn() seccompResponse {
+	return seccompResponse{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+}
+
+// An opener is the state of RunOpener.
+type opener struct {
+	memory  string
+	balloon Balloon
+	// With a balloon, these are of the memory file once QEMU has asked for it.
+	fd int
+	id fileID
+}
+
 // RunOpener is the process that Launch.Opener starts. It returns once QEMU has exited.
-func RunOpener(memory string) error {
+func RunOpener(memory string, balloon Balloon) error {
 	closeInherited()
+	o := &opener{memory: memory, balloon: balloon}
+	// An inflating balloon makes a call for each page. From Linux 6.6 on, this has them answered on the caller's core.
+	_ = unix.IoctlSetInt(listenerFD, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	for {
 		fds := []unix.PollFd{{Fd: listenerFD, Events: unix.POLLIN}}
 		_, err := unix.Poll(fds, -1)
@@ -97,7 +123,11 @@ func RunOpener(memory string) error {
 		if err != nil {
 			return err
 		}
-		response := answerOpen(call, memory)
+		answer := o.answerOpen
+		if call.number == unix.SYS_FALLOCATE {
+			answer = o.answerPunch
+		}
+		response := answer(call)
 		_, _ = controlListener(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response)) // the caller may have given up
 	}
 }
@@ -116,27 +146,33 @@ func closeInherited() {
 }
 
 // answerOpen opens the memory file for a call that names it, and lets any other call go on.
-func answerOpen(call seccompNotification, memory string) seccompResponse {
-	path := make([]byte, len(memory)+1)
+func (o *opener) answerOpen(call seccompNotification) seccompResponse {
+	path := make([]byte, len(o.memory)+1)
 	err := readProcess(int(call.pid), path, []unix.RemoteIovec{{Base: uintptr(call.arguments[1]), Len: len(path)}})
-	if err != nil || string(path) != memory+"\x00" {
-		return seccompResponse{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	if err != nil || string(path) != o.memory+"\x00" {
+		return call.passOn()
 	}
-	fd, err := passReadOnly(call, memory)
+	fd, err := o.passReadOnly(call)
 	if errno, failed := errors.AsType[unix.Errno](err); failed {
 		return seccompResponse{id: call.id, errno: -int32(errno)}
 	}
 	return seccompResponse{id: call.id, value: int64(fd)}
 }
 
-// passReadOnly gives a caller a read-only descriptor of a file, and returns its number there.
-func passReadOnly(call seccompNotification, path string) (uintptr, error) {
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+// passReadOnly gives a caller a read-only descriptor of the memory file, and returns its number there.
+func (o *opener) passReadOnly(call seccompNotification) (uintptr, error) {
+	fd, err := unix.Open(o.memory, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
 	}
-	defer unix.Close(fd)
 	request := seccompAddFD{id: call.id, source: uint32(fd)}
+	if o.balloon == NoBalloon {
+		defer unix.Close(fd)
+	} else {
+		request.flags, request.target = unix.SECCOMP_ADDFD_FLAG_SETFD, memoryFD
+		o.fd = fd
+		o.id, _, _ = identifyFile(fmt.Sprint("/proc/self/fd/", fd)) // after an error the balloon frees nothing
+	}
 	for {
 		number, err := controlListener(unix.SECCOMP_IOCTL_NOTIF_ADDFD, unsafe.Pointer(&request))
 		if err != unix.EINTR {

@@ -10,9 +10,10 @@ import (
 	"slices"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/layer"
 )
 
 // A VM that maps its memory file privately differs from that file only in the pages of which the
@@ -64,7 +65,7 @@ func (m *Mirror) Compare(ctx context.Context) error {
 }
 
 // visitBytes is the most that visitWritten passes on at once.
-const visitBytes = 1 << 20
+const visitBytes = overlay.BatchBytes
 
 // visitWritten calls visit with the content of the written pages, and their offset in the memory file.
 // It leaves out the pages of that file which are in skipped.
@@ -81,10 +82,7 @@ func visitWritten(pid int, files Files, skipped pageSet, visit func(data []byte,
 	buffer := make([]byte, visitBytes)
 	for _, area := range areas {
 		m := mapping{pid: pid, start: int64(area.StartAddr), size: int64(area.EndAddr - area.StartAddr), pagemap: pagemap}
-		pages, err := m.pages(written)
-		if err == nil && m.mayHaveMarkers() {
-			err = m.removeMarkers(pages, slices.Clone(pages))
-		}
+		pages, err := m.ownPages()
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUntraceable, err)
 		}
@@ -94,22 +92,27 @@ func visitWritten(pid int, files Files, skipped pageSet, visit func(data []byte,
 				wanted.add(page*pageSize, pageSize)
 			}
 		}
-		for _, extent := range wanted.extents() {
-			end := extent.Offset + extent.Length
-			for at := extent.Offset; at < end; at += visitBytes {
-				data := buffer[:min(visitBytes, end-at)]
-				err = readProcess(pid, data, []unix.RemoteIovec{{Base: uintptr(m.start + at), Len: len(data)}})
-				if err != nil {
-					return fmt.Errorf("%w: %w", ErrUntraceable, err)
-				}
-				err = visit(data, area.Offset+at)
-				if err != nil {
+		for batch := range overlay.Batches(wanted.extents()) {
+			data := buffer[:sizeOf(batch)]
+			if err := (processReader{pid, m.start}).ReadBatch(data, batch); err != nil {
+				return fmt.Errorf("%w: %w", ErrUntraceable, err)
+			}
+			for _, extent := range batch {
+				if err := visit(data[:extent.Length], area.Offset+extent.Offset); err != nil {
 					return err
 				}
+				data = data[extent.Length:]
 			}
 		}
 	}
 	return nil
+}
+
+func sizeOf(extents []layer.Extent) (size int64) {
+	for _, extent := range extents {
+		size += extent.Length
+	}
+	return size
 }
 
 // privateAreas returns the areas in which a process maps the memory file. They may lie anywhere, but

@@ -20,6 +20,8 @@ type QEMUOptions struct {
 	WorkDir string // a local directory for captured pages, which must outlive the agent's process
 	// Allowance is shared by all of the agent's captures.
 	Allowance *Allowance
+	// Begin is called once the VM is known to be the volume's, and before any file is changed.
+	Begin func() error
 	// Freeze begins the volume's checkpoint. It is called while the VM is stopped.
 	Freeze func(context.Context) (*volume.Checkpoint, error)
 	// Last says that this is the VM's last checkpoint, so its owner must have paused it.
@@ -98,7 +100,7 @@ func (c *capture) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	estimate, err := c.mapping.pages(written)
+	estimate, err := c.mapping.ownPages()
 	if err != nil {
 		return err
 	}
@@ -139,7 +141,7 @@ func (c *capture) connect(ctx context.Context) (err error) {
 		return err
 	}
 	c.devices = devices
-	return nil
+	return c.options.Begin()
 }
 
 // take runs while the VM is stopped, and waits for neither the store nor the catalog.
@@ -149,7 +151,7 @@ func (c *capture) take(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	c.dirty, err = c.mapping.pages(written)
+	c.dirty, err = c.mapping.ownPages()
 	if err != nil {
 		return err
 	}

@@ -47,22 +47,24 @@ type trackedCapture struct {
 	stats Stats
 }
 
-// startTracker leaves no descriptor in QEMU, so all protection ends with the Tracker or with this process.
 func (c *trackedCapture) startTracker(ctx context.Context) (*Tracker, error) {
-	pid := c.mapping.pid
-	if err := errors.Join(checkLastingPins(pid), c.checkNoNestedGuest()); err != nil {
+	if err := errors.Join(checkLastingPins(c.mapping.pid), c.checkNoNestedGuest()); err != nil {
 		return nil, err
 	}
-	qemu := remotecall.Process{PID: pid, WaitsIn: unix.SYS_PPOLL}
+	return trackQEMU(ctx, c.mapping, c.options.Files)
+}
+
+// trackQEMU leaves no descriptor in QEMU, so all protection ends with the Tracker or with this process.
+func trackQEMU(ctx context.Context, m *mapping, files Files) (*Tracker, error) {
+	qemu := remotecall.Process{PID: m.pid, WaitsIn: unix.SYS_PPOLL}
 	userfaultfd, theirs, err := MakeUserfaultfd(ctx, qemu, ReportDiscards)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := qemu.Call(context.WithoutCancel(ctx), unix.SYS_CLOSE, uint64(theirs)); err != nil {
-		userfaultfd.Close()
-		return nil, err
-	}
-	return NewTracker(pid, userfaultfd, []Region{{Address: c.mapping.start, Size: c.mapping.size}}, c.options.Files)
+	return newTracker(m.pid, userfaultfd, []Region{{Address: m.start, Size: m.size}}, files, func() error {
+		_, err := qemu.Call(context.WithoutCancel(ctx), unix.SYS_CLOSE, uint64(theirs))
+		return err
+	})
 }
 
 func (c *trackedCapture) run(ctx context.Context, tracker *Tracker) error {

@@ -33,7 +33,7 @@ func RegionBeingWritten(thread int, head []byte, offset int64) (Region, error) {
 		return Region{}, fmt.Errorf("thread %d is not in a call of write, but says %q", thread, call)
 	}
 	found := make([]byte, len(head))
-	if _, err := processReader(thread).ReadAt(found, region.Address); err != nil {
+	if _, err := (processReader{thread, region.Address}).ReadAt(found, 0); err != nil {
 		return Region{}, err
 	}
 	if !bytes.Equal(found, head) {

@@ -107,7 +107,8 @@ func copyOut(t *testing.T, v *volume.Volume) QEMUOptions {
 	sockets, err := os.MkdirTemp("", "qmp")
 	must(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(sockets) })
-	return QEMUOptions{QMP: filepath.Join(sockets, "qmp"), Files: filesIn(t, dir), WorkDir: dir, Freeze: freezerOf(v)}
+	begin := func() error { return nil }
+	return QEMUOptions{QMP: filepath.Join(sockets, "qmp"), Files: filesIn(t, dir), WorkDir: dir, Begin: begin, Freeze: freezerOf(v)}
 }
 
 func freezerOf(v *volume.Volume) func(context.Context) (*volume.Checkpoint, error) {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/internal/agent/isolated"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -47,11 +48,14 @@ type Tracker struct {
 	pid         int
 	files       Files
 	userfaultfd Userfaultfd
-	discards    *discards
-	pagemap     *os.File
-	regions     []Region
-	slabs       []Region // in the order of their addresses
-	anonymous   pageSet  // the pages whose areas map no file
+	// owner has the userfaultfd. Using or closing that takes the VMM's lock on its mappings, which a thread of
+	// the VMM may hold while it waits for the server's mount.
+	owner     *isolated.Owner
+	discards  *discards
+	pagemap   *os.File
+	regions   []Region
+	slabs     []Region // in the order of their addresses
+	anonymous pageSet  // the pages whose areas map no file
 
 	saved     pageSet // the volume has the bytes that these had when they were last protected
 	zeroed    pageSet // the volume has zeros in these
@@ -61,11 +65,23 @@ type Tracker struct {
 // NewTracker returns a Tracker that knows of no copied page. The regions must be all of the memory file, in order.
 // It takes over the Userfaultfd, also if it fails.
 func NewTracker(pid int, userfaultfd Userfaultfd, regions []Region, files Files) (*Tracker, error) {
+	return newTracker(pid, userfaultfd, regions, files, func() error { return nil })
+}
+
+// newTracker calls handOver once the Userfaultfd is on its own thread, and before it is used.
+func newTracker(pid int, userfaultfd Userfaultfd, regions []Region, files Files, handOver func() error) (_ *Tracker, err error) {
 	t := &Tracker{
 		pid: pid, files: files, userfaultfd: userfaultfd, regions: regions,
 		saved: newPageSet(files.MemorySize), zeroed: newPageSet(files.MemorySize),
 	}
-	if err := t.setUp(); err != nil {
+	var notCollecting, notOwned error
+	t.discards, notCollecting = collectDiscards(userfaultfd, regions, files.MemorySize)
+	t.owner, notOwned = isolated.Own(userfaultfd.fd)
+	err = errors.Join(notCollecting, notOwned, handOver())
+	if err == nil {
+		err = t.setUp()
+	}
+	if err != nil {
 		t.Close()
 		return nil, err
 	}
@@ -92,16 +108,14 @@ func (t *Tracker) setUp() (err error) {
 	if err != nil {
 		return err
 	}
-	t.discards, err = collectDiscards(t.userfaultfd, t.regions, end)
-	if err != nil {
-		return err
-	}
 	return t.registerAreas()
 }
 
 // Close forgets the record.
 func (t *Tracker) Close() {
-	t.userfaultfd.Close()
+	if t.owner != nil {
+		t.owner.Close()
+	}
 	if t.discards != nil {
 		t.discards.close()
 	}
@@ -148,7 +162,7 @@ func (t *Tracker) copyRound(to target, settle func() error) (examined, copied in
 			return 0, 0, err
 		}
 	}
-	if err := t.apply(found, processReader(t.pid), to); err != nil {
+	if err := t.apply(found, t.memoryOf, to); err != nil {
 		return 0, 0, err
 	}
 	t.saved = t.saved.union(protected)
@@ -160,19 +174,21 @@ func (t *Tracker) copyRound(to target, settle func() error) (examined, copied in
 // PAGEMAP_SCAN could protect the pages as it finds them, but KVM would then drop its mappings of all the others too.
 func (t *Tracker) protect(pages pageSet) (pageSet, error) {
 	done := newPageSet(t.files.MemorySize)
-	for _, slab := range t.slabs {
-		for _, extent := range pages.extentsIn(slab) {
-			err := t.userfaultfd.protect(slab.addressOf(extent.Offset), extent.Length)
-			if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EAGAIN) {
-				continue
+	return done, t.owner.Do(func() error {
+		for _, slab := range t.slabs {
+			for _, extent := range pages.extentsIn(slab) {
+				err := t.userfaultfd.protect(slab.addressOf(extent.Offset), extent.Length)
+				if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EAGAIN) {
+					continue
+				}
+				if err != nil {
+					return err
+				}
+				done.add(extent.Offset, extent.Length)
 			}
-			if err != nil {
-				return nil, err
-			}
-			done.add(extent.Offset, extent.Length)
 		}
-	}
-	return done, nil
+		return nil
+	})
 }
 
 // outlastPins returns once none of the pins is left that the VM's pages have now.
@@ -186,19 +202,22 @@ func (t *Tracker) outlastPins(settle func() error) error {
 	return nil
 }
 
-// apply makes some changes in a target, and in the record. It reads the VM's own pages at their addresses.
-func (t *Tracker) apply(c changes, vm io.ReaderAt, to target) error {
+// memoryOf reads a region of the running VM, at its offsets in the memory file.
+func (t *Tracker) memoryOf(r Region) io.ReaderAt { return processReader{t.pid, r.addressOf(0)} }
+
+// apply makes some changes in a target, and in the record. It reads the VM's own pages from ownPages.
+func (t *Tracker) apply(c changes, ownPages func(Region) io.ReaderAt, to target) error {
 	// The list comes first, so that it covers all the added pages even if the agent dies partway through.
 	if err := t.setDiffering(t.differing.union(c.private).union(c.zeros), to); err != nil {
 		return err
 	}
-	const workers = 2 // one reads while the other writes, and a file takes one write at a time
-	err := t.eachSlab(workers, func(slab Region) error {
+	const mostWorkers = 4 // a file takes one write at a time, so more would only wait
+	err := t.eachSlab(min(scanWorkers, mostWorkers), func(slab Region) error {
 		extents := c.zeros.extentsIn(slab)
 		for i := range extents {
 			extents[i].Zero = true
 		}
-		if err := to.add(append(extents, c.private.extentsIn(slab)...), regionReader{slab, vm}); err != nil {
+		if err := to.add(append(extents, c.private.extentsIn(slab)...), ownPages(slab)); err != nil {
 			return err
 		}
 		return to.add(c.mapped.extentsIn(slab), to.image)
@@ -216,16 +235,6 @@ func (t *Tracker) setDiffering(pages pageSet, to target) error {
 	}
 	t.differing = pages
 	return to.list(pages)
-}
-
-// A processReader reads the memory of the process with that ID, at its addresses.
-type processReader int
-
-func (r processReader) ReadAt(p []byte, address int64) (int, error) {
-	if err := readProcess(int(r), p, []unix.RemoteIovec{{Base: uintptr(address), Len: len(p)}}); err != nil {
-		return 0, err
-	}
-	return len(p), nil
 }
 
 // A regionReader reads a region at its offsets in the memory file.

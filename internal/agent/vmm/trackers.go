@@ -39,12 +39,7 @@ func (s *Trackers) Use(v *volume.Volume, process string, start func() (*Tracker,
 }
 
 // Forget drops a volume's Tracker, because the volume has been closed or somebody else has written to its memory.
-// It does nothing if s is nil.
-func (s *Trackers) Forget(v *volume.Volume) {
-	if s != nil {
-		s.take(v).close()
-	}
-}
+func (s *Trackers) Forget(v *volume.Volume) { s.take(v).close() }
 
 func (s *Trackers) take(v *volume.Volume) keptTracker {
 	s.mu.Lock()

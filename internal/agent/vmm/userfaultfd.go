@@ -52,13 +52,23 @@ var checkKernel = sync.OnceValue(func() error {
 	if os.Getpagesize() != pageSize {
 		return errors.New("the host's pages do not have 4 KiB")
 	}
+	if !isLinuxAtLeast(6, 12) {
+		// The calls came with 6.7. Lower this once TestRandomLivesOfATrackedVM has passed on an older kernel.
+		return errors.New("that needs Linux 6.12")
+	}
 	own, err := ownUserfaultfd(ReportDiscards)
 	if err != nil {
-		return fmt.Errorf("that needs userfaultfd and Linux 6.7: %w", err)
+		return fmt.Errorf("that needs userfaultfd with write protection: %w", err)
 	}
 	defer own.Close()
 	return checkMarkersShow(own)
 })
+
+func isLinuxAtLeast(major, minor int) bool {
+	var system unix.Utsname
+	_ = unix.Uname(&system) // it fails only for a bad pointer
+	return isAtLeast(unix.ByteSliceToString(system.Release[:]), major, minor)
+}
 
 func ownUserfaultfd(features Features) (Userfaultfd, error) {
 	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, userfaultfdFlags, 0, 0)

@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,41 +73,16 @@ func (c *Checkpoint) add(change func(overlay.Writer) error) error {
 	return c.failure
 }
 
-// copyBuffers are small enough to stay in a core's cache.
-var copyBuffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
-
 // Add gives the checkpoint more changes to a file, such as a VM's dirty pages. It
 // reads each extent from data, at the extent's own offset, before it returns. From
 // then on the changes are the volume's, like any write. If it fails, so will Publish.
 func (c *Checkpoint) Add(file string, extents []layer.Extent, data io.ReaderAt) error {
-	buffer := copyBuffers.Get().(*[256 << 10]byte)
-	defer copyBuffers.Put(buffer)
 	return c.add(func(w overlay.Writer) error {
-		for _, e := range extents {
-			if err := copyExtent(c.v.ctx, w, file, e, data, buffer[:]); err != nil {
-				return fmt.Errorf("adding to %s: %w", file, err)
-			}
+		if err := w.Copy(c.v.ctx, file, extents, data); err != nil {
+			return fmt.Errorf("adding to %s: %w", file, err)
 		}
 		return nil
 	})
-}
-
-func copyExtent(ctx context.Context, w overlay.Writer, file string, e layer.Extent, data io.ReaderAt, buffer []byte) error {
-	if e.Zero {
-		return w.PunchHole(ctx, file, e.Offset, e.Length)
-	}
-	end := e.Offset + e.Length
-	for at := e.Offset; at < end; at += int64(len(buffer)) {
-		part := buffer[:min(int64(len(buffer)), end-at)]
-		n, err := data.ReadAt(part, at)
-		if n < len(part) {
-			return cmp.Or(err, io.ErrUnexpectedEOF)
-		}
-		if err := w.WriteAt(ctx, file, part, at); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // SetFile is Add for the whole of a file, which need not exist yet.

@@ -130,8 +130,6 @@ func (f *File) RepeatChanges(ctx context.Context) error {
 			return err // it is all zeros, as the checkpoint will have it
 		}
 	}
-	buffer := copyBuffers.Get().(*[256 << 10]byte)
-	defer copyBuffers.Put(buffer)
 	size, _ := view.Size(f.name)
 	// The list is made first, because the changes go into the view's own last generation.
 	var changed []layer.Extent
@@ -140,12 +138,7 @@ func (f *File) RepeatChanges(ctx context.Context) error {
 			changed = append(changed, layer.Extent{Offset: piece.From, Length: piece.To - piece.From, Zero: piece.Kind == overlay.Zeros})
 		}
 	}
-	for _, e := range changed {
-		if err := copyExtent(ctx, f.v.overlay.Writer, f.name, e, viewFile{ctx, view, f.name}, buffer[:]); err != nil {
-			return err
-		}
-	}
-	return nil
+	return f.v.overlay.Copy(ctx, f.name, changed, viewFile{ctx, view, f.name})
 }
 
 // isStored reports whether a layer that the volume holds may have bytes of the file.

@@ -294,6 +294,7 @@ func (fs *FS) removeFile(f *file) error {
 		// A checkpoint may make this file again, and that does not go through createFile. The file
 		// is gone either way, so a failure is not this request's.
 		_ = fs.renew(d, f.name)
+		fs.o.Notes.remove(captureKey(d.volume))
 	} else {
 		fs.o.Notes.remove(incarnationKey(d.volume, f.name))
 	}

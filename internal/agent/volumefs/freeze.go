@@ -105,7 +105,7 @@ func (fs *FS) awaitSync(ctx context.Context, f *file) error {
 }
 
 func (fs *FS) syncFile(f *file) error {
-	err := fs.syncer.Sync(fs.pathOf(f), fs.o.Device, f.id)
+	err := fusedev.Sync(fs.pathOf(f), fs.o.Device, f.id)
 	if errors.Is(err, fusedev.ErrUnreachable) {
 		// The mount may be left only in another namespace. Dropping the file's cached pages writes
 		// the dirty ones back too, and needs no path.
@@ -177,6 +177,8 @@ type Watch struct {
 	failures  int64
 	diffSync  *diffSync
 	writers   *diffWriters
+
+	hasZeroedMappedBytes bool
 }
 
 // Watch begins to watch a volume. The Watch needs no ending, and is of no use once the next has begun.

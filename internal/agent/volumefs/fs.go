@@ -69,7 +69,6 @@ type Observer interface {
 type FS struct {
 	fuse.RawFileSystem // answers ENOSYS
 	o                  Options
-	syncer             *fusedev.Syncer
 	serverID           string // differs for each server
 	started            time.Time
 	warnings           rate.Sometimes // a guest can cause thousands a second
@@ -140,7 +139,6 @@ func New(manager *volume.Manager, o Options) *FS {
 	fs := &FS{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		o:             o,
-		syncer:        fusedev.NewSyncer(),
 		serverID:      rand.Text(),
 		started:       time.Now(),
 		warnings:      rate.Sometimes{First: 10, Interval: time.Second},

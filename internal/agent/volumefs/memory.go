@@ -3,6 +3,7 @@ package volumefs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,16 @@ func (fs *FS) MemoryWriter(v *volume.Volume) string { return fs.o.Notes.get(memo
 func (fs *FS) SetMemoryWriter(v *volume.Volume, writer string) error {
 	return fs.o.Notes.replace(memoryWriterKey(v), writer)
 }
+
+// captureKey is the key of the note that NoteCapture makes.
+func captureKey(v *volume.Volume) string { return fmt.Sprint(v.ID(), ".capture") }
+
+// NoteCapture must be called before a capture changes a volume's memory or state. It changes them in several
+// steps, so if it fails they are of different moments.
+func (fs *FS) NoteCapture(v *volume.Volume) error { return fs.o.Notes.replace(captureKey(v), "begun") }
+
+// HasHadCapture reports whether NoteCapture was called since the volume's state was last removed.
+func (fs *FS) HasHadCapture(v *volume.Volume) bool { return fs.o.Notes.get(captureKey(v)) != "" }
 
 // ErrOtherWriter refuses a capture whose memory may have bytes that its VM never had.
 var ErrOtherWriter = errors.New("another process wrote to the volume's memory diff while its VM was being saved; stop that process, and try again")
@@ -98,9 +109,16 @@ func (w *Watch) ZeroUnwrittenMemory(ctx context.Context) error {
 		if err := memory.PunchHole(ctx, gap.start, gap.end-gap.start); err != nil {
 			return err
 		}
+		for data := range v.Mapped().Data(gap.start) {
+			w.hasZeroedMappedBytes = w.hasZeroedMappedBytes || data.Offset < gap.end
+			break
+		}
 	}
 	return nil
 }
+
+// HasZeroedMappedBytes reports whether ZeroUnwrittenMemory has zeroed a range in which the mapped file has other bytes.
+func (w *Watch) HasZeroedMappedBytes() bool { return w.hasZeroedMappedBytes }
 
 // WantedMemory returns the size to which a process has tried to change the memory diff during the Watch, or 0.
 func (w *Watch) WantedMemory() int64 { return w.writers.wantedSize.Load() }

@@ -18,8 +18,17 @@ fail() {
 eventually() {
 	local deadline=$((SECONDS + 300))
 	until "$@"; do
-		((SECONDS < deadline)) || fail "gave up waiting for $*"
+		((SECONDS < deadline)) || { show_progress; fail "gave up waiting for $*"; }
 		sleep 0.2
+	done
+}
+
+# show_progress tells a slow VM from one that hangs. It prints each thread's name, state, faults and times, and where it waits.
+show_progress() {
+	for _ in first second; do
+		for thread in /proc/${PID:-$$}/task/*; do say "$(cut -d' ' -f2,3,10-16 $thread/stat) $(<$thread/wchan)"; done
+		say "requests that wait for each agent:" $(cat /sys/fs/fuse/connections/*/waiting)
+		sleep 5
 	done
 }
 
@@ -56,6 +65,7 @@ launch() {
 }
 
 configure() {
+	attach
 	cp --sparse=always $IMAGES/rootfs.ext4 disk
 	fc PUT /machine-config '{"vcpu_count": 1, "mem_size_mib": '$MIB', "track_dirty_pages": true}'
 	fc PUT /boot-source '{"kernel_image_path": "'$IMAGES'/vmlinux", "initrd_path": "'$IMAGES'/initrd", "boot_args": "'"$BOOT_ARGS"'"}'
@@ -68,10 +78,13 @@ boot() {
 	say "$VM has booted"
 }
 
-# load [RESUME] loads the volume's VM, and by default resumes it.
+# attach [FLAG...] attaches the agent, which loads the volume's VM if it has one.
+attach() { tidemark volume firecracker $VM /run/$VM.sock --timeout 300s "$@" >/dev/null; }
+
+# load resumes the VM of a plain directory.
 load() {
 	fc PUT /snapshot/load '{"snapshot_path": "state", "mem_backend": {"backend_type": "File", "backend_path": "memory"},
-		"track_dirty_pages": true, "resume_vm": '${1:-true}'}'
+		"track_dirty_pages": true, "resume_vm": true}'
 }
 
 try_checkpoint() { tidemark volume checkpoint $VM --firecracker /run/$VM.sock --timeout 300s "$@"; }
@@ -80,6 +93,14 @@ try_checkpoint() { tidemark volume checkpoint $VM --firecracker /run/$VM.sock --
 checkpoint() {
 	SNAPSHOT=$(try_checkpoint "$@")
 	say "$VM is saved as $SNAPSHOT"
+	if grep 'not tracked' /run/host*.log | grep -v 'for plugging in'; then fail "a capture was not tracked"; fi
+}
+
+# same_as_full compares the memory that the last checkpoint has saved with Firecracker's own snapshot of the paused VM.
+same_as_full() {
+	fc PUT /snapshot/create '{"snapshot_type": "Full", "snapshot_path": "/tmp/state", "mem_file_path": "/tmp/memory"}'
+	cmp /tmp/memory memory.diff
+	rm /tmp/state /tmp/memory
 }
 
 stop() {
@@ -123,13 +144,14 @@ check() {
 	say "$VM is right"
 }
 
-# move NAME takes the VM's last checkpoint, and resumes it under that name on a new host.
+# move NAME [COMMAND] takes the VM's last checkpoint, runs the command, and resumes the VM under that name on a new host.
 move() {
 	pause
 	checkpoint --last
+	"${@:2}"
 	close
 	new_host
 	volume open $1 $SNAPSHOT
-	load
+	attach
 	check
 }

@@ -5,7 +5,7 @@ here=$(cd "$(dirname "$0")" && pwd) images=$(realpath "$1")
 cd "$2"
 install -m 755 "$here/host-init" root/init
 cp "$here/lib.sh" root
-for program in root/usr/bin/*; do
+for program in $(find root/usr/bin -type f); do
 	for library in $(ldd "$program" 2>/dev/null | grep -o '/[^ ]*'); do cp -L --parents "$library" root; done
 done
 (cat "$images/host.cpio" && cd root && find . | "$images/busybox" cpio -o -H newc 2>/dev/null) >initrd

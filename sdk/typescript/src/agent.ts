@@ -100,7 +100,7 @@ export class Volume {
 
   /**
    * Attaches a Firecracker that has no VM, and loads the volume's VM if it has one.
-   * Not switched on yet: only an agent of tidemark-lab accepts it.
+   * Its checkpoints then copy only what has changed.
    */
   attachFirecracker({ timeoutMs, signal, ...request }: AttachFirecrackerOptions): Promise<messages.AttachFirecrackerResponse> {
     return this.#service.attachFirecracker({ ...request, name: this.name, id: this.info.id }, { timeoutMs, signal });

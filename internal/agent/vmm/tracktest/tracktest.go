@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"unsafe"
@@ -29,7 +30,9 @@ func lack() string {
 	case runtime.GOARCH != "amd64":
 		return "x86-64"
 	case !hasAsynchronousProtection():
-		return "userfaultfd and Linux 6.7"
+		return "userfaultfd with asynchronous protection"
+	case isOldKernel():
+		return "Linux 6.12"
 	case !isMachinesRoot():
 		return "the machine's root"
 	case !fileHas("/proc/self/status", "\nSeccomp:\t0\n"):
@@ -38,6 +41,13 @@ func lack() string {
 		return "a kernel with CONFIG_CHECKPOINT_RESTORE"
 	}
 	return ""
+}
+
+func isOldKernel() bool {
+	release, _ := os.ReadFile("/proc/sys/kernel/osrelease")
+	version := make([]int, 2)
+	_, _ = fmt.Sscanf(string(release), "%d.%d", &version[0], &version[1]) // an unreadable one counts as old
+	return slices.Compare(version, []int{6, 12}) < 0
 }
 
 func fileHas(path, text string) bool {

@@ -48,16 +48,20 @@ close --discard
 
 say "A VM that was loaded but not resumed is saved while packets arrive."
 volume open loaded $SNAPSHOT
-load false
+attach --paused
 arp -i tap0 -s $GUEST $MAC
 (cd / && exec ping -q -i 0.05 $GUEST >/dev/null) &
 traffic=$!
 checkpoint
 fc_shows / Paused
 kill $traffic
+# Another snapshot would differ, because saving vsock writes to the memory. So we compare with the process itself.
+address=$(awk -F- '/\/memory$/ { print $1; exit }' /proc/$PID/maps)
+dd if=/proc/$PID/mem bs=1M iflag=skip_bytes skip=$((0x$address)) count=$MIB status=none | cmp - memory.diff
+say "$VM is saved byte for byte"
 close
 new_host
 volume open resumed $SNAPSHOT
-load
+attach
 check
 eventually quietly ping -c 1 -W 2 $GUEST

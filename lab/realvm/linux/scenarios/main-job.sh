@@ -8,7 +8,7 @@ checkpoint --last --save-as acme/box
 close
 new_host
 volume open vm --sandbox acme/box
-load
+attach
 check
 
 say "The agent is killed between two checkpoints, and during one."
@@ -32,7 +32,7 @@ new_host
 for fork in fork1 fork2; do
 	tidemark sandbox fork acme/box acme/$fork >/dev/null
 	volume open $fork --sandbox acme/$fork
-	load
+	attach
 	check
 	sent=$(date +%s)
 	(($(ask sh date +%s) < sent)) || fail "the fork's clock was not behind"

@@ -24,11 +24,14 @@ if pluggable_is_zeros; then fail "the guest has not used the memory that was plu
 say "Memory that was unplugged is zeros in the next snapshot."
 expect done free
 plug 0
-move unplugged
+move unplugged same_as_full
 pluggable_is_zeros
 
-say "A balloon takes parts of the mapping of the memory file, and gives them back."
+say "A balloon takes parts of the mapping of the memory file, and gives them back. Memory is plugged in again."
+checkpoint
 balloon 32
+checkpoint
 balloon 0
+plug $PLUGGABLE
 expect done memory 32
-move deflated
+move deflated same_as_full

@@ -192,7 +192,7 @@ class Volume:
     ) -> messages.AttachFirecrackerResponse:
         """Attaches a Firecracker that has no VM, and loads the volume's VM if it has one.
 
-        Not switched on yet: only an agent of tidemark-lab accepts it. `load_options` is a JSON object
+        Its checkpoints then copy only what has changed. `load_options` is a JSON object
         with more fields for Firecracker's request to load.
         """
         request = messages.AttachFirecrackerRequest(

@@ -1,36 +1,34 @@
-package fusedev
-
-import (
-	"os"
-	"runtime"
-	"strconv"
-
-	"golang.org/x/sys/unix"
-)
-
-// noDescriptor is the argument of startIsolated for a thread that needs no descriptor.
-const noDescriptor = -1
-
-// startIsolated runs work on a new thread whose private descriptor table has only the descriptor
-// keep. The thread ends when work returns.
+// Package isolated runs work on threads that have descriptor tables of their own.
 //
 // A server must wait for its own mount only on such a thread. That wait outlasts SIGKILL, and only
 // the next server can end it, but that server must first take the file locks on the state
 // directory. Since the thread does not have the lock files, the locks are released as soon as all
 // the other threads have exited.
-func startIsolated(keep int, work func()) error {
+package isolated
+
+import (
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// Start runs work on a new thread that has only the descriptors to keep. The thread ends when work returns.
+func Start(work func(), keep ...int) error {
 	started := make(chan error)
 	go runIsolated(keep, work, started)
 	return <-started
 }
 
-func runIsolated(keep int, work func(), started chan<- error) {
+func runIsolated(keep []int, work func(), started chan<- error) {
 	runtime.LockOSThread()
 	if unix.Gettid() == os.Getpid() {
 		// /proc/self/fd shows the main thread's table, so that thread must keep the shared table.
 		// While this goroutine stays locked to the main thread, a new goroutine is sure to get a
 		// different one.
-		started <- startIsolated(keep, work)
+		started <- Start(work, keep...)
 		runtime.UnlockOSThread()
 		return
 	}
@@ -41,9 +39,9 @@ func runIsolated(keep int, work func(), started chan<- error) {
 	}
 }
 
-// keepOnly gives this thread a private descriptor table. It keeps only one descriptor, and those
+// keepOnly gives this thread a private descriptor table. It keeps only some descriptors, and those
 // that Go's runtime uses on any thread, which are standard error and the poller.
-func keepOnly(keep int) error {
+func keepOnly(keep []int) error {
 	const table = "/proc/thread-self/fd/"
 	// Opening a file makes the runtime create its poller, which must be in the shared table.
 	null, err := os.Open(os.DevNull)
@@ -63,7 +61,7 @@ func keepOnly(keep int) error {
 		fd, _ := strconv.Atoi(entry.Name())
 		target, _ := os.Readlink(table + entry.Name())
 		isPoller := target == "anon_inode:[eventpoll]" || target == "anon_inode:[eventfd]"
-		if fd != unix.Stderr && fd != keep && !isPoller {
+		if fd != unix.Stderr && !slices.Contains(keep, fd) && !isPoller {
 			unix.Close(fd)
 		}
 	}
