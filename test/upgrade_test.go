@@ -4,13 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
-	"os"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/BurntSushi/toml"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
@@ -18,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/testbed"
 )
 
 // TestUpgrade starts a cluster of the previous version, fills it, and replaces its nodes one at
@@ -64,45 +62,7 @@ func quickPasses(_ int, c *config.Node) {
 
 func buildPrevious(t *testing.T) string { return localtest.LastRelease(t) }
 
-// saveWithoutDefaults leaves out the settings that have their default values, because the
-// previous version would refuse a file that names a newer setting.
-func saveWithoutDefaults(c config.Node, path string) error {
-	settings, err := asTable(c)
-	if err != nil {
-		return err
-	}
-	defaults, err := asTable(config.Default())
-	if err != nil {
-		return err
-	}
-	removeDefaults(settings, defaults)
-	text, err := toml.Marshal(settings)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, text, 0o600)
-}
-
-func asTable(c config.Node) (table map[string]any, err error) {
-	text, err := toml.Marshal(c)
-	if err != nil {
-		return nil, err
-	}
-	err = toml.Unmarshal(text, &table)
-	return table, err
-}
-
-func removeDefaults(settings, defaults map[string]any) {
-	for key, value := range settings {
-		table, isTable := value.(map[string]any)
-		if reflect.DeepEqual(value, defaults[key]) {
-			delete(settings, key)
-		} else if isTable {
-			tableDefaults, _ := defaults[key].(map[string]any)
-			removeDefaults(table, tableDefaults)
-		}
-	}
-}
+var saveWithoutDefaults = testbed.SaveWithoutDefaults
 
 // An upgrade remembers what the previous version has stored.
 type upgrade struct {

@@ -16,11 +16,13 @@ import (
 
 // qemuOpener is the process that `volume qemu` leaves beside a QEMU before 8.2, or one with a balloon.
 var qemuOpener = &cobra.Command{
-	Use:    "qemu-opener MEMORY BALLOON",
+	Use:    "qemu-opener MEMORY",
 	Short:  "Open a memory file for QEMU",
 	Hidden: true,
-	Args:   cobra.ExactArgs(2),
-	RunE:   func(_ *cobra.Command, args []string) error { return vmm.RunOpener(args[0], vmm.Balloon(args[1])) },
+	Args:   cobra.ExactArgs(1),
+	RunE: func(cmd *cobra.Command, args []string) error {
+		return vmm.RunOpener(args[0], vmm.Balloon(cmd.Flag("balloon").Value.String()))
+	},
 }
 
 func init() {
@@ -64,6 +66,7 @@ memory file sets the size. docs/how-to/qemu.md is the guide.`,
 		}
 		return launch.Exec(program, args[2:])
 	})
+	qemuOpener.Flags().String("balloon", "", "which pages QEMU's balloon may free")
 	volumeGroup.AddCommand(cmd, qemuOpener)
 }
 

@@ -34,15 +34,15 @@ type longLife struct {
 
 // long measures the checkpoints of a VM that has written 2 GiB in its life. It ends by verifying the last on another host.
 func (b *bench) long(ctx context.Context) error {
-	image, err := b.PushImageOfSize(ctx, longMemory)
+	l := &longLife{bench: b}
+	template, err := l.makeTemplate(ctx)
 	if err != nil {
 		return err
 	}
-	l := &longLife{bench: b}
 	var before string
 	err = b.OnNewHost(ctx, func(h *testbed.Host) (err error) {
 		l.host = h
-		l.vm, err = h.Run(ctx, volume, image)
+		l.vm, err = h.Run(ctx, volume, template)
 		if err == nil {
 			err = l.live(ctx)
 		}
@@ -73,21 +73,30 @@ func (l *longLife) live(ctx context.Context) error {
 		err = l.changeAndSave(ctx, "long, first checkpoint", "ping")
 	}
 	for round := 0; round < l.rounds && err == nil; round++ {
-		err = l.changeAndSave(ctx, "long, 10 MiB", "dirty", l.nextSeed(), 10)
+		err = l.changeTwiceAndSave(ctx, "long, 10 MiB", "dirty", l.nextSeed(), 10)
+	}
+	for round := 0; round < l.rounds && err == nil; round++ {
+		err = l.changeAndSave(ctx, "long, a turn with git and Python", "work", l.nextSeed())
 	}
 	for round := 0; round < (l.rounds+2)/3 && err == nil; round++ {
-		err = l.changeAndSave(ctx, "long, 1 GiB", "run", fmt.Sprintf(askHoarder, "first"))
+		err = l.changeTwiceAndSave(ctx, "long, 1 GiB", "run", fmt.Sprintf(askHoarder, "first"))
 	}
 	return err
 }
 
-// grow lets the guest boot, and write 2 GiB.
-func (l *longLife) grow() error {
-	err := l.vm.AwaitBoot()
-	if err == nil {
-		const heapMiB, dataMiB = 64, 16
-		_, err = l.vm.Ask("prepare", l.nextSeed(), heapMiB, dataMiB)
+// makeTemplate returns the snapshot of a guest that has booted, and has a project.
+func (l *longLife) makeTemplate(ctx context.Context) (template string, err error) {
+	image, err := l.PushImageOfSize(ctx, longMemory)
+	if err != nil {
+		return "", err
 	}
+	const heapMiB, dataMiB = 64, 16
+	saved, err := l.bootAndSave(ctx, image, heapMiB, dataMiB)
+	return saved.GetSnapshot().GetId(), err
+}
+
+// grow lets the guest write 2 GiB.
+func (l *longLife) grow() (err error) {
 	for _, command := range []string{startHoarder, askHoarder} {
 		for _, hoarder := range []string{"first", "second"} {
 			if err == nil {
@@ -98,18 +107,32 @@ func (l *longLife) grow() error {
 	return err
 }
 
-// changeAndSave times a request to the guest, which pays for any faults that the last checkpoint causes, and then a checkpoint.
 func (l *longLife) changeAndSave(ctx context.Context, name, request string, arguments ...any) error {
-	start := time.Now()
 	if _, err := l.vm.Ask(request, arguments...); err != nil {
 		return err
 	}
-	l.results.add(name+", the guest's change ms", time.Since(start).Seconds()*1000)
+	return l.save(ctx, name)
+}
+
+// changeTwiceAndSave times a request that writes the same pages each time. Only the first pays for the
+// faults that the last checkpoint causes.
+func (l *longLife) changeTwiceAndSave(ctx context.Context, name, request string, arguments ...any) error {
+	for _, figure := range []string{", the guest's change ms", ", the same again ms"} {
+		start := time.Now()
+		if _, err := l.vm.Ask(request, arguments...); err != nil {
+			return err
+		}
+		l.results.add(name+figure, time.Since(start).Seconds()*1000)
+	}
+	return l.save(ctx, name)
+}
+
+func (l *longLife) save(ctx context.Context, name string) error {
 	before, err := l.host.ServerSeconds(ctx)
 	if err != nil {
 		return err
 	}
-	start = time.Now()
+	start, counts := time.Now(), l.Store.Counts()
 	saved, err := l.host.Checkpoint(ctx, volume)
 	if err != nil {
 		return err
@@ -117,6 +140,7 @@ func (l *longLife) changeAndSave(ctx context.Context, name, request string, argu
 	l.results.add(name+", until durable s", time.Since(start).Seconds())
 	l.results.add(name+", pause ms", float64(saved.PauseUs)/1000)
 	l.results.add(name+", copied MiB", mebibytes(saved.DirtyMemoryBytes))
+	l.results.add(name+", uploaded MiB", mebibytes(l.Store.Counts().Since(counts).Uploaded))
 	l.last = saved.Snapshot.Id
 	after, err := l.host.ServerSeconds(ctx)
 	l.results.add(name+", the agent's CPU s", after-before)

@@ -54,6 +54,8 @@ func main() {
 	b := &bench{}
 	var options testbed.Options
 	flag.StringVar(&options.Binary, "tidemark", "bin/tidemark", "the tidemark program")
+	flag.StringVar(&options.Other, "other", "", "another tidemark program, such as an older one, to measure instead")
+	flag.StringVar(&options.KernelFlags, "kernel-flags", "", "more flags for the guest's kernel, such as init_on_free=0")
 	flag.StringVar(&options.Image, "guest", ".tools/vm", "the directory that lab/guest/image/build.sh filled")
 	flag.StringVar(&b.pushBinary, "push", "", "another tidemark program, such as an older one, for the pause with stop and push")
 	agentFlags := flag.String("agent-flags", "", "more flags for each agent")

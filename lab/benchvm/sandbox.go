@@ -34,35 +34,38 @@ func (b *bench) makeSandbox(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = b.OnNewHost(ctx, func(h *testbed.Host) error {
-		vm, err := h.Run(ctx, volume, image)
-		if err != nil {
-			return err
-		}
-		err = vm.AwaitBoot()
-		if err != nil {
-			return err
-		}
-		const heapMiB, dataMiB = 256, 128
-		_, err = vm.Ask("prepare", b.nextSeed(), heapMiB, dataMiB)
-		if err != nil {
-			return err
-		}
-		saved, err := h.Checkpoint(ctx, volume)
-		if err != nil {
-			return err
-		}
-		b.results.add("first checkpoint, dirty MiB", mebibytes(saved.DirtyMemoryBytes))
-		b.results.add("first checkpoint, pause ms", float64(saved.PauseUs)/1000)
-		b.snapshot = saved.Snapshot.Id
-		return nil
-	})
+	const heapMiB, dataMiB = 256, 128
+	saved, err := b.bootAndSave(ctx, image, heapMiB, dataMiB)
+	if err != nil {
+		return err
+	}
+	b.results.add("first checkpoint, dirty MiB", mebibytes(saved.DirtyMemoryBytes))
+	b.results.add("first checkpoint, pause ms", float64(saved.PauseUs)/1000)
+	b.snapshot = saved.Snapshot.Id
 	for range b.generations {
 		if err == nil {
 			err = b.advance(ctx)
 		}
 	}
 	return err
+}
+
+// bootAndSave returns the first checkpoint of a guest, which has been given a project, a heap and data.
+func (b *bench) bootAndSave(ctx context.Context, image string, heapMiB, dataMiB int) (saved *api.CheckpointVolumeResponse, err error) {
+	err = b.OnNewHost(ctx, func(h *testbed.Host) error {
+		vm, err := h.Run(ctx, volume, image)
+		if err == nil {
+			err = vm.AwaitBoot()
+		}
+		if err == nil {
+			_, err = vm.Ask("prepare", b.nextSeed(), heapMiB, dataMiB)
+		}
+		if err == nil {
+			saved, err = h.Checkpoint(ctx, volume)
+		}
+		return err
+	})
+	return saved, err
 }
 
 func (b *bench) nextSeed() int {

@@ -34,6 +34,8 @@ type Options struct {
 	Env     []string // added to this process's environment
 	Disk    string   // QEMU's options for the drive, such as "format=raw,file=disk"
 	State   *os.File // inherited as StateFD, if it is not nil
+	// KernelFlags are added to the kernel's command line, as "init_on_free=0" may be.
+	KernelFlags string
 }
 
 // StateFD is the descriptor under which QEMU inherits Options.State.
@@ -54,11 +56,12 @@ type VM struct {
 
 // machine returns QEMU's arguments for the guest's hardware, apart from its memory.
 func machine(o Options) []string {
+	// Under emulation on a busy machine, the kernel must not judge its own clocks.
+	clocks := "nowatchdog no_timer_check tsc=reliable tsc_early_khz=" + hostKilohertz()
 	return []string{
 		"-M", "microvm", "-accel", "tcg", "-nodefaults", "-no-user-config", "-no-reboot", "-display", "none", "-serial", "stdio",
 		"-kernel", filepath.Join(o.Image, "kernel"), "-initrd", filepath.Join(o.Image, "initrd"),
-		// Under emulation on a busy machine, the kernel must not judge its own clocks.
-		"-append", "console=ttyS0 loglevel=1 panic=-1 nowatchdog no_timer_check tsc=reliable tsc_early_khz=" + hostKilohertz(),
+		"-append", "console=ttyS0 loglevel=1 panic=-1 init_on_free=1 " + clocks + " " + o.KernelFlags,
 		"-drive", "id=disk,if=none," + o.Disk, "-device", "virtio-blk-device,drive=disk",
 		"-chardev", "socket,id=monitor,fd=3", "-mon", "chardev=monitor,mode=control",
 	}

@@ -139,6 +139,7 @@ func (f firecracker) boot(size int64) {
 	f.checked = size - guestsOwnBytes
 	f.call("PUT", "/machine-config", fields{"vcpu_count": 2, "mem_size_mib": size / mib, "track_dirty_pages": true})
 	f.call("PUT", "/boot-source", fields{"kernel_image_path": f.smallGuest(), "boot_args": "console=ttyS0"})
+	f.call("PUT", "/balloon", fields{"amount_mib": 0, "deflate_on_oom": false})
 	f.call("PUT", "/actions", fields{"action_type": "InstanceStart"})
 	f.awaitBoot()
 }

@@ -37,6 +37,8 @@ type rig struct {
 	store   *slowstore.Proxy
 	// unattached makes Firecrackers boot and load without asking the agent, which then saves them by their own snapshots.
 	unattached bool
+	// program is the tidemark of the hosts.
+	program string
 }
 
 func newRig(t *testing.T) rig { return newRigOf(t, local.Options{}) }
@@ -46,12 +48,15 @@ func newRigOf(t *testing.T, o local.Options) rig {
 	store := slowstore.New()
 	t.Cleanup(store.Close)
 	o.Front = store.Front
-	return rig{t: t, store: store, cluster: localtest.Start(t, o)}
+	return rig{t: t, store: store, cluster: localtest.Start(t, o), program: localtest.Binary(t)}
 }
 
 // run runs a subtest on the same cluster.
 func (r rig) run(name string, test func(rig)) {
-	r.t.Run(name, func(t *testing.T) { test(rig{t: t, cluster: r.cluster, store: r.store, unattached: r.unattached}) })
+	r.t.Run(name, func(t *testing.T) {
+		r.t = t
+		test(r)
+	})
 }
 
 func (r rig) check(err error) {
@@ -98,7 +103,7 @@ func (r rig) environment() []string {
 
 func (r rig) tidemark(args ...string) string {
 	r.t.Helper()
-	cmd := exec.CommandContext(r.context(), localtest.Binary(r.t), args...)
+	cmd := exec.CommandContext(r.context(), r.program, args...)
 	cmd.Env = r.environment()
 	return r.output(cmd)
 }
@@ -140,7 +145,13 @@ type host struct {
 }
 
 func (r rig) newHost() host {
-	h := host{r, agenttest.Start(r.t, r.cluster)}
+	h := host{r, agenttest.New(r.t, r.cluster)}
+	h.Command[0] = r.program
+	if *agentCores != "" {
+		h.Command = append([]string{"taskset", "--cpu-list", *agentCores}, h.Command...)
+	}
+	h.Launch()
+	h.AwaitReady()
 	r.t.Cleanup(func() {
 		if lines := h.fallbacks(); lines != nil && !r.unattached {
 			r.t.Log(lines)

@@ -178,6 +178,9 @@ func (v *vm) write(offset, size int64) { v.ask('w', offset/page, size/page, 0) }
 // scatter rewrites size bytes among the first span, in runs of one length.
 func (v *vm) scatter(span, size, run int64) { v.ask('s', span/page, size/page, run/page) }
 
+// inflate gives whole mebibytes to a Firecracker's balloon. They must lie outside the span of any churn.
+func (v *vm) inflate(offset, size int64) { v.ask('b', offset/page, size/page, 0) }
+
 // churn makes the guest keep rewriting and verifying random pages among the first span bytes.
 func (v *vm) churn(span int64) {
 	const loopsBetweenPages = 200_000

@@ -13,12 +13,14 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tidemark/tidemark/internal/agent/agenttest"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/lab/testbed"
 )
 
 var (
 	rounds     = flag.Int("rounds", 5, "how many checkpoints are timed in each case")
-	otherAgent = flag.String("other-agent", "", "the absolute `path` of another tidemark, whose agent is timed in turn with this one")
+	other      = flag.String("other", "", "the absolute `path` of another tidemark, which is timed in turn with this one, on its own cluster and unattached")
+	agentCores = flag.String("agent-cores", "", "the `list` of cores on which agents run, as taskset takes it")
 )
 
 // A timedCase describes a guest, and what it changes before each checkpoint.
@@ -28,12 +30,15 @@ type timedCase struct {
 	memory int64
 	// The guest writes span bytes once. In each round it rewrites some of those, in runs of one length.
 	span, changed, run int64
+	// ballooned is how many of those bytes it gives to its balloon before each round.
+	ballooned int64
 }
 
 var timedCases = []timedCase{
 	{name: "Idle", memory: gib, run: page},
 	{name: "10MiBAfter2GiB", memory: 4 * gib, span: 2 * gib, changed: 10 * mib, run: 4 * page},
 	{name: "10MiBAfterABoot", boots: true, memory: gib, span: 256 * mib, changed: 10 * mib, run: 4 * page},
+	{name: "10MiBWithABalloon", memory: 4 * gib, span: 2 * gib, changed: 10 * mib, run: 4 * page, ballooned: 32 * mib},
 	{name: "1GiB", memory: 2 * gib, span: gib, changed: gib, run: mib},
 }
 
@@ -55,9 +60,12 @@ func TestTimesOfFirecracker(t *testing.T) {
 
 func (c timedCase) measure(r rig) {
 	ways := c.startWays(r)
-	for range *rounds {
+	for round := range int64(*rounds) {
 		for _, w := range ways {
 			w.setPaused(false)
+			if c.ballooned > 0 {
+				w.inflate(2*round*c.ballooned%c.span, c.ballooned)
+			}
 			began := time.Now()
 			w.scatter(c.span, c.changed, c.run)
 			w.record("the guest's writes, ms", time.Since(began).Seconds()*1e3)
@@ -78,13 +86,15 @@ func (c timedCase) measure(r rig) {
 	r.t.Logf("the machine's load: %s", r.read("/proc/loadavg"))
 }
 
-func (c timedCase) startWays(r rig) []*way {
-	var template string
+func (c timedCase) template(r rig) string {
 	if c.boots {
-		template = r.tidemark("push", "memory="+r.zeros(c.memory))
-	} else {
-		template = r.pushTemplate(c.memory, 256*mib)
+		return r.tidemark("push", "memory="+r.zeros(c.memory))
 	}
+	return r.pushTemplate(c.memory, 256*mib)
+}
+
+func (c timedCase) startWays(r rig) []*way {
+	template := c.template(r)
 	var ways []*way
 	add := func(name string, f firecracker) {
 		w := &way{firecracker: f, name: name, figures: map[string][]float64{}}
@@ -95,18 +105,16 @@ func (c timedCase) startWays(r rig) []*way {
 		w.setPaused(true)
 		ways = append(ways, w)
 	}
-	addAgent := func(name string, h host) {
+	addAgent := func(name string, h host, template string) {
 		h.open("vm", template)
 		add(name, h.launchFirecracker("vm"))
 	}
 	add("Firecracker's own diff", r.launchLocalFirecracker(r.restore(template)))
-	addAgent("the agent", r.newHost())
-	if *otherAgent != "" {
-		other := agenttest.New(r.t, r.cluster)
-		other.Command[0] = *otherAgent
-		other.Launch()
-		other.AwaitReady()
-		addAgent("the other agent", host{r, other})
+	addAgent("the agent", r.newHost(), template)
+	if *other != "" {
+		theirs := newRigOf(r.t, testbed.WithNodesOf(*other, local.Options{}))
+		theirs.program, theirs.unattached = *other, true
+		addAgent("the other agent", theirs.newHost(), c.template(theirs))
 	}
 	return ways
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/tidemark/tidemark/api"
 )
 
@@ -63,4 +65,41 @@ func TestFirecrackerIsTrackedInBothRegions(t *testing.T) {
 	restored := h.launchLocalFirecracker(h.restore(live("loaded")))
 	restored.start()
 	restored.verify()
+}
+
+func TestFirecrackerBalloonReturnsMemory(t *testing.T) {
+	h := newFirecrackerRig(t).newHost()
+	h.create("booted", map[string]int64{"memory": 256 * mib})
+	live := func(volume string) string {
+		f := h.runFirecracker(volume)
+		defer f.kill()
+		f.verify()
+		f.write(0, 128*mib)
+		f.checkpoint(nil)
+		before := f.ownBytes()
+		f.inflate(32*mib, 64*mib)
+		if freed := before - f.ownBytes(); freed < 60*mib {
+			t.Errorf("the balloon has taken 64 MiB, and the host has got %d bytes back", freed)
+		}
+		f.write(31*mib, 2*mib)
+		saved, err := f.tryCheckpoint(nil)
+		h.check(err)
+		if copied := saved.DirtyMemoryBytes; copied < 2*mib || copied > 16*mib {
+			t.Errorf("the guest has changed 2 MiB, and the agent has copied %d bytes", copied)
+		}
+		return saved.Snapshot.Id
+	}
+	h.open("loaded", live("booted"))
+	h.open("last", live("loaded"))
+	h.runFirecracker("last").verify()
+	h.wantNoFallback()
+}
+
+// ownBytes returns how much of the host's memory the VMM has for itself.
+func (v *vm) ownBytes() int64 {
+	process, err := procfs.NewProc(v.pid)
+	v.check(err)
+	status, err := process.NewStatus()
+	v.check(err)
+	return int64(status.RssAnon)
 }

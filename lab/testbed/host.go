@@ -99,10 +99,11 @@ func (h *Host) Run(ctx context.Context, volume, snapshot string) (*guest.VM, err
 // StartVM resumes the VM of an open volume, or boots one if the volume has no state.
 func (h *Host) StartVM(ctx context.Context, volume string) (*guest.VM, error) {
 	vm, err := guest.Start(ctx, guest.Options{
-		Image:   h.bed.Image,
-		Command: h.bed.confine(h.bed.Binary, "volume", "qemu", volume, "--", guest.QEMU),
-		Env:     []string{"TIDEMARK_AGENT=" + h.state},
-		Disk:    "format=raw,file=" + filepath.Join(h.Mount, volume, "disk"),
+		Image:       h.bed.Image,
+		KernelFlags: h.bed.KernelFlags,
+		Command:     h.bed.confine(h.bed.Binary, "volume", "qemu", volume, "--", guest.QEMU),
+		Env:         []string{"TIDEMARK_AGENT=" + h.state},
+		Disk:        "format=raw,file=" + filepath.Join(h.Mount, volume, "disk"),
 	})
 	if err != nil {
 		return nil, err

@@ -52,10 +52,14 @@ func Main(run func(context.Context) error) {
 // Options describe a Testbed.
 type Options struct {
 	Binary string // the tidemark program
-	Image  string // the directory that lab/guest/image/build.sh filled
+	// Other, if set, is another version of that program, which runs all but the store.
+	Other string
+	Image string // the directory that lab/guest/image/build.sh filled
 	// Cores, such as "0-3", confines all that runs on hosts. By default nothing is confined.
 	Cores      string
 	AgentFlags []string
+	// KernelFlags is as in guest.Options.
+	KernelFlags string
 }
 
 // A Testbed is a cluster and a temporary directory.
@@ -71,7 +75,10 @@ type Testbed struct {
 // Start starts the cluster.
 func Start(ctx context.Context, o Options) (_ *Testbed, err error) {
 	t := &Testbed{Options: o, Store: slowstore.New()}
-	for _, path := range []*string{&t.Binary, &t.Image} {
+	for _, path := range []*string{&t.Binary, &t.Other, &t.Image} {
+		if *path == "" {
+			continue
+		}
 		*path, err = filepath.Abs(*path)
 		if err != nil {
 			return nil, err
@@ -81,7 +88,12 @@ func Start(ctx context.Context, o Options) (_ *Testbed, err error) {
 	if err != nil {
 		return nil, err
 	}
-	t.Cluster, err = local.Start(ctx, local.Options{Binary: t.Binary, Dir: filepath.Join(t.Dir, "cluster"), Front: t.Store.Front})
+	cluster := local.Options{Binary: t.Binary, Dir: filepath.Join(t.Dir, "cluster"), Front: t.Store.Front}
+	if t.Other != "" {
+		t.Binary = t.Other
+		cluster = WithNodesOf(t.Other, cluster)
+	}
+	t.Cluster, err = local.Start(ctx, cluster)
 	if err != nil {
 		t.Store.Close()
 		return nil, errors.Join(err, os.RemoveAll(t.Dir))

@@ -46,7 +46,7 @@ func startOpener(command []string, balloon Balloon) error {
 	file := os.NewFile(listener, "seccomp listener")
 	defer file.Close()
 	cmd := exec.Command(command[0], command[1:]...)
-	cmd.Args = append(cmd.Args, string(balloon))
+	cmd.Args = append(cmd.Args, "--balloon="+string(balloon))
 	cmd.ExtraFiles = []*os.File{file}
 	// The opener must keep no mount busy, and must get none of a terminal's signals.
 	cmd.Dir = "/"

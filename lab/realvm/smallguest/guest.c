@@ -9,12 +9,15 @@
 //   w FIRST COUNT      writes pages in order.
 //   s SPAN COUNT RUN   rewrites COUNT of the first SPAN pages, in scattered runs. SPAN/RUN is a power of two.
 //   c SPAN DELAY       keeps verifying and rewriting random pages between requests. A SPAN of 0 ends that.
+//   b FIRST COUNT      gives pages to Firecracker's balloon, after which they are zeros. COUNT is a multiple of 256.
 //   v COUNT            verifies the first COUNT pages, and the checksums.
 // The answer is a line with "=" and three hexadecimal numbers: the pages written so far, the errors
 // so far, and the last wrong page.
 //
 // Until its first request the guest works by itself, and prints "verdict: right" or "verdict: wrong".
 #include <stdint.h>
+
+#include "balloon.h"
 
 enum {
 	PAGE_WORDS = 512,
@@ -97,6 +100,16 @@ static void scatter(int cpu, uint64_t span, uint64_t count, uint64_t length) {
 		uint64_t place = (seed + i / length * 0x9e3779b1) % (span / length);
 		write_page(cpu, place * length + i % length);
 	}
+}
+
+static void give_up(int cpu, uint64_t first, uint64_t count) {
+	for (uint64_t page = first; page < first + count; page++) {
+		if (owner(page) != cpu) continue;
+		checksum -= weight(page);
+		generations[page] = 0;
+	}
+	if (cpu != 0) return;
+	for (uint64_t page = first; page < first + count; page += PAGES_AT_ONCE) inflate((uint64_t)address(page) >> 12);
 }
 
 static uint8_t read_port(uint16_t port) {
@@ -184,6 +197,9 @@ void run(int cpu) {
 			case 'c':
 				span = request.a;
 				delay = request.b;
+				break;
+			case 'b':
+				give_up(cpu, request.a, request.b);
 				break;
 			case 'v':
 				verify(cpu, request.a);
