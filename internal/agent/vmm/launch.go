@@ -22,7 +22,7 @@ type Launch struct {
 	State      string // the path of the state to resume from, or "" to boot
 	// Version is QEMU's, such as "8.2.1". Without it, QEMU counts as older than 8.2.
 	Version string
-	// Opener is a command that calls RunOpener with Memory, and with the flag --balloon that Exec appends.
+	// Opener is a command that calls RunOpener with Memory, and with any flag --balloon that Exec appends.
 	// Exec needs it for a QEMU before 8.2, and for one with a balloon.
 	Opener []string
 	// Lock, if set, is from LockMonitor. QEMU inherits it, and so keeps it until it exits.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"syscall"
 	"unsafe"
@@ -38,6 +39,7 @@ func startOpener(command []string, balloon Balloon) error {
 			return fmt.Errorf("a QEMU with a balloon must not inherit descriptor %d", memoryFD)
 		}
 		rules = append(rules, punchingMemory)
+		command = append(slices.Clip(command), "--balloon="+string(balloon))
 	}
 	listener, err := installFilter(unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, rules...)
 	if err != nil {
@@ -46,7 +48,6 @@ func startOpener(command []string, balloon Balloon) error {
 	file := os.NewFile(listener, "seccomp listener")
 	defer file.Close()
 	cmd := exec.Command(command[0], command[1:]...)
-	cmd.Args = append(cmd.Args, "--balloon="+string(balloon))
 	cmd.ExtraFiles = []*os.File{file}
 	// The opener must keep no mount busy, and must get none of a terminal's signals.
 	cmd.Dir = "/"
