@@ -115,6 +115,8 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Tracking a VM's writes, and copying ahead](tracking-writes.md)
 - [Trying to corrupt a guest with the tracked capture](breaking-the-tracked-capture.md)
 - [Testing real VMMs, and refreshing forks](real-vmms.md)
+- [Copying a VM's pages into its volume](copying-pages.md)
+- [Letting QEMU's balloon return memory](balloons.md)
 - [Should the kernel cache a volume's disks?](disks-through-fuse.md)
 - [VMs must outlive the agent](surviving-the-agent.md)
 - [A volume's share of the disk](a-volumes-share-of-the-disk.md)
