@@ -101,7 +101,7 @@ func createDelta(g *generation, stem, name string, h header, list func() error) 
 	d.name = name
 	d.blocks = blockMap{}
 	// An earlier try may have left the files behind.
-	err = errors.Join(d.mapFile.Truncate(unfinishedMapSize), d.data.Truncate(0), d.data.Truncate(h.Size))
+	err = errors.Join(d.mapFile.Truncate(unfinishedMapSize), empty(d.data), d.data.Truncate(h.Size))
 	if err == nil {
 		err = list()
 	}
@@ -113,6 +113,16 @@ func createDelta(g *generation, stem, name string, h header, list func() error) 
 		return nil, err
 	}
 	return d, nil
+}
+
+// empty leaves a new file alone. Once a file has been truncated to nothing, ext4 writes all its
+// later data to the disk when it is closed, even if it has been removed.
+func empty(file *os.File) error {
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	return file.Truncate(0)
 }
 
 func openFiles(path string, flags int, dir *directory) (*delta, error) {

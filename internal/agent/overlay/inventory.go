@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 const inventoryFile = "inventory"
@@ -151,10 +153,20 @@ func (i *inventory) write(files fileNames) error {
 		if err := os.WriteFile(path+".new", text, 0o600); err != nil {
 			return err
 		}
-		return os.Rename(path+".new", path)
+		return moveOver(path+".new", path)
 	})
 	if err == nil {
 		i.files = files
 	}
 	return err
+}
+
+// moveOver is os.Rename, but leaves the disk alone. For a rename over a file, ext4 writes the new
+// file out and frees the old one's block, which can wait behind all that the host is writing.
+func moveOver(from, to string) error {
+	if err := unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_EXCHANGE); err != nil {
+		return os.Rename(from, to)
+	}
+	_ = os.Remove(from) // if it stays, the next list overwrites it
+	return nil
 }

@@ -139,7 +139,7 @@ func (m *mapping) walk(filter pageFilter, wanted uint64, visit func(offset, leng
 	type region struct{ start, end, categories uint64 }
 	// The kernel's own buffer has 512 regions. When it must refill that within one call, some
 	// versions do not advance walk_end, and so report regions twice.
-	regions := make([]region, 512)
+	regions := make([]region, min(512, m.size/pageSize+1))
 	var pinner runtime.Pinner
 	pinner.Pin(&regions[0])
 	defer pinner.Unpin()

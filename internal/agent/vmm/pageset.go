@@ -1,7 +1,9 @@
 package vmm
 
 import (
+	"encoding/binary"
 	"iter"
+	"math"
 	"math/bits"
 
 	"github.com/tidemark/tidemark/layer"
@@ -21,6 +23,11 @@ func newPageSet(fileSize int64) pageSet {
 func (s pageSet) add(offset, length int64) {
 	end := (offset + length) / pageSize
 	for page := offset / pageSize; page < end; {
+		if page%64 == 0 && end-page >= 64 {
+			binary.LittleEndian.PutUint64(s[page/8:], math.MaxUint64)
+			page += 64
+			continue
+		}
 		count := min(8-page%8, end-page) // of the pages in this byte
 		s[page/8] |= byte(1<<count-1) << (page % 8)
 		page += count
@@ -32,45 +39,51 @@ func (s pageSet) remove(page int64) { s[page/8] &^= 1 << (page % 8) }
 // has reports whether the set has a page. A nil set has none.
 func (s pageSet) has(page int64) bool { return s != nil && s[page/8]&(1<<(page%8)) != 0 }
 
-func (s pageSet) union(other pageSet) pageSet {
-	result := make(pageSet, len(s))
-	for i := range s {
-		result[i] = s[i] | other[i]
+// word returns the bits of 64 pages, from some byte on. Those past the end are zeros.
+func (s pageSet) word(at int) uint64 {
+	if at+8 <= len(s) {
+		return binary.LittleEndian.Uint64(s[at:])
 	}
-	return result
+	var padded [8]byte
+	copy(padded[:], s[at:])
+	return binary.LittleEndian.Uint64(padded[:])
+}
+
+func (s pageSet) combined(other pageSet, combine func(a, b uint64) uint64) pageSet {
+	result := make(pageSet, 0, (len(s)+7)&^7)
+	for at := 0; at < len(s); at += 8 {
+		result = binary.LittleEndian.AppendUint64(result, combine(s.word(at), other.word(at)))
+	}
+	return result[:len(s)]
+}
+
+func (s pageSet) union(other pageSet) pageSet {
+	return s.combined(other, func(a, b uint64) uint64 { return a | b })
 }
 
 func (s pageSet) intersection(other pageSet) pageSet {
-	result := make(pageSet, len(s))
-	for i := range s {
-		result[i] = s[i] & other[i]
-	}
-	return result
+	return s.combined(other, func(a, b uint64) uint64 { return a & b })
 }
 
 func (s pageSet) without(other pageSet) pageSet {
-	result := make(pageSet, len(s))
-	for i := range s {
-		result[i] = s[i] &^ other[i]
-	}
-	return result
+	return s.combined(other, func(a, b uint64) uint64 { return a &^ b })
 }
 
 // bytes returns the total size of the pages.
 func (s pageSet) bytes() int64 {
-	var count int64
-	for _, b := range s {
-		count += int64(bits.OnesCount8(b))
+	var count int
+	for at := 0; at < len(s); at += 8 {
+		count += bits.OnesCount64(s.word(at))
 	}
-	return count * pageSize
+	return int64(count) * pageSize
 }
 
 // all yields the numbers of the pages, in order.
 func (s pageSet) all() iter.Seq[int64] {
 	return func(yield func(int64) bool) {
-		for i, b := range s {
-			for ; b != 0; b &= b - 1 {
-				if !yield(int64(i*8 + bits.TrailingZeros8(b))) {
+		for at := 0; at < len(s); at += 8 {
+			for word := s.word(at); word != 0; word &= word - 1 {
+				if !yield(int64(at*8 + bits.TrailingZeros64(word))) {
 					return
 				}
 			}

@@ -51,7 +51,9 @@ func New(ctx context.Context, conn *net.UnixConn) (*Monitor, error) {
 	unread := &io.LimitedReader{R: conn}
 	m := &Monitor{conn: conn, unread: unread, replies: json.NewDecoder(unread)}
 	keepOpen := context.AfterFunc(ctx, m.Close)
-	err := m.Run("qmp_capabilities", nil, nil)
+	// QEMU may first send us the answer to a caller that died before it came. Since it answers in order, only
+	// this command needs an ID. The others gain by having none, because QEMU reads a byte at a time.
+	err := m.run(rand.Text(), "qmp_capabilities", nil, nil, nil)
 	stillOpen := keepOpen()
 	if !stillOpen {
 		err = fmt.Errorf("QEMU's monitor did not answer; is another program connected to it? %w", ctx.Err())
@@ -88,12 +90,12 @@ func (m *Monitor) PID() (int, error) {
 
 // Run runs a command, and decodes what it returns into result, unless that is nil.
 func (m *Monitor) Run(command string, arguments Arguments, result any) error {
-	return m.run(command, arguments, nil, result)
+	return m.run("", command, arguments, nil, result)
 }
 
 // RunWithFile is Run for a command that receives a file descriptor.
 func (m *Monitor) RunWithFile(command string, arguments Arguments, file *os.File, result any) error {
-	return m.run(command, arguments, unix.UnixRights(int(file.Fd())), result)
+	return m.run("", command, arguments, unix.UnixRights(int(file.Fd())), result)
 }
 
 // Human runs a command of the human monitor, and returns what it prints.
@@ -114,12 +116,11 @@ func (m *Monitor) Status() (string, error) {
 // this connection and its last answer.
 func (m *Monitor) Disturbances() int { return m.disturbances }
 
-func (m *Monitor) run(command string, arguments Arguments, rights []byte, result any) error {
-	id := rand.Text()
+func (m *Monitor) run(id, command string, arguments Arguments, rights []byte, result any) error {
 	request, err := json.Marshal(struct {
 		Execute   string    `json:"execute"`
 		Arguments Arguments `json:"arguments,omitempty"`
-		ID        string    `json:"id"`
+		ID        string    `json:"id,omitempty"`
 	}{command, arguments, id})
 	if err != nil {
 		return err
@@ -151,8 +152,8 @@ func (m *Monitor) awaitReply(id string, result any) error {
 			return err
 		case reply.Event == "RESUME" || reply.Event == "RESET":
 			m.disturbances++
-		case string(reply.ID) != `"`+id+`"`:
-			// This is the greeting, another event, or the answer to a caller that died before it came.
+		case reply.Return == nil && reply.Error == nil: // the greeting, or another event
+		case id != "" && string(reply.ID) != `"`+id+`"`: // the answer to an earlier caller
 		case reply.Error != nil:
 			return errors.New(reply.Error.Desc)
 		case result == nil:
