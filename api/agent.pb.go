@@ -741,8 +741,8 @@ func (x *PrepareQemuResponse) GetState() string {
 	return ""
 }
 
-// Not switched on yet: only an agent of tidemark-lab accepts it. It attaches the agent to a Firecracker that
-// has no VM, so that checkpoints copy only what has changed, and loads the volume's VM if it has one.
+// Attaches the agent to a Firecracker that has no VM, so that checkpoints copy only what has changed, and
+// loads the volume's VM if it has one. A repeat finishes what an interrupted call has begun.
 type AttachFirecrackerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

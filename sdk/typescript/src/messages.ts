@@ -133,8 +133,8 @@ export interface ApiKey {
   metrics: boolean;
 }
 
-/** Not switched on yet: only an agent of tidemark-lab accepts it. It attaches the agent to a Firecracker that
- * has no VM, so that checkpoints copy only what has changed, and loads the volume's VM if it has one. */
+/** Attaches the agent to a Firecracker that has no VM, so that checkpoints copy only what has changed, and
+ * loads the volume's VM if it has one. A repeat finishes what an interrupted call has begun. */
 export interface AttachFirecrackerRequest {
   name: string;
   /** as in CheckpointVolumeRequest */

@@ -117,8 +117,8 @@ class ApiKey:
 
 @dataclass(frozen=True, kw_only=True)
 class AttachFirecrackerRequest:
-    """Not switched on yet: only an agent of tidemark-lab accepts it. It attaches the agent to a Firecracker that
-    has no VM, so that checkpoints copy only what has changed, and loads the volume's VM if it has one."""
+    """Attaches the agent to a Firecracker that has no VM, so that checkpoints copy only what has changed, and
+    loads the volume's VM if it has one. A repeat finishes what an interrupted call has begun."""
     name: str = ""
     id: int = 0
     """as in CheckpointVolumeRequest"""
