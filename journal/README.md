@@ -81,6 +81,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Rules that cost microseconds](lean-rules.md)
 - [A recount before every deletion](recount.md)
 - [A committee of witnesses, and batches of seals](witness-committee.md)
+- [A cheaper publish](lean-publish.md)
 - [The disk, on one machine](log-sync.md)
 - [Young rows stay in memory](write-back.md)
 - [Compaction, and what else a node spends its time on](compaction.md)

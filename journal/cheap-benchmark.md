@@ -57,6 +57,22 @@ So the five frequent calls now bypass the SDK. That is a second client, which ca
 It differs from the SDK in small ways. It never settles an early answer, which the SDK does only after 15 s with no reply from that shard. It takes a roll call for a violation.
 Heartbeats use the SDK's connections, so a node has more idle connections than a real fleet would give it. Whoever changes what the SDK sends must change `lab/bench/lean` too, and compare with `--sdk`.
 
+## A second round
+
+| Change | What it gained by itself |
+|---|---|
+| Uploads, and a chain's reads, are pipelined, and the store's buffers hold whole layers | With the nodes' leaner requests, the store went from 177 to 128 µs at 1,500 a second. |
+| One polled loop reads all trunks, and arrivals share their deadlines | Nothing at 1,500 a second: 396 µs before and 402 after. The first run was saturated, and so had fewer wake-ups. |
+| The store reads a DELETE's keys without `encoding/xml` | 4 µs for each key |
+| It parses a presigned URL's query once a second | Nothing that could be measured |
+| A layer's bytes are made when they are read, and there are more workers with fewer threads | Not measured |
+
+At 4,000 a second on the same three busy cores, the store took 56 µs and the workers 161, beside the nodes' 516. A third of the workers' time is system calls, mostly for each call's own packet, which a real fleet sends too.
+
+The catalog's log takes 83 bytes of the bucket for each loaded layer, and more with each base. With the collector's slack, the store would have needed more memory than a replica. So the log's objects go to a file.
+
+Loading a layer takes 12 µs of all processes' CPU, of which 2.6 are in its shard's arbiter. So 200 million should take two to three minutes with twelve shards on 32 cores, and at least 90 GB of disk.
+
 ## Earlier versions
 
 `--node-binary` drives the nodes of 1eaaa134 with either client. They issue no tickets, so the holders take none.

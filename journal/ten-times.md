@@ -55,7 +55,7 @@ With those connections its one reading thread missed the p99.
 
 ## Small changes
 
-These are in `lab/alternatives/trim`, as patches that apply in order. None is in the product yet. (The fifth has since [won](background-budget.md), and its patch is gone.) Each was measured against the one before, in one short run on the same three cores.
+These are in `lab/alternatives/trim`, as patches that apply in order. The first three are now [in the product](lean-publish.md), and their patches are gone. (The fifth has since [won](background-budget.md), and its patch is gone.) Each was measured against the one before, in one short run on the same three cores.
 They still need a quiet machine, tests of their own, and the fault tests. The fourth fails `TestOnlyABusyShardWaitsForLargerGroups`, which expects the present wait.
 
 | Patch | Run | Before | After |
@@ -72,9 +72,11 @@ Three other changes were considered and left out.
 
 - **Stop `LastPublished` at the first published ancestor.** That saved 6% on 1eaaa134. But an ancestor can be published again, so it needs a bound in the shard's state, and each such publish would undo the gain for all older chains. Typed tables make the walk cheap anyway.
 - **Answer `ConfirmLosses` without a commit.** A deposed leader could then deny a loss that its successor has recorded.
-- **Bound the witnesses.** A seal asks half of all nodes, so it gets dearer as the cluster grows. A fixed committee would weaken I15. Batching, below, keeps I15 and bounds the calls, but not the HEADs. That remains open for large clusters.
+- **Bound the witnesses.** A seal asks half of all nodes, so it gets dearer as the cluster grows. A fixed committee would weaken I15. Batching, below, keeps I15 and bounds the calls, but not the HEADs. [A committee](witness-committee.md) has since been built.
 
 ## Typed tables
+
+[Packed pages](packed-pages.md) were built instead of these records.
 
 ### The rows stay the common language
 

@@ -32,6 +32,8 @@ Nothing is lost until somebody gives the copy up. But `status` may report nothin
 A second engineer ended the last case that had a fix: three nodes of a large cluster could vouch for each other, and now only a majority can.
 The proof lacked the reason why nodes that see a disagreement may not all stop, which has been added.
 
+Since then, a majority has given way to [a committee](../witness-committee.md). Three nodes in two zones can again vouch for each other, but only until one of them draws a witness that has the original.
+
 ## How it ended
 
 No design can close it, since the nodes get the same bytes as after a deliberate move. Its test could never pass, and is gone.
