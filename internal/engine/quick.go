@@ -25,6 +25,14 @@ type Skimmer interface {
 	Skim(from, to []byte, visit func(key, value []byte) bool) error
 }
 
+// Skim calls the rows' Skim if they have one, and otherwise their Scan.
+func Skim(rows Reader, from, to []byte, visit func(key, value []byte) bool) error {
+	if skimmer, ok := rows.(Skimmer); ok {
+		return skimmer.Skim(from, to, visit)
+	}
+	return rows.Scan(from, to, visit)
+}
+
 // Quick returns rows itself if that is a QuickReader, and otherwise one that uses its Get and Scan.
 func Quick(rows Reader) QuickReader {
 	if quick, ok := rows.(QuickReader); ok {

@@ -29,12 +29,7 @@ func hasEnded(key, value []byte, now time.Time) bool {
 
 // Skim is Scan for a pass over one large table, on the terms of engine.Skimmer.
 func (v *View) Skim(from, to Key, visit func(k, data []byte) (goOn bool)) {
-	if v.err != nil {
-		return
+	if v.err == nil {
+		v.Fail(engine.Skim(v.Reader, from, to, visit))
 	}
-	scan := v.Reader.Scan
-	if rows, can := v.Reader.(engine.Skimmer); can {
-		scan = rows.Skim
-	}
-	v.Fail(scan(from, to, visit))
 }

@@ -31,7 +31,10 @@ func From(after uint64) Span { return Span{after, math.MaxUint64 - 1} }
 // Enqueue adds a layer or link to the end of a queue.
 func (tx *Tx) Enqueue(table byte, serial uint64, why Reason, since int64) (place uint64) {
 	place = tx.NewSerial()
-	tx.PutRow(Table(table).Serial(place), &QueueEntry{Serial: serial, Since: since, Why: why})
+	q := QueueEntry{Serial: serial, Since: since, Why: why}
+	c := tx.encoder()
+	q.fields(&c)
+	tx.put(Table(table).Serial(place), c.data)
 	return place
 }
 
@@ -50,7 +53,9 @@ func (v *View) Queue(table byte, span Span, limit int) []QueueEntry {
 	var entries []QueueEntry
 	v.Scan(Table(table).Serial(span.After+1), Table(table).Serial(span.Through+1), limit, func(k Key, data []byte) {
 		q := QueueEntry{Place: k.LastSerial()}
-		v.DecodeRow(k, data, &q)
+		c := codec{data: data, reading: true}
+		q.fields(&c)
+		v.decoded(k, &c)
 		entries = append(entries, q)
 	})
 	return entries

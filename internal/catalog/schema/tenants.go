@@ -8,14 +8,16 @@ type (
 	tenantWriter Tx
 )
 
-func (r *tenantReader) Get(k []byte) ([]byte, bool) { return (*View)(r).GetBytes(k) }
+func (r *tenantReader) Get(k []byte) ([]byte, bool) { return (*View)(r).read(k) }
+func (r *tenantReader) Buffers() (k, value []byte)  { return r.key[:0], r.value[:0] }
 func (r *tenantReader) Damaged(k []byte)            { (*View)(r).FailDamaged(k) }
 
 func (r *tenantReader) Scan(from, to []byte, limit int, visit func(k, data []byte)) {
 	(*View)(r).Scan(from, to, limit, func(k Key, data []byte) { visit(k, data) })
 }
 
-func (w *tenantWriter) Get(k []byte) ([]byte, bool) { return w.GetBytes(k) }
+func (w *tenantWriter) Get(k []byte) ([]byte, bool) { return w.read(k) }
+func (w *tenantWriter) Buffers() (k, value []byte)  { return w.key[:0], w.value[:0] }
 func (w *tenantWriter) Damaged(k []byte)            { w.FailDamaged(k) }
 func (w *tenantWriter) Put(k, data []byte)          { (*Tx)(w).put(k, data) }
 func (w *tenantWriter) Delete(k []byte)             { (*Tx)(w).DeleteRow(k) }

@@ -1,7 +1,6 @@
 package tenants
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"strings"
@@ -28,7 +27,12 @@ const (
 )
 
 // Namespace returns the account of a namespace.
-func Namespace(name string) Account { return Account(namespacePrefix + cmp.Or(name, DefaultNamespace)) }
+func Namespace(name string) Account {
+	if name == "" || name == DefaultNamespace {
+		return namespacePrefix + DefaultNamespace // This needs no allocation.
+	}
+	return Account(namespacePrefix + name)
+}
 
 // Host returns the account of a host's machine, so "web-17" and "web-17/cli" share one.
 func Host(name string) Account {

@@ -45,7 +45,7 @@ func (b *balance) fields(c *codec) {
 // Every checkpoint reads and writes several balances, inside its decisions. So these functions
 // avoid the interface type row, which would move both the row and its codec to the heap.
 
-func (v View) balance(a Account) balance { return v.balanceAt(balanceKey(a)) }
+func (v View) balance(a Account) balance { return v.balanceAt(v.balanceKey(a)) }
 
 func (v View) balanceAt(key []byte) (b balance) {
 	value, found := v.Rows.Get(key)
@@ -62,28 +62,21 @@ func (v View) balanceAt(key []byte) (b balance) {
 
 // changeBalance applies a function to a balance, and writes the balance if it has changed.
 func (tx Tx) changeBalance(a Account, change func(b balance) balance) {
-	key := balanceKey(a)
+	key := tx.balanceKey(a)
 	before := tx.balanceAt(key)
 	switch after := change(before); after {
 	case before:
 	case balance{}:
 		tx.writes.Delete(key)
 	default:
-		c := codec{data: make([]byte, 0, 48)}
+		_, buffer := tx.Rows.Buffers()
+		c := codec{data: buffer}
 		after.fields(&c)
 		tx.writes.Put(key, c.data)
 	}
 }
 
-// The operator's defaults are read for each request too.
-var namespaceDefaultKey, hostDefaultKey = balanceKey(NamespaceDefault), balanceKey(HostDefault)
-
-func (v View) defaultsFor(a Account) limits {
-	if a.IsHost() {
-		return v.balanceAt(hostDefaultKey).policy.own
-	}
-	return v.balanceAt(namespaceDefaultKey).policy.own
-}
+func (v View) defaultsFor(a Account) limits { return v.balance(a.defaults()).policy.own }
 
 // Used returns what an account uses on this shard.
 func (v View) Used(a Account) Amounts { return v.balance(a).used }

@@ -9,7 +9,7 @@ import (
 
 // The catalog lends this package two of its tables.
 const (
-	// TableBalances has a balance for each account. Every write reads it, so it is worth caching.
+	// TableBalances has a balance for each account.
 	TableBalances = 'u'
 	// TableRecords has everything else, under the second letters below.
 	TableRecords = 'v'
@@ -31,7 +31,10 @@ const (
 // A Reader reads a shard's rows. After a failure every row looks absent, and the
 // caller of this package must throw away whatever it returned.
 type Reader interface {
+	// Get returns a value that is valid until the next call.
 	Get(key []byte) (value []byte, found bool)
+	// Buffers returns room for the key and the value of the next calls, which saves allocating them. Both may be nil.
+	Buffers() (key, value []byte)
 	// Scan visits up to limit rows in [from, to). The slices are valid only during the visit.
 	Scan(from, to []byte, limit int, visit func(key, value []byte))
 	// Damaged reports a row that cannot be decoded, which counts as a failure.
@@ -76,8 +79,9 @@ type Tx struct {
 // NewTx is cheap enough to call for each use.
 func NewTx(rows Writer, env Env) Tx { return Tx{View: View{rows}, Env: env, writes: rows} }
 
-func balanceKey(a Account) []byte {
-	return append(append(make([]byte, 0, 1+len(a)), TableBalances), a...)
+func (v View) balanceKey(a Account) []byte {
+	key, _ := v.Rows.Buffers()
+	return append(append(key, TableBalances), a...)
 }
 
 func part(letter byte) []byte { return append(make([]byte, 0, 32), TableRecords, letter) }
@@ -136,9 +140,21 @@ func (c *codec) unsigned(v *uint64) {
 }
 
 func (c *codec) amounts(a *Amounts) {
+	data := c.data
 	for r := range a {
-		c.signed(&a[r])
+		switch {
+		case !c.reading:
+			data = binary.AppendVarint(data, a[r])
+		case len(data) > 0 && data[0] == 0: // as most are
+			a[r] = 0
+			data = data[1:]
+		default:
+			c.data = data
+			c.signed(&a[r])
+			data = c.data
+		}
 	}
+	c.data = data
 }
 
 func (c *codec) limits(l *limits) {

@@ -24,6 +24,7 @@ type memoryRows struct {
 }
 
 func (m *memoryRows) Get(key []byte) ([]byte, bool) { return m.rows.Get(string(key)) }
+func (m *memoryRows) Buffers() (key, value []byte)  { return nil, nil }
 func (m *memoryRows) Damaged(key []byte)            { panic(fmt.Sprintf("the row %q is damaged", key)) }
 
 func (m *memoryRows) Scan(from, to []byte, limit int, visit func(key, value []byte)) {

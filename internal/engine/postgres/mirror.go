@@ -171,3 +171,8 @@ func (s *shard) Count(prefix []byte, limit int) (int, error) { return s.reader()
 func (s *shard) Follow(key []byte, step func(value []byte) []byte) (bool, error) {
 	return s.reader().Follow(key, step)
 }
+
+// Skim implements engine.Skimmer.
+func (s *shard) Skim(from, to []byte, visit func(key, value []byte) bool) error {
+	return engine.Skim(s.reader(), from, to, visit)
+}
