@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
@@ -20,8 +21,6 @@ type Recount struct {
 	proof   Recounted
 	waiting []cohort
 	at      lapPosition
-	// These count the rows that were read in all, and in the last lap.
-	rowsRead, lastLap int64
 
 	// suspects counts the cohorts that have each serial. The filter has a bit for each, and spares most rows the map.
 	suspects map[uint64]int
@@ -31,10 +30,10 @@ type Recount struct {
 
 // A cohort is the layers and links that joined at one moment.
 type cohort struct {
-	serials  []uint64
-	below    uint64 // their places in the queues are lower
-	joined   lapPosition
-	rowsRead int64 // by then
+	serials []uint64
+	below   uint64 // their places in the queues are lower
+	joined  lapPosition
+	since   time.Duration
 }
 
 type lapPosition struct {
@@ -57,11 +56,16 @@ func (r *Recount) Proof() Recounted { return r.proof }
 // Busy reports whether anything has joined, and has yet to be cleared.
 func (r *Recount) Busy() bool { return len(r.waiting) > 0 }
 
-// LastLap returns how many rows were read for what was cleared last.
-func (r *Recount) LastLap() int64 { return r.lastLap }
+// Waited returns for how long the oldest of those has been waiting, or 0. The time affects nothing else.
+func (r *Recount) Waited(now time.Duration) time.Duration {
+	if !r.Busy() {
+		return 0
+	}
+	return now - r.waiting[0].since
+}
 
 // Admit lets up to limit newly condemned layers join, and as many links. It reports whether there may be more.
-func (r *Recount) Admit(c Committed, limit int) (more bool) {
+func (r *Recount) Admit(c Committed, now time.Duration, limit int) (more bool) {
 	from := max(r.proof.below, 1)
 	if r.Busy() {
 		from = r.waiting[len(r.waiting)-1].below
@@ -69,7 +73,7 @@ func (r *Recount) Admit(c Committed, limit int) (more bool) {
 		r.at = lapPosition{}
 	}
 	state := c.State() // This comes first, so the queues have every entry below its counter.
-	next := cohort{below: max(state.NextSerial(), from), joined: r.at, rowsRead: r.rowsRead}
+	next := cohort{below: max(state.NextSerial(), from), joined: r.at, since: now}
 	for _, queue := range []byte{schema.TableCondemned, schema.TableDyingLink} {
 		entries := c.Queue(queue, schema.Span{After: from - 1, Through: next.below - 1}, limit)
 		for _, q := range entries {
@@ -158,7 +162,6 @@ func (r *Recount) readTable(c Committed, limit int) (seen int, lost []schema.Ref
 		}
 	}
 	r.at = next
-	r.rowsRead += int64(seen)
 	return seen, lost, true
 }
 
@@ -204,7 +207,6 @@ func (r *Recount) clearCohorts() {
 			}
 		}
 		r.proof = Recounted{below: r.waiting[0].below, kept: r.proof.kept}
-		r.lastLap = r.rowsRead - r.waiting[0].rowsRead
 		r.waiting = r.waiting[1:]
 	}
 }

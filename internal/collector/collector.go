@@ -80,7 +80,7 @@ const (
 	// pollInterval is how often a task looks for new work. The wait lets work gather into batches.
 	pollInterval = 50 * time.Millisecond
 	// pageInterval limits a pass over all rows to about 100,000 layers a second, which takes a
-	// twentieth of a core.
+	// hundredth of a core.
 	pageInterval = 8 * time.Millisecond
 	slowInterval = time.Second
 	// sweepers is how many batches of DELETEs may be under way.

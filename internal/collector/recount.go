@@ -11,13 +11,14 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 )
 
+// Every deletion waits for one lap, whose length is not known in advance. So a recount starts slowly, and speeds up
+// evenly while anything waits. Short laps then cost little, and long ones end in time. See journal/recount.md.
 const (
-	// A recount reads this many rows a second, unless a lap would then take longer than longestLap.
-	// Every deletion waits for one lap. See journal/recount.md.
-	recountRate = 1_000_000
-	longestLap  = 20 * time.Second
-	// pagesInAStep makes a step take less than a millisecond.
-	pagesInAStep = 32
+	// By longestLap it has read all of the shard's rows, and at least leastRows.
+	longestLap = 25 * time.Second
+	leastRows  = 50_000_000
+	// A step reads at least leastPages. Its pause is shortened if it would read more than usualPages, which take a millisecond.
+	leastPages, usualPages = 4, 32
 )
 
 // recount is the task that runs a catalog.Recount.
@@ -27,9 +28,9 @@ type recount struct {
 
 	counting catalog.Recount
 	alarm    string        // it has yet to be committed
-	rate     float64       // in rows a second
+	rows     int64         // of the shard
 	admitted time.Duration // when the queues were last read to their ends
-	due      time.Duration // when the next page should be read
+	stepped  time.Duration // when the last step began
 
 	mu      sync.Mutex
 	cleared catalog.Recounted
@@ -56,14 +57,11 @@ func (r *recount) proofs() catalog.Proofs {
 func (r *recount) step(ctx context.Context) (time.Duration, error) {
 	view := r.Arbiter.Committed()
 	now := r.Clock.Monotonic()
-	r.due = max(r.due, now-slowInterval) // It makes up for late timers, but not for a long stall.
-	if !r.counting.Busy() {
-		r.due = now
-	}
 	more := r.admit(view, now)
 	hadWork := r.counting.Busy()
-	limit := pagesInAStep * r.Sizes.Page
-	seen, lost := r.counting.Read(view, limit)
+	limit, pause := r.pace(r.counting.Waited(now), now-r.stepped)
+	r.stepped = now
+	_, lost := r.counting.Read(view, limit)
 	if len(lost) > 0 {
 		r.alarm = fmt.Sprintf("alarm: %v was condemned while it is in use, and is kept; run tidemark fsck", view.LayerID(lost[0].Layer))
 	}
@@ -76,18 +74,25 @@ func (r *recount) step(ctx context.Context) (time.Duration, error) {
 	}
 	r.mu.Lock()
 	r.cleared = r.counting.Proof()
-	r.busy = r.counting.Busy()
+	r.busy = hadWork
 	r.mu.Unlock()
 	switch {
 	case view.Err() != nil, more:
 		return 0, view.Err()
 	case !hadWork:
 		return slowInterval / 4, nil // Orphan objects and some links are condemned without a notice.
-	case seen < limit: // It has finished, or waits for a drop.
-		return pollInterval, nil
 	}
-	r.due += time.Duration(float64(seen) / r.rate * float64(time.Second))
-	return r.due - r.Clock.Monotonic(), nil
+	return pause, nil
+}
+
+// pace returns how many rows a step should read, and how long to pause after it.
+func (r *recount) pace(waited, sinceLastStep time.Duration) (limit int, pause time.Duration) {
+	lap := longestLap.Seconds()
+	rowsPerSecond := 2 * float64(max(r.rows, leastRows)) * waited.Seconds() / (lap * lap)
+	owed := rowsPerSecond * min(sinceLastStep, 2*pollInterval).Seconds()
+	usualSeconds := float64(usualPages*r.Sizes.Page) / max(rowsPerSecond, 1)
+	pause = time.Duration(usualSeconds * float64(time.Second))
+	return max(int(owed), leastPages*r.Sizes.Page), min(max(pause, pageInterval), pollInterval)
 }
 
 // admit lets what has been condemned join the recount, in cohorts that make good batches of DELETEs.
@@ -95,14 +100,13 @@ func (r *recount) admit(view catalog.Committed, now time.Duration) (more bool) {
 	if r.counting.Busy() && now < r.admitted+pollInterval {
 		return false
 	}
-	more = r.counting.Admit(view, r.Sizes.Page)
+	more = r.counting.Admit(view, now, r.Sizes.Page)
 	if !more {
 		r.admitted = now
 	}
 	if r.counting.Busy() {
 		n := view.State().Counts
-		rows := max(n.Layers+n.Snapshots+n.Holds, r.counting.LastLap()) // Only the latter includes tombstones.
-		r.rate = max(recountRate, float64(rows)/longestLap.Seconds())
+		r.rows = n.Layers + n.Snapshots + n.Holds
 	}
 	return more
 }

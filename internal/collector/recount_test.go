@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
@@ -116,10 +117,10 @@ func TestARecountMayBeJoinedAnywhere(t *testing.T) {
 			view := c.Arbiter.Committed()
 			var r catalog.Recount
 			c.condemnNow(t, garbage)
-			r.Admit(view, math.MaxInt)
+			r.Admit(view, 0, math.MaxInt)
 			r.Read(view, rowsRead)
 			c.condemnNow(t, inUse)
-			r.Admit(view, math.MaxInt)
+			r.Admit(view, 0, math.MaxInt)
 			for r.Busy() {
 				r.Read(view, 1)
 			}
@@ -155,5 +156,22 @@ func TestAnAcceptedLossRaisesNoAlarm(t *testing.T) {
 	}))
 	if alarm := c.sweepAll(t, s); alarm != "" || !slices.Contains(bucket.deleted, lost.ID) {
 		t.Fatalf("after the drop the alarm is %q, and %v were deleted", alarm, bucket.deleted)
+	}
+}
+
+func TestALapEndsInTimeAlthoughTimersAreLate(t *testing.T) {
+	for _, rows := range []int64{1e6, 1e8, 1e9} {
+		for _, late := range []time.Duration{0, 40 * time.Millisecond} {
+			r := &recount{Collector: &Collector{Sizes: DefaultSizes}, rows: rows}
+			var waited, step time.Duration
+			for left := rows; left > 0; waited += step {
+				limit, pause := r.pace(waited, step)
+				left -= int64(limit)
+				step = pause + late
+			}
+			if waited > longestLap+slowInterval {
+				t.Errorf("%d rows take %v if each step is %v late", rows, waited, late)
+			}
+		}
 	}
 }

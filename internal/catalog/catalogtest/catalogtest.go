@@ -29,7 +29,7 @@ func Cover(tx *catalog.Tx) catalog.Covered {
 // Recount adds to a Covered the proof of a whole recount.
 func Recount(view catalog.Committed, covered catalog.Covered) catalog.Proofs {
 	var r catalog.Recount
-	r.Admit(view, math.MaxInt)
+	r.Admit(view, 0, math.MaxInt)
 	r.Read(view, math.MaxInt)
 	return catalog.Proofs{Covered: covered, Recounted: r.Proof()}
 }

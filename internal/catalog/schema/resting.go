@@ -19,6 +19,8 @@ func ReferenceOf(k Key, data []byte) (r Reference) {
 		}
 	case TableSnapshot:
 		r = Reference{readHead(&c, serial), ByHead, serial}
+	case TableHold: // Its row begins with its layer.
+		r = Reference{serial - c.uvarint(), ByHold, serial}
 	default:
 		r = referenceOfWhole(k[0], serial, &c)
 	}
@@ -29,19 +31,14 @@ func ReferenceOf(k Key, data []byte) (r Reference) {
 }
 
 func referenceOfWhole(table byte, serial uint64, c *codec) Reference {
-	switch table {
-	case TableSandbox:
+	if table == TableSandbox {
 		box := Sandbox{ID: ids.Sandbox{Serial: serial}}
 		box.fields(c)
 		return box.Reference()
-	case TableTrash:
-		t := Trashed{Snapshot: Snapshot{ID: ids.Snapshot{Serial: serial}}}
-		t.fields(c)
-		return t.Reference()
 	}
-	h := Hold{ID: ids.Hold{Serial: serial}}
-	h.fields(c)
-	return h.Reference()
+	t := Trashed{Snapshot: Snapshot{ID: ids.Snapshot{Serial: serial}}}
+	t.fields(c)
+	return t.Reference()
 }
 
 // readHead follows the beginning of Snapshot.fields, and returns the head's serial, or 0 for a tombstone.
