@@ -21,6 +21,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/route"
+	"github.com/tidemark/tidemark/internal/store/hedge"
 )
 
 // The errors that do not come from a node.
@@ -54,6 +55,8 @@ type Config struct {
 type Client struct {
 	rpc   *route.Router
 	store *http.Client
+	// uploads hedges the PUTs to the store.
+	uploads hedge.Transfers
 	// grantsInUse is the set of tokens of the grants that a request in progress is using.
 	grantsInUse sync.Map
 	refused     refusedRequests

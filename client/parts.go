@@ -23,10 +23,21 @@ const (
 	// A layer has at most maxParts parts, unless they are of the largest size.
 	maxParts      = 32
 	maxPartSize   = 4 << 30
-	parallelParts = 16
+	parallelParts = maxParts
 	// readSize is how much of a Source is read at once.
 	readSize = 1 << 20
 )
+
+// QuickPartSize returns the part size for SplitAbove with which a layer is durable soonest, at a modest price in
+// requests. The number of parts grows with the square root of the size: 8 MiB have four, and 512 MiB have 32.
+func QuickPartSize(size int64) int64 {
+	const mib = 1 << 20
+	partSize := int64(2 * mib)
+	for partSize < DefaultPartSize && parts.Count(size, partSize) > int(2*partSize/mib) {
+		partSize *= 2
+	}
+	return partSize
+}
 
 // Split is Scan for data of any size up to 2 TiB. Above DefaultPartSize it is hashed and uploaded
 // in parts, in parallel, and its checksum is the hash of the parts' hashes.
@@ -115,7 +126,7 @@ func (o onObject) try(ctx context.Context, store *http.Client, t *api.Transfer) 
 func (d *Draft) uploadObjects(ctx context.Context, i int) error {
 	source := d.sources[i]
 	send := func(ctx context.Context, e extent) error {
-		return d.move(ctx, i, d.sign, onObject{e.index, upload{source.Data, e}})
+		return d.move(ctx, i, d.sign, onObject{e.index, upload{&d.c.uploads, source.Data, e}})
 	}
 	all := extents(source.Spec)
 	if len(all) == 1 {

@@ -5,18 +5,25 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/store/hedge"
 )
 
 // A trickle reads a request's body for a long time, and then hangs.
-type trickle struct{ read int }
+// A trickle reads the first body very slowly, and never answers.
+type trickle struct {
+	read    int
+	hasBody atomic.Bool
+}
 
 func (t *trickle) RoundTrip(r *http.Request) (*http.Response, error) {
-	for r.Body != nil && r.Context().Err() == nil {
+	isFirst := r.Body != nil && !t.hasBody.Swap(true)
+	for isFirst && r.Context().Err() == nil {
 		time.Sleep(stallTime / 2)
 		if _, err := io.CopyN(io.Discard, r.Body, 1); err != nil {
 			break
@@ -30,7 +37,7 @@ func (t *trickle) RoundTrip(r *http.Request) (*http.Response, error) {
 func TestAStalledTransferIsTriedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &trickle{}
-		for _, m := range []mover{&span{make([]byte, 1), 0, 1}, upload{strings.NewReader("slow link"), extent{size: 9}}} {
+		for _, m := range []mover{&span{make([]byte, 1), 0, 1}, upload{&hedge.Transfers{}, strings.NewReader("slow link"), extent{size: 9}}} {
 			err := m.try(t.Context(), &http.Client{Transport: store}, &api.Transfer{Url: "http://store"})
 			if _, ok := errors.AsType[again](err); !ok {
 				t.Errorf("%T: got %v", m, err)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/store/hedge"
 	"github.com/tidemark/tidemark/internal/store/parts"
 )
 
@@ -132,9 +133,11 @@ func storeError(resp *http.Response) error {
 	return err
 }
 
-// An upload is a create-only PUT of one object.
+// An upload is a create-only PUT of one object. It is sent again if it is late. That is safe, because its URL
+// accepts only the declared bytes (I4).
 type upload struct {
-	data io.ReaderAt
+	hedger *hedge.Transfers
+	data   io.ReaderAt
 	extent
 }
 
@@ -142,15 +145,18 @@ func (u upload) try(ctx context.Context, store *http.Client, t *api.Transfer) er
 	if t == nil {
 		return nil // only open layers get a URL, so this one is sealed already
 	}
-	return put(ctx, store, t, u.data, u.offset, u.size)
+	_, err := hedge.Transfer(ctx, u.hedger, u.size, func(ctx context.Context, try *hedge.Try) (struct{}, error) {
+		return struct{}{}, u.put(ctx, store, t, try.Advance)
+	})
+	return err
 }
 
 // stallTime is how long a transfer may make no progress before it is tried again. A dead peer is
 // noticed sooner. This limit is for a proxy that keeps a dead connection open.
 const stallTime = 2 * time.Minute
 
-// put uploads a range of data. Its error is wrapped as mover describes.
-func put(ctx context.Context, store *http.Client, t *api.Transfer, data io.ReaderAt, offset, length int64) error {
+// put sends one request, and calls advance as its bytes go out. Its error is wrapped as mover describes.
+func (u upload) put(ctx context.Context, store *http.Client, t *api.Transfer, advance func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(stallTime, cancel)
@@ -159,10 +165,10 @@ func put(ctx context.Context, store *http.Client, t *api.Transfer, data io.Reade
 	if err != nil {
 		return err
 	}
-	source := &watchedSource{data: data}
-	req.ContentLength = length
-	if length > 0 {
-		req.Body = io.NopCloser(progressReader{source.section(offset, length), stalled})
+	source := &watchedSource{data: u.data}
+	req.ContentLength = u.size
+	if u.size > 0 {
+		req.Body = io.NopCloser(progressReader{source.section(u.offset, u.size), stalled, advance})
 	}
 	resp, err := store.Do(req)
 	if err != nil {
@@ -178,14 +184,16 @@ func put(ctx context.Context, store *http.Client, t *api.Transfer, data io.Reade
 	return storeError(resp)
 }
 
-// A progressReader resets the stall timer each time that it is read.
+// A progressReader resets the stall timer, and calls advance, each time that it is read.
 type progressReader struct {
 	from    io.Reader
 	stalled *time.Timer
+	advance func()
 }
 
 func (m progressReader) Read(p []byte) (int, error) {
 	m.stalled.Reset(stallTime)
+	m.advance()
 	return m.from.Read(p)
 }
 

@@ -106,7 +106,7 @@ func (j *job) sources(ctx context.Context, objects []*layer.Object) ([]client.So
 	var total int64
 	for _, object := range objects {
 		hashed := counted{object, j.progress.begin("hash", object.Size)}
-		source, err := client.SplitAbove(ctx, object.Kind, hashed, object.Size, cmp.Or(j.partSize, client.DefaultPartSize))
+		source, err := client.SplitAbove(ctx, object.Kind, hashed, object.Size, cmp.Or(j.partSize, client.QuickPartSize(object.Size)))
 		if err != nil {
 			return nil, err
 		}

@@ -57,7 +57,7 @@ type PushOptions struct {
 	// TempDir gets the compressed data until it is uploaded. The default is os.TempDir.
 	TempDir string
 	// PartSize is the largest layer that is stored as one object, and the smallest size of a part;
-	// see client.SplitAbove. The default is client.DefaultPartSize.
+	// see client.SplitAbove. The default is client.QuickPartSize of the layer's size.
 	PartSize int64
 	Progress Progress
 	// IndexBudget is the memory that readers have for the indexes of the new
@@ -218,7 +218,7 @@ func (o PushOptions) placeOn(ctx context.Context, parent *layer.Chain, inputs []
 
 func (j *job) openChain(ctx context.Context, hold *client.Hold, o layer.OpenOptions) (*layer.Chain, error) {
 	if j.cache == nil {
-		return layer.OpenWith(ctx, hold, o)
+		return openHedged(ctx, hold, o)
 	}
 	o.Required = true // it is the only chain, and has a budget of its own
 	chain, err := j.cache.OpenChainWith(ctx, hold, o)

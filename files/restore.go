@@ -33,7 +33,7 @@ type RestoreOptions struct {
 // Restore writes the files of a held chain into dir, sparse, and returns them.
 // No file gets its name until all are verified and on disk. After an error, dir has the files that it had.
 func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOptions) ([]*layer.Image, error) {
-	chain, err := layer.OpenWith(ctx, hold, layer.OpenOptions{IndexBudget: o.IndexBudget})
+	chain, err := openHedged(ctx, hold, layer.OpenOptions{IndexBudget: o.IndexBudget})
 	if err != nil {
 		return nil, err
 	}

@@ -46,7 +46,7 @@ func Squash(ctx context.Context, host *client.Host, hold *client.Hold, old *api.
 	if o.Onto != "" && (kept == 0 || kept == len(hold.Chain())) {
 		return nil, fmt.Errorf("%w: layer %s is not an ancestor of layer %s", api.InvalidArgument, o.Onto, hold.Head())
 	}
-	chain, err := layer.Open(ctx, hold)
+	chain, err := openHedged(ctx, hold, layer.OpenOptions{})
 	if err != nil {
 		return nil, err
 	}

@@ -172,19 +172,12 @@ func RoundUp(offset int64) int64 { return RoundDown(offset + BlockSize - 1) }
 // cores returns how many cores to use. It is capped because each busy core needs memory.
 func cores() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU(), 32) }
 
-// The options are constant and valid, so neither constructor can fail. A zstd frame has a checksum
+// The options are constant and valid, so the constructor cannot fail. A zstd frame has a checksum
 // of the decoded bytes, which would reveal a bug in the compressor.
-var (
-	encoder = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(true),
-			zstd.WithWindowSize(MaxChunkSize), zstd.WithEncoderConcurrency(cores()))
-		return e
-	})
-	decoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxChunkSize), zstd.WithDecoderConcurrency(cores()))
-		return d
-	})
-)
+var decoder = sync.OnceValue(func() *zstd.Decoder {
+	d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxChunkSize), zstd.WithDecoderConcurrency(cores()))
+	return d
+})
 
 // A chunkBuffer is a little larger than any chunk, which lets the decoder copy in larger steps.
 type chunkBuffer [MaxChunkSize + 64]byte

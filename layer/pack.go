@@ -20,6 +20,7 @@ type worker struct {
 
 // A workspace is the memory that a worker uses for each batch, so that it makes no garbage.
 type workspace struct {
+	compressor
 	data    [batchSize]byte // a slot for each block
 	changes []extent        // in the batch's order; each is zeros, or one block, whose index in blocks is at
 	blocks  []pendingBlock  // one for each slot that is in use
@@ -243,7 +244,10 @@ func (w *worker) writeChunks(s *batch) error {
 	w.stored = w.stored[:0]
 	w.shrank = false
 	for first := 0; first < len(w.blocks); {
-		c, payload := w.nextChunk(first)
+		c, payload, err := w.nextChunk(first)
+		if err != nil {
+			return err
+		}
 		blocks := w.blocks[first:][:c.Size/BlockSize]
 		first += len(blocks)
 		c.Stored = int32(len(payload)) + int32(w.job.index.overhead())
@@ -269,10 +273,10 @@ func (w *worker) writeChunks(s *batch) error {
 
 // nextChunk makes a chunk of the slots that start at first. If compression saves too little, the
 // chunk is stored uncompressed.
-func (w *worker) nextChunk(first int) (c Chunk, payload []byte) {
+func (w *worker) nextChunk(first int) (c Chunk, payload []byte, err error) {
 	copied := w.blocks[first].copied
 	if copied != nil {
-		return Chunk{Size: int32(copied.size), sum: copied.sum}, w.data[first*BlockSize:][:copied.payloadSize]
+		return Chunk{Size: int32(copied.size), sum: copied.sum}, w.data[first*BlockSize:][:copied.payloadSize], nil
 	}
 	end := first + 1
 	for end < len(w.blocks) && (end-first)*BlockSize < w.job.chunkSize && w.blocks[end].copied == nil {
@@ -282,17 +286,20 @@ func (w *worker) nextChunk(first int) (c Chunk, payload []byte) {
 	// If the last chunk compressed well, this one probably will too, so skip the test for
 	// incompressible data.
 	if w.shrank || !isNoise(data) {
-		w.packed = encoder().EncodeAll(data, w.packed[:0])
+		w.packed, err = w.compress(w.packed, data, effortFor(w.job.dataSize))
+		if err != nil {
+			return Chunk{}, nil, err
+		}
 		w.shrank = len(w.packed) < len(data)-len(data)/32
 	}
 	if w.shrank {
-		return Chunk{Size: int32(len(data)), sum: SumOf(w.packed)}, w.packed
+		return Chunk{Size: int32(len(data)), sum: SumOf(w.packed)}, w.packed, nil
 	}
 	sums := make([]byte, 0, MaxChunkSize/BlockSize*sumSize)
 	for _, b := range w.blocks[first:end] {
 		sums = append(sums, b.sum[:]...)
 	}
-	return Chunk{Size: int32(len(data)), sum: SumOf(sums)}, data
+	return Chunk{Size: int32(len(data)), sum: SumOf(sums)}, data, nil
 }
 
 func (w *worker) flush(s *batch) error {

@@ -27,16 +27,9 @@ import (
 // is published last, with a fresh token, and must not displace B's.
 func TestAStalledUploadDisplacesNoLaterCheckpoint(t *testing.T) {
 	t.Parallel()
-	var stall atomic.Bool
-	stalled, pass := make(chan struct{}), make(chan struct{})
+	var stall atomic.Pointer[storetap.Stall]
 	tap := &storetap.Tap{Request: func(w http.ResponseWriter, r *http.Request, store http.Handler) {
-		if r.Method == http.MethodPut && storetap.Presigned(r) && stall.CompareAndSwap(true, false) {
-			close(stalled)
-			select {
-			case <-pass:
-			case <-t.Context().Done():
-			}
-		}
+		stall.Load().Await(t.Context(), r)
 		store.ServeHTTP(w, r)
 	}}
 	t.Cleanup(tap.Close)
@@ -57,21 +50,21 @@ func TestAStalledUploadDisplacesNoLaterCheckpoint(t *testing.T) {
 	first, err := push(w.host, "", w.file([]byte("the first state")))
 	w.check(err)
 
-	stall.Store(true)
+	stall.Store(storetap.NewStall())
 	stale := w.file([]byte("what A had"))
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		_, _ = push(w.host, first.Id, stale) // a refusal would be fine
 	}()
-	<-stalled
+	<-stall.Load().Reached
 	latest := first
 	for _, text := range []string{"B's first state", "B's last state"} {
 		latest, err = push(b, latest.Id, w.file([]byte(text)))
 		w.check(err)
 	}
 	eventually(w, "the rule has deleted the first checkpoint", func() bool { return isDeleted(first) })
-	close(pass)
+	close(stall.Load().Ended)
 	<-done
 
 	for deadline := time.Now().Add(4 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {

@@ -52,7 +52,7 @@ type world struct {
 	// downloaded counts the bytes that the store has set out to send.
 	downloaded atomic.Int64
 	// stall, if set, is taken by the next upload of a layer, which waits until it is closed.
-	stall atomic.Pointer[chan struct{}]
+	stall atomic.Pointer[storetap.Stall]
 	// While refusingHeads is set, no shard can ship its log.
 	refusingHeads atomic.Bool
 }
@@ -95,8 +95,8 @@ func startWorldWith(t *testing.T, wants security, o local.Options) *world {
 		w.downloaded.Add(length)
 	}}
 	tap.Request = func(out http.ResponseWriter, r *http.Request, store http.Handler) {
-		if r.Method == http.MethodPut && storetap.Presigned(r) {
-			w.awaitStall()
+		if stall := w.stall.Load(); stall != nil {
+			stall.Await(w.ctx, r)
 		}
 		if w.refusingHeads.Load() && r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/owners/") {
 			http.Error(out, "the test says no", http.StatusServiceUnavailable)
@@ -137,20 +137,9 @@ func startWorldWith(t *testing.T, wants security, o local.Options) *world {
 
 // stallNextUpload makes the store keep the next upload of a layer waiting until resume is called.
 func (w *world) stallNextUpload() (hasBegun func() bool, resume func()) {
-	stall := make(chan struct{})
-	w.stall.Store(&stall)
-	return func() bool { return w.stall.Load() == nil }, func() { close(stall) }
-}
-
-func (w *world) awaitStall() {
-	stall := w.stall.Swap(nil)
-	if stall == nil {
-		return
-	}
-	select {
-	case <-*stall:
-	case <-w.ctx.Done():
-	}
+	stall := storetap.NewStall()
+	w.stall.Store(stall)
+	return stall.IsReached, func() { close(stall.Ended) }
 }
 
 func (w *world) check(err error) {

@@ -90,7 +90,7 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 	flags.StringVar(&o.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&o.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
 	flags.StringVar(&cacheDir, "cache", "", "the `DIR` of a cache to share, such as the agent's (default: 256 MiB in $TIDEMARK_STATE)")
-	flags.Int64Var(&o.PartSize, "part-size", client.DefaultPartSize, "store a layer of more `BYTES` than this in parts; a power of two")
+	flags.Int64Var(&o.PartSize, "part-size", 0, "store a layer of more `BYTES` than this in parts; a power of two (default: from 2 MiB, by its size)")
 	flags.StringVar(&sandbox, "sandbox", "", "make it the next checkpoint of this `SANDBOX`, whose head is then the default parent")
 	flags.Uint64Var(&sequence, "sequence", 0, "the `NUMBER` of the sandbox's last checkpoint, which this one replaces as its head")
 	cmd.MarkFlagsRequiredTogether("sandbox", "sequence")

@@ -161,7 +161,7 @@ func (m *Manager) store(ctx context.Context, l newLayer) (*chain, error) {
 	if err := object.CheckAncestors(layer.Kinds(below)); err != nil {
 		return nil, err
 	}
-	source, err := client.Split(ctx, object.Kind, object, object.Size)
+	source, err := client.SplitAbove(ctx, object.Kind, object, object.Size, client.QuickPartSize(object.Size))
 	if err != nil {
 		return nil, err
 	}

@@ -121,6 +121,8 @@ type host struct {
 	intercept atomic.Pointer[func(*http.Request) error]
 
 	gets, puts, uploaded atomic.Int64
+	// objects has the paths that puts and uploaded have counted, since a late upload is sent twice.
+	objects sync.Map
 }
 
 // A life is one process. Once it is dead it reaches neither the disk nor the network,
@@ -328,11 +330,11 @@ func (s *storeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 			return nil, err
 		}
 	}
-	if r.Method == http.MethodPut {
+	if r.Method != http.MethodPut {
+		h.gets.Add(1)
+	} else if _, isRepeat := h.objects.LoadOrStore(r.URL.Path, true); !isRepeat {
 		h.puts.Add(1)
 		h.uploaded.Add(r.ContentLength)
-	} else {
-		h.gets.Add(1)
 	}
 	fault := -1
 	if rand.Int64N(100) < h.storeFaults.Load() {

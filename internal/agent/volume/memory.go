@@ -18,7 +18,7 @@ const (
 	indexShare = 100
 	// An upload has a buffer for each part in flight.
 	uploadBuffer  = 1 << 20
-	partsInFlight = 16
+	partsInFlight = 32
 
 	// A layer gets a worker for each dataPerWorker bytes, up to maxWorkers.
 	dataPerWorker = 2 << 20
@@ -58,7 +58,7 @@ func newMemory(bytes int64) *memory {
 
 // plan says on how many workers to build a layer of so much data, and how many bytes that takes.
 func (p pool) plan(data, perWorker int64) (workers int, bytes int64) {
-	bytes = data/indexShare + uploadBuffer*min(1+data/client.DefaultPartSize, partsInFlight)
+	bytes = data/indexShare + uploadBuffer*min(1+data/client.QuickPartSize(data), partsInFlight)
 	useful := min(1+data/dataPerWorker, maxWorkers, int64(runtime.GOMAXPROCS(0)), int64(runtime.NumCPU()))
 	fitting := max(1, (p.size-bytes)/perWorker)
 	workers = int(min(useful, fitting))

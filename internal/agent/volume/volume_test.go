@@ -750,11 +750,14 @@ func aRetainedImageOutlivesVolumesAndRestart(t *testing.T, h *host) {
 func checkpointsWaitForMemory(t *testing.T, h *host) {
 	h.options.MemoryBytes = 1 << 20
 	h.restart()
-	var uploading atomic.Int64
-	h.onPut(func(*http.Request) error {
-		defer uploading.Add(-1)
-		if uploading.Add(1) > 1 {
-			t.Error("two checkpoints are in memory that has room for one")
+	var uploading sync.Map // of requests, which may be repeats for one object
+	h.onPut(func(r *http.Request) error {
+		uploading.Store(r, r.URL.Path)
+		defer uploading.Delete(r)
+		for _, path := range uploading.Range {
+			if path != r.URL.Path {
+				t.Error("two checkpoints are in memory that has room for one")
+			}
 		}
 		time.Sleep(20 * time.Millisecond)
 		return nil

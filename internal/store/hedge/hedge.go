@@ -17,14 +17,15 @@ type Hedger struct {
 	// requests, whose repeats would otherwise swamp a store that has become slow for all of them.
 	Rationed bool
 
-	usual atomic.Int64 // a moving average of how long replies have taken
-	debt  atomic.Int64 // how many replies must come to pay for the repeats so far
+	usual     atomic.Int64 // a moving average of how long replies have taken
+	deviation atomic.Int64 // a moving average of how far they were from usual
+	debt      atomic.Int64 // how many replies must come to pay for the repeats so far
 }
 
 const (
-	// A reply is late after this many times the usual wait, but never before leastTimeout.
-	lateFactor   = 4
-	leastTimeout = 50 * time.Millisecond
+	// A reply is late after lateFactor times the usual wait, and lateDeviations beyond it, but never before leastTimeout.
+	lateFactor, lateDeviations = 2, 4
+	leastTimeout               = 50 * time.Millisecond
 	// firstTimeout is used until some reply has come.
 	firstTimeout = time.Second
 	// After this many tries the pauses double, in case the store is only slow.
@@ -39,7 +40,7 @@ func (h *Hedger) Delay() time.Duration {
 	if usual == 0 {
 		return firstTimeout
 	}
-	return max(lateFactor*usual, leastTimeout)
+	return max(lateFactor*usual, usual+lateDeviations*time.Duration(h.deviation.Load()), leastTimeout)
 }
 
 // Note records how long a reply has taken.
@@ -47,9 +48,13 @@ func (h *Hedger) Note(took time.Duration) {
 	const weight = 8
 	usual := h.usual.Load()
 	if usual == 0 {
-		usual = int64(took)
+		usual = max(1, int64(took))
+	} else {
+		took = min(took, 2*h.Delay()) // One very slow reply must not hide the next.
 	}
 	h.usual.Store(usual + (int64(took)-usual)/weight)
+	deviation := h.deviation.Load()
+	h.deviation.Store(deviation + (int64((took-time.Duration(usual)).Abs())-deviation)/weight)
 	if h.debt.Load() > 0 {
 		h.debt.Add(-1)
 	}
