@@ -171,8 +171,11 @@ type LayerSpec struct {
 	// Set for a layer in parts, each an object of its own, which a layer above 5 GiB needs. It is a
 	// power of two from 64 KiB to 4 GiB, and all parts but the last have this size. A layer has
 	// at most 32 parts, or 512 of 4 GiB.
-	PartSize      int64    `protobuf:"varint,4,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
-	PartSha256    []string `protobuf:"bytes,5,rep,name=part_sha256,json=partSha256,proto3" json:"part_sha256,omitempty"` // in hex, one for each part; in requests only
+	PartSize   int64    `protobuf:"varint,4,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
+	PartSha256 []string `protobuf:"bytes,5,rep,name=part_sha256,json=partSha256,proto3" json:"part_sha256,omitempty"` // in hex, one for each part; in requests only
+	// The parts take turns among eight key prefixes, so that more hosts can read them at once. A repository
+	// with 1, 2 or 4 buckets grants that to a layer in parts, and the reply says whether it has.
+	Spread        bool `protobuf:"varint,6,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,13 +245,20 @@ func (x *LayerSpec) GetPartSha256() []string {
 	return nil
 }
 
+func (x *LayerSpec) GetSpread() bool {
+	if x != nil {
+		return x.Spread
+	}
+	return false
+}
+
 type Layer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Parent        string                 `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"` // empty for a root
 	Spec          *LayerSpec             `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
 	State         LayerState             `protobuf:"varint,4,opt,name=state,proto3,enum=tidemark.v1.LayerState" json:"state,omitempty"`
-	Key           string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`           // the object's key in the bucket; later parts have it with ".001", ".002" and so on
+	Key           string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`           // the object's key in the bucket; later parts have it with ".001", ".002" and so on, unless they are spread
 	Transfer      *Transfer              `protobuf:"bytes,6,opt,name=transfer,proto3" json:"transfer,omitempty"` // only when the request set `presign`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2351,6 +2361,7 @@ type PackedChain struct {
 	Sizes         []int64                `protobuf:"varint,6,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	Sha256S       []byte                 `protobuf:"bytes,7,opt,name=sha256s,proto3" json:"sha256s,omitempty"`                              // 32 bytes each
 	PartSizes     []int64                `protobuf:"varint,8,rep,packed,name=part_sizes,json=partSizes,proto3" json:"part_sizes,omitempty"` // empty if no layer is in parts
+	Spread        []bool                 `protobuf:"varint,9,rep,packed,name=spread,proto3" json:"spread,omitempty"`                        // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2437,6 +2448,13 @@ func (x *PackedChain) GetSha256S() []byte {
 func (x *PackedChain) GetPartSizes() []int64 {
 	if x != nil {
 		return x.PartSizes
+	}
+	return nil
+}
+
+func (x *PackedChain) GetSpread() []bool {
+	if x != nil {
+		return x.Spread
 	}
 	return nil
 }
@@ -4813,14 +4831,15 @@ var File_repository_proto protoreflect.FileDescriptor
 
 const file_repository_proto_rawDesc = "" +
 	"\n" +
-	"\x10repository.proto\x12\vtidemark.v1\x1a\fticket.proto\"\x89\x01\n" +
+	"\x10repository.proto\x12\vtidemark.v1\x1a\fticket.proto\"\xa1\x01\n" +
 	"\tLayerSpec\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x03 \x01(\tR\x06sha256\x12\x1b\n" +
 	"\tpart_size\x18\x04 \x01(\x03R\bpartSize\x12\x1f\n" +
 	"\vpart_sha256\x18\x05 \x03(\tR\n" +
-	"partSha256\"\xcf\x01\n" +
+	"partSha256\x12\x16\n" +
+	"\x06spread\x18\x06 \x01(\bR\x06spread\"\xcf\x01\n" +
 	"\x05Layer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12*\n" +
@@ -5021,7 +5040,7 @@ const file_repository_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\b \x01(\bR\n" +
 	"recovering\x12%\n" +
-	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\"\xe3\x01\n" +
+	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\"\xfb\x01\n" +
 	"\vPackedChain\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -5034,7 +5053,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x05sizes\x18\x06 \x03(\x03R\x05sizes\x12\x18\n" +
 	"\asha256s\x18\a \x01(\fR\asha256s\x12\x1d\n" +
 	"\n" +
-	"part_sizes\x18\b \x03(\x03R\tpartSizes\"\xb2\x01\n" +
+	"part_sizes\x18\b \x03(\x03R\tpartSizes\x12\x16\n" +
+	"\x06spread\x18\t \x03(\bR\x06spread\"\xb2\x01\n" +
 	"\x0eReleaseRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x1f\n" +
 	"\vby_operator\x18\x02 \x01(\bR\n" +

@@ -90,7 +90,8 @@ func unpackURLs(chain []*api.Layer, p *api.PackedURLs) []*api.Layer {
 			}
 			place := p.Places[next]
 			signature := hex.EncodeToString(p.Signatures[next*sha256.Size:][:sha256.Size])
-			objects = append(objects, &api.Transfer{Url: p.Prefixes[place] + ids.KeyOfPart(l.Key, object.index) + p.Queries[place] + signature})
+			key := ids.KeyOfPart(l.Key, ids.PartNumber(object.index, l.Spec.Spread))
+			objects = append(objects, &api.Transfer{Url: p.Prefixes[place] + key + p.Queries[place] + signature})
 			next++
 		}
 		transfer := objects[0]

@@ -110,6 +110,7 @@ func (j *job) sources(ctx context.Context, objects []*layer.Object) ([]client.So
 		if err != nil {
 			return nil, err
 		}
+		source.Spec.Spread = true
 		source.Key = object.Key.Bytes()
 		sources = append(sources, source)
 		total += object.Size

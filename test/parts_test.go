@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/files"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store/parts"
 	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/volume/cache"
@@ -30,6 +32,7 @@ import (
 func TestParts(t *testing.T) {
 	play(t, 3, 2, []scenario{
 		{"Layers", layersInParts},
+		{"Spread", spreadParts},
 		{"MalformedParts", malformedParts},
 		{"EveryRequestFailsOnce", everyRequestFailsOnce},
 		{"StoreRestarts", storeRestartsMidUpload},
@@ -92,6 +95,47 @@ func (w *world) push(data []byte) string {
 	s, err := files.Push(w.ctx, w.host, files.PushOptions{Files: []files.File{{Name: "disk", Path: w.file(data)}}, PartSize: partSize})
 	w.check(err)
 	return s.Id
+}
+
+// A spread layer is read, checked and deleted like any other, and so is a part of it that arrives late.
+func spreadParts(w *world) {
+	const size, count = 64 << 10, 10
+	data := noise(count * size)
+	source, err := client.SplitAbove(w.ctx, "disk", bytes.NewReader(data), count*size, size)
+	w.check(err)
+	source.Spec.Spread = true
+	draft := w.add("", source)
+	l := draft.Layers()[0]
+	snapshot, err := draft.Publish(w.ctx, "", nil)
+	w.check(errors.Join(err, draft.Release(w.ctx)))
+	storedParts := func() (stored int, prefixes map[string]bool) {
+		prefixes = map[string]bool{}
+		for n := range count {
+			if key := ids.KeyOfPart(l.Key, ids.PartNumber(n, true)); w.stored(&api.Layer{Key: key}) {
+				stored++
+				prefixes[path.Dir(key)] = true
+			}
+		}
+		return stored, prefixes
+	}
+	stored, prefixes := storedParts()
+	w.expect(stored == count && len(prefixes) == ids.SpreadPrefixes, fmt.Sprint(stored, " parts under ", prefixes))
+
+	hold, err := w.host.PinAny(w.ctx, snapshot.Id)
+	w.check(err)
+	got := make([]byte, len(data))
+	w.check(errors.Join(hold.ReadRange(w.ctx, 0, got, 0), hold.Release(w.ctx)))
+	w.expect(bytes.Equal(got, data), "other bytes")
+
+	isGone := func() bool {
+		stored, _ := storedParts()
+		return stored == 0
+	}
+	w.cli(0, "rm", "--now", snapshot.Id)
+	eventually(w, "all parts are deleted", isGone)
+	status, _ := w.transfer(http.MethodPut, l.Transfer.Parts[3], data[3*size:][:size])
+	w.expect(status == http.StatusOK, status)
+	eventually(w, "the late part is deleted", isGone)
 }
 
 func layersInParts(w *world) {

@@ -15,16 +15,18 @@ import (
 // and its children are gone. Only a Committed makes one, and store.Layers.Delete accepts nothing
 // else (I6, I7, I15).
 type Doomed struct {
-	entry   schema.QueueEntry
-	shard   ids.Shard
-	parent  uint64
-	objects int
+	entry    schema.QueueEntry
+	shard    ids.Shard
+	parent   uint64
+	objects  int
+	isSpread bool
 }
 
 func doom(l schema.Layer, q schema.QueueEntry) Doomed {
 	d := Doomed{entry: q, shard: l.ID.Shard, parent: l.ParentRow}
 	if !l.Orphan {
 		d.objects = l.Spec.Objects()
+		d.isSpread = l.Spec.IsSpread()
 	}
 	return d
 }
@@ -38,6 +40,9 @@ func (d Doomed) Place() uint64 { return d.entry.Place }
 // Objects returns how many objects the layer may have. It returns 0 for an orphan object, because
 // then only the bucket can tell.
 func (d Doomed) Objects() int { return d.objects }
+
+// PartNumber is as in schema.Spec.
+func (d Doomed) PartNumber(n int) int { return ids.PartNumber(n, d.isSpread) }
 
 // A Covered is the proof that this catalog owned the buckets after a certain commit. Nothing is
 // deleted without one, and the zero value covers nothing (I15).

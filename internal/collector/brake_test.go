@@ -44,7 +44,7 @@ func (*littered) ListEach(_ context.Context, from []store.Cursor) []store.Listin
 	return pages
 }
 
-func (*littered) Exists(context.Context, ids.Layer) (bool, error) { return true, nil }
+func (*littered) Exists(context.Context, store.Listed) (bool, error) { return true, nil }
 
 func (*littered) Present(context.Context, []schema.Layer) (catalog.Verdicts, error) { return nil, nil }
 

@@ -30,7 +30,7 @@ type Store interface {
 	Delete(ctx context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, err error)
 	Backdate(ctx context.Context, shard ids.Shard) context.Context
 	ListEach(ctx context.Context, from []store.Cursor) []store.Listing
-	Exists(ctx context.Context, id ids.Layer) (bool, error)
+	Exists(ctx context.Context, listed store.Listed) (bool, error)
 	Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 	Responds(ctx context.Context, id ids.Layer) error
 	Reader

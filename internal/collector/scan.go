@@ -95,7 +95,8 @@ func (b *bucketScan) next(ctx context.Context) (findings, error) {
 	var used [ids.HashPrefixes]int
 	for i, hashPrefix := range b.hashPrefixes {
 		for ; used[i] < len(hashPrefix.listed) && hashPrefix.listed[used[i]].ID.Serial <= bound; used[i]++ {
-			objects[hashPrefix.listed[used[i]].ID.Serial] = hashPrefix.listed[used[i]]
+			o := hashPrefix.listed[used[i]]
+			objects[o.ID.Serial] = objects[o.ID.Serial].Plus(o)
 		}
 	}
 	layers = slices.DeleteFunc(layers, func(l schema.Layer) bool { return l.ID.Serial > bound })
@@ -278,7 +279,7 @@ func (b *bucketScan) noteRowless(ctx context.Context, objects map[uint64]store.L
 			continue
 		}
 		// Most of these were simply deleted after they were listed.
-		exists, err := b.Store.Exists(ctx, o.ID)
+		exists, err := b.Store.Exists(ctx, o)
 		if err != nil {
 			return err
 		}

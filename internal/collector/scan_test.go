@@ -31,7 +31,7 @@ func (s *strewn) ListEach(_ context.Context, from []store.Cursor) []store.Listin
 	return pages
 }
 
-func (s *strewn) Exists(context.Context, ids.Layer) (bool, error) {
+func (s *strewn) Exists(context.Context, store.Listed) (bool, error) {
 	s.asked++
 	return true, nil
 }

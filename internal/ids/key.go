@@ -52,24 +52,57 @@ func (r Repository) AppendKey(b []byte, l Layer) []byte {
 // MaxParts is the most objects that one layer can have.
 const MaxParts = 512
 
-// PartKey returns the key of one of the layer's objects. The first is 0. The
-// keys of a layer sort next to each other, in the order of its bytes.
-func (r Repository) PartKey(l Layer, n int) string { return KeyOfPart(r.Key(l), n) }
+// The parts of a spread layer take turns among SpreadPrefixes hash prefixes, which are spreadStride apart. So
+// a crowd of hosts that all read one layer is not held to the request rate of one prefix.
+const (
+	SpreadPrefixes = 8
+	spreadStride   = HashPrefixes / SpreadPrefixes
+	// spreadParts is added to the numbers of such parts, so that a key shows by itself where it belongs.
+	spreadParts = 1000
+)
+
+// CanSpread reports whether all of a spread layer's prefixes are in its own bucket, if a repository has so many.
+func CanSpread(buckets int) bool { return spreadStride%buckets == 0 }
+
+// PartNumber returns the number that is in the key of a layer's object n. The first is 0.
+func PartNumber(n int, isSpread bool) int {
+	if isSpread && n > 0 {
+		return spreadParts + n
+	}
+	return n
+}
+
+// SpreadPrefix returns the hash prefix of object n of the layer, if that is spread.
+func (l Layer) SpreadPrefix(n int) int { return spreadPrefix(l.HashPrefix(), n) }
+
+func spreadPrefix(first, n int) int { return (first + n*spreadStride) % HashPrefixes }
+
+// PartKey returns the key of the layer's object with a PartNumber. Under one
+// prefix, the keys of a layer sort next to each other.
+func (r Repository) PartKey(l Layer, number int) string { return KeyOfPart(r.Key(l), number) }
 
 // KeyOfPart is PartKey for a caller that has the key of the layer's first object.
-func KeyOfPart(key string, n int) string {
-	if n == 0 {
+func KeyOfPart(key string, number int) string {
+	if number == 0 {
 		return key
 	}
-	return fmt.Sprintf("%s.%03d", key, n)
+	part := fmt.Appendf(nil, "%s.%03d", key, number)
+	if at := strings.LastIndexByte(key, '/') - 1; number > spreadParts && at >= 0 {
+		part[at] = alphabet[spreadPrefix(strings.IndexByte(alphabet, key[at]), number-spreadParts)]
+	}
+	return string(part)
 }
 
 // ParseKey returns the layer of this repository that has an object with exactly this key.
 func (r Repository) ParseKey(key string) (Layer, bool) {
 	name, suffix, _ := strings.Cut(key[strings.LastIndexByte(key, '/')+1:], ".")
 	l, err := ParseLayer(name)
-	n, _ := strconv.Atoi(suffix) // If the number is malformed, the comparison below fails.
-	return l, err == nil && n >= 0 && n < MaxParts && r.PartKey(l, n) == key
+	number, _ := strconv.Atoi(suffix) // If the number is malformed, the comparison below fails.
+	n := number
+	if number > spreadParts {
+		n -= spreadParts
+	}
+	return l, err == nil && n >= 0 && n < MaxParts && r.PartKey(l, number) == key
 }
 
 // Bucket returns which of a repository's n buckets has the layer's objects.

@@ -30,6 +30,8 @@ func (fullStore) PresignPut(l schema.Layer, _ [][32]byte) ([]s3.Transfer, error)
 	return make([]s3.Transfer, l.Spec.Objects()), nil
 }
 
+func (fullStore) CanSpread() bool { return true }
+
 func (fullStore) RenewAfter() time.Duration { return time.Minute }
 
 func (fullStore) PackGets([]schema.Entry) (*api.PackedURLs, error) { return nil, nil }

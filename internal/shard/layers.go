@@ -155,6 +155,7 @@ func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 	if f.err != nil {
 		return add, f.err
 	}
+	s.spreadParts(req.Layers, add.Specs)
 	if s.Grants != nil { // without TLS, nobody has checked the caller
 		add.Payer.Credential = req.GetCaller().GetCredential()
 	}

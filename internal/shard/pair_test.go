@@ -91,6 +91,7 @@ func (*bucket) Verify(_ context.Context, layers []schema.Layer) (catalog.Verdict
 }
 
 func (*bucket) PresignGet(schema.Layer) ([]s3.Transfer, error) { return []s3.Transfer{{}}, nil }
+func (*bucket) CanSpread() bool                                { return true }
 func (*bucket) RenewAfter() time.Duration                      { return time.Hour }
 
 func must[T any](v T, err error) T {

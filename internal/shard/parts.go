@@ -64,6 +64,15 @@ func (f *form) checkParts(layers []*api.LayerSpec, specs []schema.Spec) {
 	}
 }
 
+// spreadParts marks the layers in parts that ask to be spread over prefixes, if the buckets allow that.
+func (s *Shard) spreadParts(layers []*api.LayerSpec, specs []schema.Spec) {
+	for i, l := range layers {
+		if l.GetSpread() && specs[i].PartShift != 0 && s.Store.CanSpread() {
+			specs[i].PartShift |= schema.SpreadParts
+		}
+	}
+}
+
 // partSums decodes the checksums of a layer's parts. It returns nil if any is malformed.
 func partSums(l *api.LayerSpec) (sums [][sha256.Size]byte) {
 	for _, text := range l.GetPartSha256() {

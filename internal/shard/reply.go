@@ -15,7 +15,7 @@ import (
 func (s *Shard) layerReply(l schema.Layer) *api.Layer {
 	reply := &api.Layer{
 		Id:    l.ID.String(),
-		Spec:  &api.LayerSpec{Kind: l.Spec.Kind, Size: l.Spec.Size, Sha256: hex.EncodeToString(l.Spec.SHA256[:]), PartSize: l.Spec.PartSize()},
+		Spec:  &api.LayerSpec{Kind: l.Spec.Kind, Size: l.Spec.Size, Sha256: hex.EncodeToString(l.Spec.SHA256[:]), PartSize: l.Spec.PartSize(), Spread: l.Spec.IsSpread()},
 		State: api.LayerState(l.State),
 		Key:   s.Store.Repository().Key(l.ID),
 	}
@@ -53,8 +53,10 @@ func (s *Shard) packedReply(chain []schema.Entry) *api.PackedChain {
 		if e.Spec.PartShift != 0 {
 			if p.PartSizes == nil {
 				p.PartSizes = make([]int64, n)
+				p.Spread = make([]bool, n)
 			}
 			p.PartSizes[i] = e.Spec.PartSize()
+			p.Spread[i] = e.Spec.IsSpread()
 		}
 		p.Sha256S = append(p.Sha256S, e.Spec.SHA256[:]...)
 		last = e.ID.Serial

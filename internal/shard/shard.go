@@ -32,6 +32,7 @@ type Store interface {
 	PresignGet(layer schema.Layer) ([]s3.Transfer, error)
 	PackGets(chain []schema.Entry) (*api.PackedURLs, error)
 	RenewAfter() time.Duration
+	CanSpread() bool
 	Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 	ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 	ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)

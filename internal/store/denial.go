@@ -140,7 +140,7 @@ func onlyDenial(err error) error {
 	return err
 }
 
-// A headFunc describes object n of a layer.
+// A headFunc describes the object of a layer whose ids.PartNumber is n.
 type headFunc func(ctx context.Context, id ids.Layer, n int) (s3.Head, error)
 
 // headOnce is the headFunc that believes the first denial.
@@ -158,7 +158,7 @@ func (l *Layers) head(ctx context.Context, id ids.Layer, n int) (head s3.Head, e
 	return head, doubtIfNew(err)
 }
 
-// openFrom reads object n of a layer from an offset, and confirms a denial.
+// openFrom reads such an object from an offset, and confirms a denial.
 func (l *Layers) openFrom(ctx context.Context, id ids.Layer, n int, offset int64) (body io.ReadCloser, etag string, err error) {
 	key := l.repository.PartKey(id, n)
 	err = l.confirmDenial(ctx, id, key, func() (err error) {

@@ -2,6 +2,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,7 @@ func (l *Layers) PresignPut(layer schema.Layer, sums [][32]byte) (puts []s3.Tran
 		return nil, fmt.Errorf("these are not the checksums of layer %v", layer.ID)
 	}
 	for n := range puts {
-		puts[n], err = l.bucket(layer.ID).PresignPut(l.repository.PartKey(layer.ID, n), layer.Spec.ObjectSize(n), sums[n], s3.TransferLife)
+		puts[n], err = l.bucket(layer.ID).PresignPut(l.repository.PartKey(layer.ID, layer.Spec.PartNumber(n)), layer.Spec.ObjectSize(n), sums[n], s3.TransferLife)
 		if err != nil {
 			return nil, err
 		}
@@ -77,7 +78,7 @@ func (l *Layers) PresignPut(layer schema.Layer, sums [][32]byte) (puts []s3.Tran
 func (l *Layers) PresignGet(layer schema.Layer) (gets []s3.Transfer, err error) {
 	gets = make([]s3.Transfer, layer.Spec.Objects())
 	for n := range gets {
-		gets[n], err = l.bucket(layer.ID).PresignGet(l.repository.PartKey(layer.ID, n), s3.TransferLife)
+		gets[n], err = l.bucket(layer.ID).PresignGet(l.repository.PartKey(layer.ID, layer.Spec.PartNumber(n)), s3.TransferLife)
 		if err != nil {
 			return nil, err
 		}
@@ -95,9 +96,16 @@ func (l *Layers) RenewAfter() time.Duration {
 	return max(life/3, leastRenewal)
 }
 
-// Exists reports whether there is any object under one of a layer's keys.
-func (l *Layers) Exists(ctx context.Context, id ids.Layer) (bool, error) {
-	keys, err := l.findKeys(ctx, id)
+// CanSpread reports whether a layer's parts may be spread over prefixes.
+func (l *Layers) CanSpread() bool { return ids.CanSpread(len(l.buckets)) }
+
+// Exists reports whether there is still an object of a layer that has been listed.
+func (l *Layers) Exists(ctx context.Context, listed Listed) (bool, error) {
+	id, prefixes := listed.ID, 1
+	if listed.IsSpread {
+		prefixes = ids.SpreadPrefixes
+	}
+	keys, err := l.findKeys(ctx, id, prefixes)
 	if err != nil {
 		return false, err
 	}
@@ -111,11 +119,18 @@ func (l *Layers) Exists(ctx context.Context, id ids.Layer) (bool, error) {
 }
 
 // findKeys finds the keys of a layer that has no row to say how many objects it has. It returns the
-// first key, and any other that the bucket lists.
-func (l *Layers) findKeys(ctx context.Context, id ids.Layer) ([]string, error) {
-	keys := []string{l.Key(id)}
+// first key, and any other that the bucket lists under so many of the layer's prefixes.
+func (l *Layers) findKeys(ctx context.Context, id ids.Layer, prefixes int) ([]string, error) {
+	keys := make([][]string, prefixes)
+	errs := make([]error, prefixes)
+	inParallel(prefixes, func(n int) { keys[n], errs[n] = l.listParts(ctx, id, id.SpreadPrefix(n)) })
+	return append([]string{l.Key(id)}, slices.Concat(keys...)...), cmp.Or(errs...)
+}
+
+// listParts returns the keys of a layer's later objects under one hash prefix.
+func (l *Layers) listParts(ctx context.Context, id ids.Layer, hashPrefix int) (keys []string, _ error) {
 	for after := ""; ; {
-		objects, more, err := l.bucket(id).List(ctx, l.Key(id)+".", after)
+		objects, more, err := l.bucket(id).List(ctx, l.repository.Prefix(id.Shard, hashPrefix)+id.String()+".", after)
 		if err != nil {
 			return nil, err
 		}
@@ -134,11 +149,11 @@ func (l *Layers) findKeys(ctx context.Context, id ids.Layer) ([]string, error) {
 // keysOf returns every key that a condemned layer may have an object under.
 func (l *Layers) keysOf(ctx context.Context, d catalog.Doomed) ([]string, error) {
 	if d.Objects() == 0 {
-		return l.findKeys(ctx, d.Layer())
+		return l.findKeys(ctx, d.Layer(), ids.SpreadPrefixes)
 	}
 	keys := make([]string, d.Objects())
 	for n := range keys {
-		keys[n] = l.repository.PartKey(d.Layer(), n)
+		keys[n] = l.repository.PartKey(d.Layer(), d.PartNumber(n))
 	}
 	return keys, nil
 }
@@ -196,6 +211,12 @@ func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []ca
 type Listed struct {
 	ID            ids.Layer
 	Size, Written int64
+	IsSpread      bool // some of the objects are under another prefix than the layer's first
+}
+
+// Plus adds what the listing of another prefix shows of the same layer. The first may be the zero Listed.
+func (l Listed) Plus(more Listed) Listed {
+	return Listed{ID: more.ID, Size: l.Size + more.Size, Written: max(l.Written, more.Written), IsSpread: l.IsSpread || more.IsSpread}
 }
 
 // List returns the next layers of one shard and hash prefix after a serial, in order. It skips keys
@@ -208,7 +229,7 @@ func (l *Layers) List(ctx context.Context, after ids.Layer, hashPrefix int) (lis
 		if err != nil {
 			return nil, false, err
 		}
-		listed = l.addListed(listed, objects)
+		listed = l.addListed(listed, objects, hashPrefix)
 		if !more {
 			return listed, false, nil
 		}
@@ -224,14 +245,14 @@ func (l *Layers) List(ctx context.Context, after ids.Layer, hashPrefix int) (lis
 }
 
 // addListed adds a page of objects to the layers that they belong to.
-func (l *Layers) addListed(listed []Listed, objects []s3.Object) []Listed {
+func (l *Layers) addListed(listed []Listed, objects []s3.Object, hashPrefix int) []Listed {
 	for _, o := range objects {
 		id, ours := l.repository.ParseKey(o.Key)
 		if !ours {
 			continue
 		}
 		if len(listed) == 0 || listed[len(listed)-1].ID != id {
-			listed = append(listed, Listed{ID: id})
+			listed = append(listed, Listed{ID: id, IsSpread: id.HashPrefix() != hashPrefix})
 		}
 		layer := &listed[len(listed)-1]
 		layer.Size += o.Size

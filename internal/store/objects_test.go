@@ -164,7 +164,7 @@ func TestEveryObjectOfALayerCounts(t *testing.T) {
 			t.Errorf("without object %d: got %v (%v), after reading %d bytes", n, verdicts, err, bucket.sent)
 		}
 		bucket.objects = map[string][]byte{key: data}
-		if exists, err := layers.Exists(t.Context(), l.ID); !exists {
+		if exists, err := layers.Exists(t.Context(), Listed{ID: l.ID}); !exists {
 			t.Errorf("object %d alone is not found (%v)", n, err)
 		}
 	}

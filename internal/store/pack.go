@@ -35,7 +35,7 @@ func (l *Layers) PackGets(chain []schema.Entry) (*api.PackedURLs, error) {
 			if n == 0 {
 				key = l.repository.AppendKey(key[:0], e.ID)
 			} else {
-				key = append(key[:0], l.repository.PartKey(e.ID, n)...)
+				key = append(key[:0], l.repository.PartKey(e.ID, e.Spec.PartNumber(n))...)
 			}
 			p.Places = append(p.Places, uint32(place))
 			p.Signatures = signers[place].Append(p.Signatures, key)

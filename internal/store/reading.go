@@ -129,7 +129,7 @@ func (l *Layers) read(ctx context.Context, layer schema.Layer, heads []s3.Head, 
 	before := r.done()
 	errs := make([]error, len(heads))
 	inParallelUpTo(len(heads), maxLayerStreams, func(n int) {
-		errs[n] = l.readObject(ctx, layer.ID, n, heads[n].Size, &r.objects[n], callStreams)
+		errs[n] = l.readObject(ctx, layer.ID, layer.Spec.PartNumber(n), heads[n].Size, &r.objects[n], callStreams)
 	})
 	err := clearest(errs)
 	// A reading that the store lets get no further counts as unused, however often it is asked for.

@@ -152,7 +152,7 @@ func (l *Layers) heads(ctx context.Context, layers []schema.Layer, head headFunc
 	}
 	answers = make([]error, len(layers))
 	eachObject(layers, answers, func(i, n int) (err error) {
-		heads[i][n], err = head(ctx, layers[i].ID, n)
+		heads[i][n], err = head(ctx, layers[i].ID, layers[i].Spec.PartNumber(n))
 		if err == nil && heads[i][n].Size != layers[i].Spec.ObjectSize(n) {
 			return s3.ErrMismatch
 		}

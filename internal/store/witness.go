@@ -59,7 +59,7 @@ func (l *Layers) confirmLayers(ctx context.Context, layers []schema.Layer, answe
 
 func (l *Layers) appendKeys(keys []string, layer schema.Layer) []string {
 	for n := range layer.Spec.Objects() {
-		keys = append(keys, l.repository.PartKey(layer.ID, n))
+		keys = append(keys, l.repository.PartKey(layer.ID, layer.Spec.PartNumber(n)))
 	}
 	return keys
 }

@@ -93,6 +93,8 @@ func (b *bucket) PresignPut(l schema.Layer, _ [][32]byte) ([]s3.Transfer, error)
 	return make([]s3.Transfer, l.Spec.Objects()), nil
 }
 
+func (b *bucket) CanSpread() bool { return false }
+
 func (b *bucket) RenewAfter() time.Duration { return s3.TransferLife / 3 }
 
 func (b *bucket) PackGets([]schema.Entry) (*api.PackedURLs, error) { return nil, nil }
@@ -170,7 +172,8 @@ func (b *bucket) Verify(_ context.Context, layers []schema.Layer) (verdicts cata
 	return verdicts, err
 }
 
-func (b *bucket) Exists(_ context.Context, id ids.Layer) (bool, error) {
+func (b *bucket) Exists(_ context.Context, listed store.Listed) (bool, error) {
+	id := listed.ID
 	exists := b.has(id) && !b.denies(layerDenied)
 	b.w.sleep(b.w.delay())
 	if b.fails() {

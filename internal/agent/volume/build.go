@@ -165,6 +165,7 @@ func (m *Manager) store(ctx context.Context, l newLayer) (*chain, error) {
 	if err != nil {
 		return nil, err
 	}
+	source.Spec.Spread = true
 	source.Key = object.Key.Bytes()
 	c, err := m.holds.addLayer(ctx, l, below, source)
 	if err != nil {

@@ -42,12 +42,21 @@ type Spec struct {
 	Size   int64
 	SHA256 [32]byte
 	// PartShift is 0, or the layer is stored in parts of 2^PartShift bytes, each
-	// an object of its own, and SHA256 is over their checksums.
+	// an object of its own, and SHA256 is over their checksums. SpreadParts may be added to it.
 	PartShift uint8
 }
 
+// SpreadParts is the bit of a PartShift which says that the parts are spread over prefixes.
+const SpreadParts = 1 << 6
+
+// IsSpread reports whether the layer's parts are spread over prefixes.
+func (s Spec) IsSpread() bool { return s.PartShift&SpreadParts != 0 }
+
+// PartNumber returns the number in the key of one of the layer's objects. The first is 0.
+func (s Spec) PartNumber(n int) int { return ids.PartNumber(n, s.IsSpread()) }
+
 // PartSize returns 0 for a layer in one piece.
-func (s Spec) PartSize() int64 { return 1 << s.PartShift &^ 1 }
+func (s Spec) PartSize() int64 { return 1 << (s.PartShift &^ SpreadParts) &^ 1 }
 
 func (s *Spec) fields(c *codec) {
 	c.kind(&s.Kind)

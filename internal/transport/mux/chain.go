@@ -54,6 +54,7 @@ func unpack(p *api.PackedChain) ([]*api.Layer, error) {
 		s.spec.Sha256 = text[s.sum:s.end]
 		if len(p.PartSizes) > 0 {
 			s.spec.PartSize = p.PartSizes[i]
+			s.spec.Spread = i < len(p.Spread) && p.Spread[i]
 		}
 		s.layer.Id = text[s.id:s.sum]
 		s.layer.Parent = parent
