@@ -131,7 +131,7 @@ func spreadParts(w *world) {
 		stored, _ := storedParts()
 		return stored == 0
 	}
-	w.cli(0, "rm", "--now", snapshot.Id)
+	w.cli(0, "rm", "--now", "--yes", snapshot.Id)
 	eventually(w, "all parts are deleted", isGone)
 	status, _ := w.transfer(http.MethodPut, l.Transfer.Parts[3], data[3*size:][:size])
 	w.expect(status == http.StatusOK, status)

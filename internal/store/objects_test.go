@@ -217,3 +217,28 @@ func TestListGivesEachLayerOnceWhereverThePagesEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestASpreadLayerIsReadAndListedWhole(t *testing.T) {
+	layers, bucket := meagreLayers()
+	bucket.perRead = tailSize
+	l := bucket.add(1, 10_000)
+	l.Spec.PartShift |= schema.SpreadParts
+	for n := 1; n < l.Spec.Objects(); n++ {
+		plain := layers.repository.PartKey(l.ID, n)
+		bucket.objects[layers.repository.PartKey(l.ID, l.Spec.PartNumber(n))] = bucket.objects[plain]
+		delete(bucket.objects, plain)
+	}
+	if verdicts, err := layers.ReadAll(t.Context(), []schema.Layer{l}); !verdicts[l.ID] {
+		t.Errorf("reading it: got %v (%v)", verdicts, err)
+	}
+	var total Listed
+	for prefix := range ids.HashPrefixes {
+		listed, _, _ := layers.List(t.Context(), ids.Layer{}, prefix)
+		for _, o := range listed {
+			total = total.Plus(o)
+		}
+	}
+	if total != (Listed{ID: l.ID, Size: l.Spec.Size, IsSpread: true}) {
+		t.Errorf("it is listed as %+v", total)
+	}
+}
