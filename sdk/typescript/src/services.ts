@@ -629,6 +629,7 @@ const schema: Schema = {
     sha256: { type: "string" },
     partSize: { type: "number" },
     partSha256: { type: "string", shape: "list" },
+    spread: { type: "boolean" },
   },
   ListApiKeysRequest: {
     pageToken: { type: "string" },
@@ -784,6 +785,7 @@ const schema: Schema = {
     sizes: { type: "number", shape: "list" },
     sha256s: { type: "Uint8Array" },
     partSizes: { type: "number", shape: "list" },
+    spread: { type: "boolean", shape: "list" },
   },
   PackedURLs: {
     prefixes: { type: "string", shape: "list" },
