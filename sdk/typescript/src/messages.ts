@@ -694,7 +694,7 @@ export interface Layer {
   parent: string;
   spec?: LayerSpec;
   state: LayerState;
-  /** the object's key in the bucket; later parts have it with ".001", ".002" and so on */
+  /** the object's key in the bucket; later parts have it with ".001", ".002" and so on, unless they are spread */
   key: string;
   /** only when the request set `presign` */
   transfer?: Transfer;
@@ -715,6 +715,9 @@ export interface LayerSpec {
   partSize: number;
   /** in hex, one for each part; in requests only */
   partSha256: string[];
+  /** The parts take turns among eight key prefixes, so that more hosts can read them at once. A repository
+   * with 1, 2 or 4 buckets grants that to a layer in parts, and the reply says whether it has. */
+  spread: boolean;
 }
 
 export interface ListApiKeysRequest {
@@ -974,6 +977,8 @@ export interface PackedChain {
   sha256s: Uint8Array;
   /** empty if no layer is in parts */
   partSizes: number[];
+  /** likewise */
+  spread: boolean[];
 }
 
 /** The URLs of a chain in a tenth of the bytes, root first, and one for each part of a layer.

@@ -733,7 +733,7 @@ class Layer:
     spec: LayerSpec | None = None
     state: LayerState = "LAYER_STATE_UNSPECIFIED"
     key: str = ""
-    """the object's key in the bucket; later parts have it with ".001", ".002" and so on"""
+    """the object's key in the bucket; later parts have it with ".001", ".002" and so on, unless they are spread"""
     transfer: Transfer | None = None
     """only when the request set `presign`"""
 
@@ -754,6 +754,9 @@ class LayerSpec:
     at most 32 parts, or 512 of 4 GiB."""
     part_sha256: list[str] = field(default_factory=list)
     """in hex, one for each part; in requests only"""
+    spread: bool = False
+    """The parts take turns among eight key prefixes, so that more hosts can read them at once. A repository
+    with 1, 2 or 4 buckets grants that to a layer in parts, and the reply says whether it has."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1042,6 +1045,8 @@ class PackedChain:
     """32 bytes each"""
     part_sizes: list[int] = field(default_factory=list)
     """empty if no layer is in parts"""
+    spread: list[bool] = field(default_factory=list)
+    """likewise"""
 
 
 @dataclass(frozen=True, kw_only=True)
