@@ -2,7 +2,6 @@ package arbiter
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -19,21 +18,6 @@ const (
 	// grantsAtOnce is how many grants are decided before the loop looks for other events.
 	grantsAtOnce = 32
 )
-
-// gap returns how long the next group must wait after a group of this many decisions was cut. Most
-// of the cost of a commit does not depend on its size, so a busy shard saves work by waiting for
-// larger groups. The square root makes the wait tend to a time that is proportional to the rate
-// of requests. A single caller never waits (journal/log-sync.md).
-func gap(decisions int) time.Duration {
-	const scale, longest = 750 * time.Microsecond, 8 * time.Millisecond
-	// A node usually has several shards, each of which is too quiet for the square root to matter.
-	// Without this second rule, their commits were two fifths of the node's work
-	// (journal/cost-of-a-call.md).
-	const step, usual = 2500 * time.Microsecond, 6 * time.Millisecond
-	others := time.Duration(decisions - 1)
-	busy := time.Duration(math.Sqrt(float64(others)) * float64(scale))
-	return min(max(min(others*step, usual), busy), longest)
-}
 
 // A Loop is an Arbiter for concurrent callers. While one group is being committed, it decides the
 // next one, so the groups grow with the load.
@@ -107,6 +91,7 @@ func (l *Loop) Do(ctx context.Context, priority Priority, decide func(*catalog.T
 type result struct {
 	group *Group
 	err   error
+	took  time.Duration
 }
 
 // Run decides until ctx ends or a commit fails, and returns why it stopped.
@@ -117,9 +102,12 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer close(cuts)
 	go func() {
 		for g := range cuts {
-			results <- result{g, g.Wait()}
+			began := time.Now()
+			err := g.Wait()
+			results <- result{g, err, time.Since(began)}
 		}
 	}()
+	var pace pacer
 	var pausing <-chan time.Time
 	for l.order.Err() == nil {
 		filled := l.grants.filled
@@ -139,6 +127,7 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.share++
 			l.decide(r)
 		case r := <-results:
+			pace.note(r.took)
 			l.order.Complete(r.group, r.err)
 			batch.Run(l.inFlight, l.order.Err())
 			l.inFlight = nil
@@ -152,8 +141,8 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.share = 0
 		} else if l.inFlight == nil && (pausing == nil || l.full()) {
 			l.decideQueued(l.grants.len())
-			if len(l.open) > 1 {
-				pausing = time.After(gap(len(l.open)))
+			if len(l.open) > 1 { // A single caller never waits.
+				pausing = time.After(pace.pause(time.Now()))
 			}
 			cuts <- l.order.Cut()
 			l.inFlight = l.open

@@ -146,7 +146,7 @@ func TestOnlyABusyShardWaitsForLargerGroups(t *testing.T) {
 			t.Errorf("groups of one were followed by %v of waiting", waited)
 		}
 		rows.outcomes <- nil
-		if waited := time.Since(began); waited != gap(100) {
+		if waited := time.Since(began); waited != shortestBeat {
 			t.Errorf("a group of 100 was followed by %v of waiting", waited)
 		}
 	})

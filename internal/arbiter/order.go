@@ -165,12 +165,6 @@ func (g *Group) Wait() error { return g.wait() }
 // Complete answers a group's decisions, given what Wait returned. Groups must be completed in the
 // order in which they were cut.
 func (o *Order) Complete(g *Group, err error) {
-	answer := o.Finish(g, err)
-	answer()
-}
-
-// Finish is Complete, but leaves the answering to a function that any goroutine may call.
-func (o *Order) Finish(g *Group, err error) (answer func()) {
 	if err != nil {
 		o.Abandon(fmt.Errorf("%w after a commit failed: %v", ErrEnded, err))
 	}
@@ -179,8 +173,7 @@ func (o *Order) Finish(g *Group, err error) (answer func()) {
 		o.uncommitted -= g.serials
 		o.backlog.add(-len(g.answers), o.uptime())
 	}
-	outcome := o.failed
-	return func() { g.answer(outcome) }
+	g.answer(o.failed)
 }
 
 // Abandon ends the epoch, and fails the decisions that were never cut.

@@ -1,0 +1,32 @@
+package arbiter
+
+import "time"
+
+// Most of the cost of a commit does not depend on its size, so a busy shard cuts only one group in each
+// beat. The beats are multiples of each other, and follow the wall clock. So the shards of a node cut together,
+// and share its syncs and wake-ups.
+const shortestBeat, longestBeat = 2 * time.Millisecond, 8 * time.Millisecond
+
+// A pacer lengthens the beat while cores or disks are short. It takes commits that are slower than
+// the quickest recent one for a sign of that.
+type pacer struct{ quickest, average time.Duration }
+
+func (p *pacer) note(commit time.Duration) {
+	// The quickest rises slowly, so that a lasting change of the network or the disk stops counting as a shortage.
+	const averageOver, forgetOver = 32, 4096
+	if p.quickest == 0 {
+		p.quickest = commit
+	}
+	commit = min(commit, p.quickest+2*longestBeat) // One stall is no shortage.
+	p.average += (commit - p.average) / averageOver
+	p.quickest = min(commit, p.quickest+(commit-p.quickest)/forgetOver)
+}
+
+// pause returns the time until the next beat.
+func (p *pacer) pause(now time.Time) time.Duration {
+	beat := shortestBeat
+	for beat < longestBeat && p.average-p.quickest > beat {
+		beat *= 2
+	}
+	return now.Truncate(beat).Add(beat).Sub(now)
+}
