@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
@@ -33,6 +36,8 @@ type holdLimit struct {
 
 // A holdTally is what a shard knows of one caller's holds.
 type holdTally struct {
+	counting atomic.Bool // recount has mu
+
 	mu sync.Mutex
 	// bytes is the size of the holds at the last count, plus that of all holds requested since.
 	bytes int
@@ -49,15 +54,25 @@ func newHoldLimit(maxBytes int) *holdLimit { return &holdLimit{maxBytes: maxByte
 // limitHolds denies a request for a hold if its caller has too many. Unlike a refusal, a denial is
 // not recorded under the token. So the token stays undecided, and a token that was decided earlier
 // still gets its answer (I8). The caller must call done once the request has been decided.
-func (s *Shard) limitHolds(caller *api.Caller, req *catalog.Request) (done func()) {
+func (s *Shard) limitHolds(ctx context.Context, caller *api.Caller, req *catalog.Request) (done func()) {
 	limit := s.Admission.holds
 	name := limitedName(caller)
 	if limit == nil || name == "" || req.Denied != nil {
 		return func() {}
 	}
 	size := holdOverhead + len(req.Terms)
-	limit.includeEarlier(name, s.holdersOf, s.bytesOfHolds)
-	req.Denied = limit.admit(name, req.Holder.Number, size, s.bytesOfHolds)
+	// A count can take many milliseconds, so a batch neither makes one nor waits for one.
+	if limit.tallyOf(name).counting.Load() && batch.WouldWait(ctx) {
+		return func() {}
+	}
+	count := func(holder uint32) (int, error) {
+		if batch.WouldWait(ctx) {
+			return 0, ctx.Err()
+		}
+		return s.bytesOfHolds(holder)
+	}
+	limit.includeEarlier(name, s.holdersOf, count)
+	req.Denied = limit.admit(name, req.Holder.Number, size, count)
 	if req.Denied != nil {
 		return func() {}
 	}
@@ -138,6 +153,8 @@ func (t *holdTally) recount(count func(holder uint32) (int, error), asking uint3
 		pauseFactor  = 50
 		longestPause = 5 * time.Second
 	)
+	t.counting.Store(true)
+	defer t.counting.Store(false)
 	began := time.Now()
 	total := 0
 	var holders []uint32

@@ -69,7 +69,7 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	c.decided = s.limitHolds(req.Caller, &pin.Request)
+	c.decided = s.limitHolds(ctx, req.Caller, &pin.Request)
 	s.replacements.beforePinning(ctx, pin.Snapshot, s.Admission.readersWait)
 	return nil
 }

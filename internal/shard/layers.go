@@ -79,7 +79,7 @@ func (c *addCall) Prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	c.decided = s.limitHolds(req.Caller, &add.Request)
+	c.decided = s.limitHolds(ctx, req.Caller, &add.Request)
 	return nil
 }
 

@@ -52,7 +52,7 @@ func (s *Shard) openSandbox(ctx context.Context, req *api.PinRequest) (*api.PinR
 		return nil, err
 	}
 	defer turn.end()
-	decided := s.limitHolds(req.Caller, &open.Request)
+	decided := s.limitHolds(ctx, req.Caller, &open.Request)
 	defer decided()
 	opened, err := decide(ctx, s, early(func(tx *catalog.Tx) (sandbox.Opened, error) { return sandbox.Open(tx, open) }))
 	if err != nil {
@@ -116,7 +116,7 @@ func (s *Shard) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinR
 		return nil, err
 	}
 	defer turn.end()
-	decided := s.limitHolds(req.Request.Caller, &open.Request)
+	decided := s.limitHolds(ctx, req.Request.Caller, &open.Request)
 	defer decided()
 	hold, err := decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) {
 		pin := open.Request
