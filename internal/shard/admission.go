@@ -51,12 +51,13 @@ func NewAdmission(governor *fair.Governor) Admission {
 	// Without this limit, a tenant's many hosts could have enough calls waiting to reach the server's
 	// limit for the shard, and the calls of all other tenants would be refused.
 	const maxPresent = 2048
+	// A reference keeps a place for about 40 ms on a busy node, so 1,024 allow a tenant 25,000 a second on each shard.
+	places := min(max(128*runtime.GOMAXPROCS(0), 256), 1024)
 	return Admission{
 		present: fair.NewQueue(fair.Limits{Places: maxPresent, MaxCalls: maxPresent, LongestTurn: time.Minute}, nil),
 		// This limit ensures that one host has only a few calls ahead of its tenant's other hosts.
-		callers: fair.NewQueue(fair.Limits{Places: 16, MaxCalls: 512, LongestTurn: time.Second}, nil),
-		// 256 places are enough for 25,000 requests a second if a commit takes 10 ms.
-		tenants:   fair.NewQueue(fair.Limits{Places: 256, MaxCalls: 1024, LongestTurn: 100 * time.Millisecond}, governor),
+		callers:   fair.NewQueue(fair.Limits{Places: 16, MaxCalls: 512, LongestTurn: time.Second}, nil),
+		tenants:   fair.NewQueue(fair.Limits{Places: places, MaxCalls: places + 768, LongestTurn: 100 * time.Millisecond}, governor),
 		verifying: fair.NewQueue(fair.Limits{Places: 64, MaxCalls: 512, LongestTurn: verifyTimeout}, nil),
 		listing:   fair.NewQueue(fair.Limits{Places: 1, MaxCalls: 512, LongestTurn: time.Minute}, nil),
 		holds:     newHoldLimit(maxHoldBytes),
