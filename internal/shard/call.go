@@ -43,6 +43,8 @@ func (s *Shard) NewCall(request proto.Message) Call {
 		if !opensSandbox(req) {
 			return &pinCall{s: s, req: req}
 		}
+	case *api.GetNameRequest:
+		return &getNameCall{name: req.Name}
 	case *api.ReleaseRequest:
 		return &releaseCall{s: s, req: req}
 	case *api.AddLayersRequest:

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -97,17 +99,37 @@ func (s *Shard) withIntent(ctx context.Context, req *api.Intent, step func(*cata
 
 // GetName says what a name points to. It runs on shard 0.
 func (s *Shard) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
-	f := newForm("get")
-	text := field(f, "name", req.Name, ids.ParseName)
-	if f.err != nil {
-		return nil, f.err
-	}
-	snapshot, err := decide(ctx, s, early(func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Resolve(tx, text), nil }))
-	if err == nil && snapshot.Serial == 0 {
-		err = schema.UnknownName
-	}
-	return &api.GetNameResponse{Snapshot: snapshot.String()}, err
+	return run[*api.GetNameResponse](ctx, s, &getNameCall{name: req.Name})
 }
+
+type getNameCall struct {
+	name     string
+	snapshot ids.Snapshot
+}
+
+func (c *getNameCall) Prepare(context.Context) error {
+	f := newForm("get")
+	c.name = field(f, "name", c.name, ids.ParseName)
+	return f.err
+}
+
+func (c *getNameCall) Decide(tx *catalog.Tx) error {
+	tx.AllowEarly()
+	c.snapshot = names.Resolve(tx, c.name)
+	return nil
+}
+
+func (c *getNameCall) Reply(_ context.Context, decided error) (proto.Message, error) {
+	if decided != nil {
+		return nil, decided
+	}
+	if c.snapshot.Serial == 0 {
+		return nil, schema.UnknownName
+	}
+	return &api.GetNameResponse{Snapshot: c.snapshot.String()}, nil
+}
+
+func (c *getNameCall) End() {}
 
 // ListNames runs on shard 0. A page token is the last name that it returned.
 func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.ListNamesResponse, error) {
