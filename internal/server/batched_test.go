@@ -40,6 +40,8 @@ func (*gatedBucket) Buckets() int                        { return 1 }
 func (*gatedBucket) NoteStale(ids.Shard, []store.Record) {}
 func (*gatedBucket) NoteMissing(ids.Shard, bool)         {}
 
+func (*gatedBucket) Founded(context.Context, ids.Shard) (bool, error) { return false, nil }
+
 func (*gatedBucket) ClaimSerials(_ context.Context, _ ids.Shard, lowest uint64) (uint64, error) {
 	return lowest, nil
 }
@@ -106,7 +108,7 @@ func startBatchedNode(t *testing.T) *batchedNode {
 		t.Fatal(err)
 	}
 	owner := ownership.New(ownership.Options{
-		Arbiter: loop, Store: n.bucket, Clock: &clock.System{}, Log: slog.New(slog.DiscardHandler), Period: time.Hour, Epoch: "e",
+		Arbiter: loop, Store: n.bucket, Clock: &clock.System{}, Log: slog.New(slog.DiscardHandler), Period: 100 * time.Millisecond, Epoch: "e",
 		WaitsForStore: func() bool { return true }, RandomBelow: rand.Uint64N,
 		Await: func(_ context.Context, closed <-chan struct{}) error {
 			select {
@@ -184,5 +186,14 @@ func TestABatchedAnswerWaitsForTheBucket(t *testing.T) {
 				t.Error("the call still counts as in progress")
 			}
 		})
+	}
+}
+
+func TestAReleaseForAnotherIsNotBatched(t *testing.T) {
+	n := startBatchedNode(t)
+	n.bucket.gated.Store(false)
+	_, err := n.client.Release(t.Context(), &api.ReleaseRequest{Hold: ids.Hold{Holder: 1, Serial: 1}.String(), ForAnother: true})
+	if api.ReasonOf(err) != api.NotFound {
+		t.Errorf("nobody has asked whether the holder lives: %v", err)
 	}
 }

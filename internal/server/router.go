@@ -39,7 +39,8 @@ const (
 	leaderWait = 3 * time.Second
 )
 
-// Local is a shard that this node leads.
+// Local is a shard that this node leads. A batched call passes by its methods, so if one of
+// them adds a step to a shard.Call, batched.prepare must know.
 type Local struct {
 	*shard.Shard
 	Loop       *arbiter.Loop
