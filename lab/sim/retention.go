@@ -180,8 +180,15 @@ func (c *retentionChecker) reportUsage(n *node) (swept bool) {
 	c.reporters[n] = nil
 	defer func() { c.reporters[n] = reporter }()
 	ctx := context.Background()
+	decide := func(decision func(*catalog.Tx)) error {
+		err := n.Do(ctx, arbiter.Background, decision)
+		if err != nil { // The Reporter may have taken a failed read for an empty table.
+			reporter = tenants.NewReporter(tenants.ReportPage)
+		}
+		return err
+	}
 	var round *tenants.Round
-	err := n.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { round = reporter.Prepare(tx.Tenants(), nil, true) })
+	err := decide(func(tx *catalog.Tx) { round = reporter.Prepare(tx.Tenants(), nil, true) })
 	if err != nil {
 		return false
 	}
@@ -189,7 +196,7 @@ func (c *retentionChecker) reportUsage(n *node) (swept bool) {
 	if err != nil {
 		return false
 	}
-	err = n.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
+	err = decide(func(tx *catalog.Tx) {
 		accepted, err := reporter.Accept(tx.Tenants(), round, reply)
 		swept = err == nil && round.BeginsSweep && !accepted.More
 	})
