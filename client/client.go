@@ -191,7 +191,7 @@ func (c *Client) Find(ctx context.Context, q Query) iter.Seq2[*api.Snapshot, err
 	return pages(func(token string) ([]*api.Snapshot, string, error) {
 		resp, err := c.rpc.ListSnapshots(ctx, &api.ListSnapshotsRequest{
 			Namespace: q.Namespace, Labels: q.Labels, Sizes: q.Sizes, OnlyIfIntact: q.OnlyIfIntact,
-			Trashed: q.Trashed, PageSize: pageSize, PageToken: token,
+			Trashed: q.Trashed, PageSize: 5 * pageSize, PageToken: token,
 		})
 		return resp.GetSnapshots(), resp.GetNextPageToken(), err
 	})

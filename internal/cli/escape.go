@@ -16,6 +16,9 @@ import (
 
 // escapeLine spells out every character that is not visible, as Go would.
 func escapeLine(text string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return text
+	}
 	var out strings.Builder
 	for text != "" {
 		r, size := utf8.DecodeRuneInString(text)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -22,12 +24,32 @@ import (
 // A command describes both, and the one that was not asked for is dropped.
 type printer struct {
 	json    bool
+	out     *heldWriter
 	table   *tabwriter.Writer
 	palette palette
+	rows    int // how many it has printed
+}
+
+// alignedRows is how many rows share the widths of their columns. The table keeps them in memory until then.
+const alignedRows = 1000
+
+// A heldWriter buffers only while it is holding. A table writes each cell by itself, which would take a system call for each.
+type heldWriter struct {
+	*bufio.Writer
+	holding bool
+}
+
+func (w *heldWriter) Write(data []byte) (int, error) {
+	n, err := w.Writer.Write(data)
+	if w.holding || err != nil {
+		return n, err
+	}
+	return n, w.Flush()
 }
 
 func (p *printer) open(out io.Writer) {
-	p.table = tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	p.out = &heldWriter{Writer: bufio.NewWriterSize(out, 64<<10)}
+	p.table = tabwriter.NewWriter(p.out, 0, 0, 2, ' ', 0)
 	p.palette = paletteFor(out)
 }
 
@@ -49,7 +71,10 @@ func (p *printer) row(cells ...any) {
 	}
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		text := fmt.Sprint(cell)
+		text, isText := cell.(string)
+		if !isText {
+			text = fmt.Sprint(cell)
+		}
 		if i == 0 && strings.HasPrefix(text, "\n") {
 			fmt.Fprintln(p.table)
 			text = text[1:]
@@ -58,6 +83,16 @@ func (p *printer) row(cells ...any) {
 		texts[i] = p.palette.paint(styleOf(cell), escapeLine(text))
 	}
 	fmt.Fprintln(p.table, strings.Join(texts, "\t"))
+	p.rows++
+	if p.rows%alignedRows == 0 {
+		_ = p.flush() // A writer that has failed fails the last flush too.
+	}
+}
+
+func (p *printer) flush() error {
+	p.out.holding = true
+	defer func() { p.out.holding = false }()
+	return cmp.Or(p.table.Flush(), p.out.Flush())
 }
 
 // object prints a line of JSON, with any extra fields beside the message's own.

@@ -32,7 +32,7 @@ type pruning struct {
 	names   map[string][]string // by snapshot
 	summary *api.PruneResponse  // the last page of the dry run
 	spared  int                 // how many are kept because they have names
-	doomed  []*api.Snapshot
+	doomed  doomedList
 }
 
 func init() {
@@ -62,16 +62,12 @@ it gives up after 20 s.`,
 		if p.rule.keepLast > maxKeepLast {
 			return fmt.Errorf("%w: --keep-last can be at most %d, since each deletion checks all that are kept; narrow it with --label, or use --older-than", ErrUsage, maxKeepLast)
 		}
+		defer p.doomed.close()
 		if err := p.choose(ctx, r); err != nil {
 			return err
 		}
-		if !p.dryRun && len(p.doomed) > 0 {
+		if !p.dryRun && p.doomed.count > 0 {
 			return r.confirmed(cmd, p.plan(), func(ctx context.Context) error { return p.carryOut(ctx, r) })
-		}
-		for _, s := range p.doomed {
-			if err := p.report(r, "would delete", s); err != nil {
-				return err
-			}
 		}
 		r.row("It would delete " + p.totals())
 		return nil
@@ -109,10 +105,8 @@ func (p *pruning) choose(ctx context.Context, r *remote) (err error) {
 			return err
 		}
 		for _, s := range p.summary.Snapshots {
-			if s.Outcome == api.PruneNamed && !p.named {
-				p.spared++
-			} else {
-				p.doomed = append(p.doomed, s.Snapshot)
+			if err := p.take(r, s); err != nil {
+				return err
 			}
 		}
 		req.PageToken = p.summary.NextPageToken
@@ -122,6 +116,19 @@ func (p *pruning) choose(ctx context.Context, r *remote) (err error) {
 			timeOf(p.summary.NowUnixMs))
 	}
 	return nil
+}
+
+// take counts one result of the node's dry run, and prints it or keeps it for carryOut.
+func (p *pruning) take(r *remote, s *api.Pruned) error {
+	if s.Outcome == api.PruneNamed && !p.named {
+		p.spared++
+		return nil
+	}
+	p.doomed.note(s.Snapshot)
+	if p.dryRun {
+		return p.report(r, "would delete", s.Snapshot)
+	}
+	return p.doomed.keep(s.Snapshot)
 }
 
 // unlessUnreadable makes a call, which waits through any outage. But it gives up on a layer that
@@ -139,12 +146,8 @@ func unlessUnreadable[Req, Reply any](ctx context.Context, call func(context.Con
 }
 
 func (p *pruning) totals() string {
-	var size int64
-	for _, s := range p.doomed {
-		size += s.Size
-	}
 	totals := fmt.Sprintf("%d of the %d snapshots that match, freeing at most %s. Spared for their names: %d.",
-		len(p.doomed), p.summary.Examined, byteCount(size), p.spared)
+		p.doomed.count, p.summary.Examined, byteCount(p.doomed.bytes), p.spared)
 	if p.summary.Incomplete {
 		totals += " There are too many to list in time, so run prune again afterwards, or narrow it with --label."
 	}
@@ -154,13 +157,12 @@ func (p *pruning) totals() string {
 // plan describes the deletions. It shows the newest snapshots, because deleting those is the most
 // likely to be a mistake.
 func (p *pruning) plan() string {
-	const shown = 20
 	plan := "This deletes " + p.totals()
-	unseen := max(len(p.doomed)-shown, 0)
+	unseen := p.doomed.count - len(p.doomed.newest)
 	if unseen > 0 {
 		plan += fmt.Sprintf("\n  %d older ones, which --dry-run lists, and:", unseen)
 	}
-	for _, s := range p.doomed[unseen:] {
+	for _, s := range p.doomed.newest {
 		plan += "\n  " + describeSnapshot(s, p.names[s.Id])
 	}
 	return plan
@@ -168,12 +170,7 @@ func (p *pruning) plan() string {
 
 // carryOut has a node delete those of the chosen snapshots that are still due.
 func (p *pruning) carryOut(ctx context.Context, r *remote) error {
-	for batch := range slices.Chunk(p.doomed, api.MaxPruned) {
-		if err := p.deleteBatch(ctx, r, batch); err != nil {
-			return err
-		}
-	}
-	return nil
+	return p.doomed.eachBatch(func(batch []*api.Snapshot) error { return p.deleteBatch(ctx, r, batch) })
 }
 
 func (p *pruning) deleteBatch(ctx context.Context, r *remote, batch []*api.Snapshot) error {

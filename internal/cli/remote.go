@@ -61,7 +61,7 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 		r.open(cmd.OutOrStdout())
 		ctx, cancel := r.limit(cmd.Context())
 		defer cancel()
-		err := errors.Join(run(ctx, r, args), r.table.Flush())
+		err := errors.Join(run(ctx, r, args), r.flush())
 		if errors.Is(err, api.Unauthenticated) && strings.HasPrefix(r.nodes[0], "https:") {
 			err = r.adviseOnCredentials(err)
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -27,7 +28,7 @@ that several snapshots share counts in each. Without --namespace, a user sees al
 their namespaces, and anybody else sees "default".
 
 "tidemark ls" and "tidemark snapshot list" are the same, but "ls --deleted" shows
-deleted sandboxes too.`,
+deleted sandboxes too. The timeout is for each page of snapshots.`,
 		Example: `  tidemark ls
   tidemark ls --namespace ci --label image=python --json`,
 		Args: cobra.NoArgs,
@@ -53,7 +54,7 @@ deleted sandboxes too.`,
 		}
 		for _, namespace := range namespaces {
 			query.Namespace = namespace
-			if err := r.listSnapshots(ctx, *query, names); err != nil {
+			if err := r.listSnapshots(cmd.Context(), *query, names); err != nil {
 				return err
 			}
 			if query.Trashed && takesSandboxes(cmd) {
@@ -98,7 +99,7 @@ func (r *remote) ownNamespaces(ctx context.Context, trashed bool) ([]string, err
 }
 
 func (r *remote) listSnapshots(ctx context.Context, query client.Query, names map[string][]string) error {
-	for s, err := range r.Find(ctx, query) {
+	for s, err := range r.findAhead(ctx, query) {
 		if err != nil {
 			return err
 		}
@@ -114,6 +115,45 @@ func (r *remote) listSnapshots(ctx context.Context, query client.Query, names ma
 		}
 	}
 	return nil
+}
+
+// findAhead is like Find, but it fetches a page while the last one is printed, and each has its own timeout.
+func (r *remote) findAhead(ctx context.Context, query client.Query) iter.Seq2[*api.Snapshot, error] {
+	type result struct {
+		page *api.ListSnapshotsResponse
+		err  error
+	}
+	return func(yield func(*api.Snapshot, error) bool) {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		results := make(chan result, 1)
+		fetch := func(token string) {
+			ctx, cancel := r.limit(ctx)
+			defer cancel()
+			page, err := r.Raw().ListSnapshots(ctx, &api.ListSnapshotsRequest{
+				Namespace: query.Namespace, Labels: query.Labels, Sizes: query.Sizes, Trashed: query.Trashed,
+				PageSize: math.MaxInt32, PageToken: token,
+			})
+			results <- result{page, err}
+		}
+		go fetch("")
+		for more := true; more; {
+			got := <-results
+			if got.err != nil {
+				yield(nil, got.err)
+				return
+			}
+			more = got.page.NextPageToken != ""
+			if more {
+				go fetch(got.page.NextPageToken)
+			}
+			for _, s := range got.page.Snapshots {
+				if !yield(s, nil) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // addQueryFlags gives cmd the flags that fill in a query.

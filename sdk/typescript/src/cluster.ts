@@ -253,14 +253,19 @@ export class Cluster {
 
   /** Runs a rule once, and says what has become of each snapshot that was due. Deleted ones stay in the trash for 30 minutes. */
   async prune(namespace: string, rule: Init<messages.RetentionRule>, options?: CallOptions & { dryRun?: boolean }): Promise<messages.Pruned[]> {
-    const request = { namespace: named(namespace), rule, dryRun: options?.dryRun ?? false, pageToken: "" };
     const pruned: messages.Pruned[] = [];
-    do {
-      const page = await this.tenants.prune(request, options);
-      pruned.push(...page.snapshots);
-      request.pageToken = page.nextPageToken;
-    } while (request.pageToken);
+    for await (const one of this.pruneEach(namespace, rule, options)) {
+      pruned.push(one);
+    }
     return pruned;
+  }
+
+  /** Is prune for any number of snapshots. It asks for each page when the loop reaches it, so nothing is deleted unless you loop. */
+  async *pruneEach(namespace: string, rule: Init<messages.RetentionRule>, options?: CallOptions & { dryRun?: boolean }): AsyncGenerator<messages.Pruned> {
+    const request = { namespace: named(namespace), rule, dryRun: options?.dryRun ?? false };
+    for await (const page of pages((pageToken) => this.tenants.prune({ ...request, pageToken }, options))) {
+      yield* page.snapshots;
+    }
   }
 
   /**

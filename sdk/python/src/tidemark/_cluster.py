@@ -238,13 +238,16 @@ class Cluster:
 
     def prune(self, namespace: str, rule: messages.RetentionRule, *, dry_run: bool = False) -> list[messages.Pruned]:
         """Runs a rule once, and says what has become of each snapshot that was due. Deleted ones stay in the trash for 30 minutes."""
+        return list(self.prune_each(namespace, rule, dry_run=dry_run))
+
+    def prune_each(self, namespace: str, rule: messages.RetentionRule, *, dry_run: bool = False) -> Iterator[messages.Pruned]:
+        """Is prune for any number of snapshots. It asks for each page when the loop reaches it, so nothing is deleted unless you loop."""
         request = messages.PruneRequest(namespace=named(namespace), rule=rule, dry_run=dry_run)
-        pruned: list[messages.Pruned] = []
         while True:
             page = self.tenants.prune(request)
-            pruned.extend(page.snapshots)
+            yield from page.snapshots
             if not page.next_page_token:
-                return pruned
+                return
             request = replace(request, page_token=page.next_page_token)
 
     def _change_setting(self, token: str | None, send: Callable[[str], Message], expiry_of: str = "") -> Message:
