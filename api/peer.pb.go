@@ -3577,7 +3577,9 @@ type CheckKeptRequest struct {
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Snapshots []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// What is to be deleted in favour of those snapshots. Layers that it shares with them are not read in full.
-	Successions   []*Succession `protobuf:"bytes,4,rep,name=successions,proto3" json:"successions,omitempty"`
+	Successions []*Succession `protobuf:"bytes,4,rep,name=successions,proto3" json:"successions,omitempty"`
+	// Those of the snapshots for whose layers a reading of the last day will do.
+	Trusted       []string `protobuf:"bytes,270,rep,name=trusted,proto3" json:"trusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3629,6 +3631,13 @@ func (x *CheckKeptRequest) GetSnapshots() []string {
 func (x *CheckKeptRequest) GetSuccessions() []*Succession {
 	if x != nil {
 		return x.Successions
+	}
+	return nil
+}
+
+func (x *CheckKeptRequest) GetTrusted() []string {
+	if x != nil {
+		return x.Trusted
 	}
 	return nil
 }
@@ -4398,7 +4407,8 @@ type ListShardSnapshotsRequest struct {
 	Request *ListSnapshotsRequest  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// The caller whose share of the shard's listings this request uses. It is empty for admins and
 	// nodes, which are not limited.
-	Share         string `protobuf:"bytes,50,opt,name=share,proto3" json:"share,omitempty"`
+	Share         string          `protobuf:"bytes,50,opt,name=share,proto3" json:"share,omitempty"`
+	Among         *SnapshotChoice `protobuf:"bytes,270,opt,name=among,proto3" json:"among,omitempty"` // if set, it lists only these
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4452,6 +4462,82 @@ func (x *ListShardSnapshotsRequest) GetShare() string {
 		return x.Share
 	}
 	return ""
+}
+
+func (x *ListShardSnapshotsRequest) GetAmong() *SnapshotChoice {
+	if x != nil {
+		return x.Among
+	}
+	return nil
+}
+
+// The snapshots whose label has one of some values, then the checkpoints of some sandboxes, and then some single snapshots.
+type SnapshotChoice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Label         string                 `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
+	Values        []string               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	Sandboxes     []string               `protobuf:"bytes,3,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`
+	Snapshots     []string               `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotChoice) Reset() {
+	*x = SnapshotChoice{}
+	mi := &file_peer_proto_msgTypes[79]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotChoice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotChoice) ProtoMessage() {}
+
+func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[79]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotChoice.ProtoReflect.Descriptor instead.
+func (*SnapshotChoice) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{79}
+}
+
+func (x *SnapshotChoice) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *SnapshotChoice) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *SnapshotChoice) GetSandboxes() []string {
+	if x != nil {
+		return x.Sandboxes
+	}
+	return nil
+}
+
+func (x *SnapshotChoice) GetSnapshots() []string {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
 }
 
 var File_peer_proto protoreflect.FileDescriptor
@@ -4689,11 +4775,12 @@ const file_peer_proto_rawDesc = "" +
 	"\bto_trash\x18d \x01(\bR\atoTrash\"\x12\n" +
 	"\x10ReadClockRequest\"3\n" +
 	"\x11ReadClockResponse\x12\x1e\n" +
-	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\"\x87\x01\n" +
+	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\"\xa2\x01\n" +
 	"\x10CheckKeptRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x129\n" +
-	"\vsuccessions\x18\x04 \x03(\v2\x17.tidemark.v1.SuccessionR\vsuccessionsJ\x04\b\x03\x10\x04\"a\n" +
+	"\vsuccessions\x18\x04 \x03(\v2\x17.tidemark.v1.SuccessionR\vsuccessions\x12\x19\n" +
+	"\atrusted\x18\x8e\x02 \x03(\tR\atrustedJ\x04\b\x03\x10\x04\"a\n" +
 	"\x11CheckKeptResponse\x12\x12\n" +
 	"\x04kept\x18\x01 \x03(\tR\x04kept\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x1e\n" +
@@ -4743,11 +4830,17 @@ const file_peer_proto_rawDesc = "" +
 	"\x1aListShardNamespacesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12<\n" +
 	"\arequest\x18\x02 \x01(\v2\".tidemark.v1.ListNamespacesRequestR\arequest\x12\x14\n" +
-	"\x05share\x18\x03 \x01(\tR\x05share\"\x84\x01\n" +
+	"\x05share\x18\x03 \x01(\tR\x05share\"\xb8\x01\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
-	"\x05share\x182 \x01(\tR\x05share*M\n" +
+	"\x05share\x182 \x01(\tR\x05share\x122\n" +
+	"\x05among\x18\x8e\x02 \x01(\v2\x1b.tidemark.v1.SnapshotChoiceR\x05among\"z\n" +
+	"\x0eSnapshotChoice\x12\x14\n" +
+	"\x05label\x18\x01 \x01(\tR\x05label\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\tR\x06values\x12\x1c\n" +
+	"\tsandboxes\x18\x03 \x03(\tR\tsandboxes\x12\x1c\n" +
+	"\tsnapshots\x18\x04 \x03(\tR\tsnapshots*M\n" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
@@ -4823,7 +4916,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -4905,189 +4998,191 @@ var file_peer_proto_goTypes = []any{
 	(*ListShardHoldsRequest)(nil),        // 77: tidemark.v1.ListShardHoldsRequest
 	(*ListShardNamespacesRequest)(nil),   // 78: tidemark.v1.ListShardNamespacesRequest
 	(*ListShardSnapshotsRequest)(nil),    // 79: tidemark.v1.ListShardSnapshotsRequest
-	nil,                                  // 80: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),             // 81: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 82: tidemark.v1.Terms
-	(*Dropped)(nil),                      // 83: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 84: tidemark.v1.Relative
-	(*Hold)(nil),                         // 85: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 86: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 87: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 88: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 89: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 90: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),        // 91: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 92: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 93: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 94: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 95: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 96: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 97: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 98: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 99: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 100: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 101: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 102: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 103: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 104: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 105: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 106: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 107: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 108: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 109: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 110: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 111: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 112: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 113: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 114: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 115: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 116: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 117: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 118: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 119: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 120: tidemark.v1.ListNamespacesResponse
+	(*SnapshotChoice)(nil),               // 80: tidemark.v1.SnapshotChoice
+	nil,                                  // 81: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),             // 82: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 83: tidemark.v1.Terms
+	(*Dropped)(nil),                      // 84: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 85: tidemark.v1.Relative
+	(*Hold)(nil),                         // 86: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 87: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 88: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 89: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 90: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 91: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),        // 92: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 93: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 94: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 95: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 96: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 97: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 98: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 99: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 100: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 101: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 102: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 103: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 104: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 105: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 106: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 107: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 108: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 109: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 110: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 111: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 112: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 113: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 114: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 115: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 116: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 117: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 118: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 119: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 120: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 121: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	81,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	82,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	82,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	82,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	83,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	83,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	15,  // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	83,  // 4: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	84,  // 4: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
 	38,  // 5: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	84,  // 6: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	85,  // 7: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	80,  // 8: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	85,  // 6: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	86,  // 7: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	81,  // 8: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	0,   // 9: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	86,  // 10: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	87,  // 10: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
 	52,  // 11: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
 	53,  // 12: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
 	55,  // 13: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
 	57,  // 14: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
 	56,  // 15: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
 	57,  // 16: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	87,  // 17: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	88,  // 18: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	88,  // 17: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	89,  // 18: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
 	73,  // 19: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	89,  // 20: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	90,  // 20: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
 	73,  // 21: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
 	44,  // 22: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	90,  // 23: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	91,  // 24: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	92,  // 25: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	93,  // 26: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	1,   // 27: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	6,   // 28: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 29: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 30: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	94,  // 31: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	95,  // 32: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	96,  // 33: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	97,  // 34: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	98,  // 35: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	99,  // 36: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	100, // 37: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 38: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 39: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	17,  // 40: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	19,  // 41: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	21,  // 42: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	46,  // 43: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	101, // 44: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	102, // 45: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 46: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 47: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	23,  // 48: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
-	25,  // 49: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	27,  // 50: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	29,  // 51: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	32,  // 52: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	34,  // 53: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	31,  // 54: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	36,  // 55: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	39,  // 56: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	41,  // 57: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	43,  // 58: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 59: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 60: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 61: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	44,  // 62: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	44,  // 63: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	86,  // 64: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	48,  // 65: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	103, // 66: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	49,  // 67: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	51,  // 68: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	58,  // 69: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	60,  // 70: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	62,  // 71: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	64,  // 72: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	70,  // 73: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	66,  // 74: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	68,  // 75: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	72,  // 76: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	75,  // 77: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	77,  // 78: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	79,  // 79: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	78,  // 80: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	104, // 81: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 82: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	105, // 83: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	106, // 84: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 85: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	107, // 86: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	107, // 87: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	108, // 88: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	109, // 89: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	110, // 90: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	105, // 91: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 92: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	16,  // 93: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	18,  // 94: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	20,  // 95: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	22,  // 96: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	47,  // 97: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	111, // 98: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	112, // 99: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	113, // 100: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 101: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	24,  // 102: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	26,  // 103: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	28,  // 104: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	30,  // 105: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	33,  // 106: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	35,  // 107: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	114, // 108: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	37,  // 109: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	40,  // 110: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	42,  // 111: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	115, // 112: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	89,  // 113: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	89,  // 114: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 115: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	45,  // 116: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	45,  // 117: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	116, // 118: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	116, // 119: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	117, // 120: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	50,  // 121: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	54,  // 122: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	59,  // 123: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	61,  // 124: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	63,  // 125: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	65,  // 126: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	71,  // 127: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	67,  // 128: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	69,  // 129: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	74,  // 130: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	76,  // 131: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	118, // 132: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	119, // 133: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	120, // 134: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	81,  // [81:135] is the sub-list for method output_type
-	27,  // [27:81] is the sub-list for method input_type
-	27,  // [27:27] is the sub-list for extension type_name
-	27,  // [27:27] is the sub-list for extension extendee
-	0,   // [0:27] is the sub-list for field type_name
+	91,  // 23: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	92,  // 24: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	93,  // 25: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	80,  // 26: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	94,  // 27: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	1,   // 28: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	6,   // 29: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 30: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 31: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	95,  // 32: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	96,  // 33: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	97,  // 34: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	98,  // 35: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	99,  // 36: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	100, // 37: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	101, // 38: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 39: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 40: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	17,  // 41: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	19,  // 42: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	21,  // 43: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	46,  // 44: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	102, // 45: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	103, // 46: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 47: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 48: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	23,  // 49: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	25,  // 50: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	27,  // 51: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	29,  // 52: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	32,  // 53: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	34,  // 54: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	31,  // 55: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	36,  // 56: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	39,  // 57: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	41,  // 58: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	43,  // 59: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 60: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 61: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 62: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	44,  // 63: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	44,  // 64: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	87,  // 65: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	48,  // 66: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	104, // 67: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	49,  // 68: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	51,  // 69: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	58,  // 70: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	60,  // 71: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	62,  // 72: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	64,  // 73: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	70,  // 74: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	66,  // 75: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	68,  // 76: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	72,  // 77: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	75,  // 78: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	77,  // 79: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	79,  // 80: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	78,  // 81: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	105, // 82: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 83: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	106, // 84: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	107, // 85: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 86: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	108, // 87: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	108, // 88: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	109, // 89: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	110, // 90: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	111, // 91: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	106, // 92: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 93: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	16,  // 94: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	18,  // 95: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	20,  // 96: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	22,  // 97: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	47,  // 98: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	112, // 99: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	113, // 100: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	114, // 101: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 102: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	24,  // 103: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	26,  // 104: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	28,  // 105: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	30,  // 106: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	33,  // 107: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	35,  // 108: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	115, // 109: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	37,  // 110: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	40,  // 111: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	42,  // 112: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	116, // 113: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	90,  // 114: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	90,  // 115: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 116: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	45,  // 117: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	45,  // 118: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	117, // 119: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	117, // 120: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	118, // 121: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	50,  // 122: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	54,  // 123: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	59,  // 124: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	61,  // 125: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	63,  // 126: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	65,  // 127: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	71,  // 128: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	67,  // 129: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	69,  // 130: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	74,  // 131: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	76,  // 132: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	119, // 133: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	120, // 134: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	121, // 135: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	82,  // [82:136] is the sub-list for method output_type
+	28,  // [28:82] is the sub-list for method input_type
+	28,  // [28:28] is the sub-list for extension type_name
+	28,  // [28:28] is the sub-list for extension extendee
+	0,   // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5109,7 +5204,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   80,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

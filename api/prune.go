@@ -10,3 +10,6 @@ const (
 	PruneNamed   = "named"
 	PruneSpared  = "spared"
 )
+
+// MaxChosen is how many values, sandboxes and snapshots a SnapshotChoice may name together.
+const MaxChosen = 500

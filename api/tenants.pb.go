@@ -1313,6 +1313,7 @@ func (x *PlanRetentionResponse) GetAbandonedSnapshots() []*Snapshot {
 
 // Runs a rule once, and deletes up to 10,000 of the snapshots that it makes due, oldest first. It may be repeated.
 // Unlike a namespace's rule, it also selects snapshots that have an expiry, but never in favour of one that expires sooner.
+// Go on while there is a `next_page_token`, even after an empty page. Later pages may leave out what has become due since the first.
 // With `keep_last` it is refused while layers are missing or damaged.
 type PruneRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1426,7 +1427,7 @@ type PruneResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshots     []*Pruned              `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // those that were due, and those of `only` that were still there
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	Examined      int64                  `protobuf:"varint,3,opt,name=examined,proto3" json:"examined,omitempty"`                      // how many have the rule's labels
+	Examined      int64                  `protobuf:"varint,3,opt,name=examined,proto3" json:"examined,omitempty"`                      // how many have the rule's labels; with `only`, this and `abandoned` may count just those that matter to it
 	Abandoned     int64                  `protobuf:"varint,4,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                    // how many are kept on abandoned branches
 	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // the time up to which ages counted; see GetNamespaceResponse
 	Incomplete    bool                   `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                  // it could not list them all in 40 s, so more may be due

@@ -26,6 +26,7 @@ func (n *node) serveTenants(ctx context.Context, group *errgroup.Group, local *s
 	local.Retention = &retention.Worker{
 		Shard: local.ID, Arbiter: local.Arbiter, Cluster: n.router.Peers(), Now: n.router.Clocks().Now,
 		Sizes: retention.DefaultSizes, Interval: n.config.Collector.RetentionRest, TokenWindow: n.config.Collector.TokenWindow, Log: log,
+		SideBySide: task.SideBySide,
 	}
 	group.Go(func() error {
 		local.Accountant.Run(ctx, log)

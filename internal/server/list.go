@@ -11,7 +11,11 @@ import (
 )
 
 func (c calls) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.ListHoldsResponse, error) {
-	holds, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Hold, string, error) {
+	most, err := shard.PageSize(req.PageSize)
+	if err != nil {
+		return nil, err
+	}
+	holds, next, err := acrossShards(ctx, c.Router, most, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Hold, string, error) {
 		page, err := c.Peers().ListShardHolds(ctx, &api.ListShardHoldsRequest{
 			Shard: shard, Request: &api.ListHoldsRequest{Holder: req.Holder, PageSize: size, PageToken: after},
 		})
@@ -21,7 +25,11 @@ func (c calls) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.L
 }
 
 func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
-	snapshots, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Snapshot, string, error) {
+	most, err := shard.SnapshotPageSize(req, auth.ShareOf(ctx))
+	if err != nil {
+		return nil, err
+	}
+	snapshots, next, err := acrossShards(ctx, c.Router, most, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Snapshot, string, error) {
 		page, err := c.peersFor(ctx).ListShardSnapshots(ctx, &api.ListShardSnapshotsRequest{
 			Shard: shard, Request: &api.ListSnapshotsRequest{
 				Namespace: req.Namespace, Labels: req.Labels, Sizes: req.Sizes, WithMissing: req.WithMissing, OnlyIfIntact: req.OnlyIfIntact,
@@ -35,7 +43,11 @@ func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest)
 }
 
 func (c calls) listNamespacesWithSnapshots(ctx context.Context, req *api.ListNamespacesRequest) (*api.ListNamespacesResponse, error) {
-	namespaces, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Namespace, string, error) {
+	most, err := shard.PageSize(req.PageSize)
+	if err != nil {
+		return nil, err
+	}
+	namespaces, next, err := acrossShards(ctx, c.Router, most, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Namespace, string, error) {
 		page, err := c.Peers().ListShardNamespaces(ctx, &api.ListShardNamespacesRequest{
 			Shard: shard, Share: auth.ShareOf(ctx), Request: &api.ListNamespacesRequest{Prefix: req.Prefix, Trashed: req.Trashed, PageSize: size, PageToken: after},
 		})
@@ -57,16 +69,12 @@ func (c calls) peersFor(ctx context.Context) sharedPeers {
 }
 
 func (p sharedPeers) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
-	return p.PeerServiceClient.ListShardSnapshots(ctx, &api.ListShardSnapshotsRequest{Shard: req.Shard, Request: req.Request, Share: p.share})
+	return p.PeerServiceClient.ListShardSnapshots(ctx, &api.ListShardSnapshotsRequest{Shard: req.Shard, Request: req.Request, Among: req.Among, Share: p.share})
 }
 
 // acrossShards fills a page from one shard after another. Its page token is a
 // shard's number, a dot, and that shard's own token.
-func acrossShards[T any](ctx context.Context, r *Router, pageSize int32, pageToken string, list shardLister[T]) (items []T, next string, err error) {
-	size, err := shard.PageSize(pageSize)
-	if err != nil {
-		return nil, "", err
-	}
+func acrossShards[T any](ctx context.Context, r *Router, size int, pageToken string, list shardLister[T]) (items []T, next string, err error) {
 	var at uint64
 	number, after, dotted := strings.Cut(pageToken, ".")
 	if pageToken != "" {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/tenancy/retention"
@@ -63,7 +64,7 @@ func runRule[Reply any](ctx context.Context, c calls, namespace string, clock fu
 	if err != nil {
 		return nil, shard.Explain(err)
 	}
-	reply, err := run(retention.Scope{Shards: int(shards), Now: now, Until: time.Now().Add(listFor)})
+	reply, err := run(retention.Scope{Shards: int(shards), Now: now, Until: time.Now().Add(listFor), SideBySide: task.SideBySide, Runs: &c.prunes})
 	return reply, shard.Explain(err)
 }
 

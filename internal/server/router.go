@@ -89,6 +89,7 @@ type Router struct {
 	syncs    syncRounds
 	plans    atomic.Int32 // dry runs of retention that are under way
 	planning sync.Map     // their namespaces
+	prunes   retention.Runs
 }
 
 // NewRouter returns a router with no local shard. The credential may be nil.

@@ -6,6 +6,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/shard"
 )
 
 // This file says which shard decides each call about sandboxes.
@@ -52,7 +53,11 @@ func (c calls) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api
 }
 
 func (c calls) ListSandboxes(ctx context.Context, req *api.ListSandboxesRequest) (*api.ListSandboxesResponse, error) {
-	sandboxes, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Sandbox, string, error) {
+	most, err := shard.PageSize(req.PageSize)
+	if err != nil {
+		return nil, err
+	}
+	sandboxes, next, err := acrossShards(ctx, c.Router, most, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Sandbox, string, error) {
 		page, err := c.Peers().ListShardSandboxes(ctx, &api.ListShardSandboxesRequest{
 			Shard: shard, Request: &api.ListSandboxesRequest{Namespace: req.Namespace, Deleted: req.Deleted, PageSize: size, PageToken: after},
 		})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -44,15 +45,22 @@ func (s *Shard) confirm(ctx context.Context, namespace string, doomed, successor
 	asked := byShard(successors)
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
+	var mu sync.Mutex
+	var calls []func()
 	for _, shard := range slices.Sorted(maps.Keys(asked)) {
-		reply, err := s.Peers.ConfirmSuccessors(ctx, &api.ConfirmSuccessorsRequest{Shard: uint32(shard), Snapshots: asked[shard]})
-		if err != nil {
-			c.failure = fmt.Errorf("asking shard %d about the snapshots that are kept: %v", shard, err)
-		}
-		for _, found := range reply.GetSnapshots() {
-			c.found[found.Id] = found
-		}
+		calls = append(calls, func() {
+			reply, err := s.Peers.ConfirmSuccessors(ctx, &api.ConfirmSuccessorsRequest{Shard: uint32(shard), Snapshots: asked[shard]})
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				c.failure = fmt.Errorf("asking shard %d about the snapshots that are kept: %v", shard, err)
+			}
+			for _, found := range reply.GetSnapshots() {
+				c.found[found.Id] = found
+			}
+		})
 	}
+	s.SideBySide.Run(calls)
 	return c
 }
 

@@ -72,12 +72,12 @@ var errStillReading = errors.New("a snapshot that is kept in place of others is 
 
 // checkSuccessors also reads the snapshots' chains from the store, since the shard may not have noticed
 // a loss or damage. An object that is lost or cannot be read counts only against its own snapshots.
-func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot, doomed displaced) ([]successor, error) {
+func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot, trust trust, doomed displaced) ([]successor, error) {
 	found, err := s.lookUpSuccessors(ctx, snapshots)
 	if err != nil {
 		return nil, err
 	}
-	verdicts, storeErr := s.readChains(ctx, found, doomed)
+	verdicts, storeErr := s.readChains(ctx, found, trust, doomed)
 	if api.ReasonOf(storeErr) == api.Overloaded {
 		return nil, storeErr
 	}
@@ -107,25 +107,39 @@ func (s *Shard) unanswered(id ids.Snapshot, storeErr error) error {
 	return s.Unreadable(fmt.Sprintf("snapshot %v", id), fmt.Sprint(storeErr))
 }
 
-// readChains asks the store about the successors' layers, within their namespace's share. It reads the end of
-// each object, and then every byte of the layers without which the doomed snapshots could still be restored.
-func (s *Shard) readChains(ctx context.Context, successors []successor, doomed displaced) (catalog.Verdicts, error) {
+// readChains asks the store about the successors' layers, within their namespace's share. It reads every byte
+// of the layers without which the doomed snapshots could still be restored, and the ends of the others' objects.
+func (s *Shard) readChains(ctx context.Context, successors []successor, trust trust, doomed displaced) (catalog.Verdicts, error) {
 	var namespace string
-	var layers []schema.Layer
+	atStake := s.layersAtStake(successors, doomed)
+	verdicts := catalog.Verdicts{}
+	toRead := map[extent][]schema.Layer{}
 	objects := 0
-	seen := map[ids.Layer]bool{}
+	planned := map[ids.Layer]bool{}
 	for _, found := range successors {
+		isTrusted := slices.Contains(trust.successors, found.snapshot.ID)
 		for _, entry := range found.chain {
 			namespace = found.snapshot.Namespace
-			if !seen[entry.ID] {
-				seen[entry.ID] = true
-				layers = append(layers, schema.Layer{ID: entry.ID, Spec: entry.Spec})
+			wanted := itsEnds
+			if atStake[entry.ID] {
+				wanted = everyByte
+			}
+			isShared := !atStake[entry.ID]
+			mayRecall := isTrusted || trust.sharedLayers && isShared
+			switch {
+			case planned[entry.ID]:
+			case mayRecall && s.readings.covers(entry.ID, wanted):
+				verdicts[entry.ID] = true
+			default:
+				planned[entry.ID] = true
+				delete(verdicts, entry.ID)
+				toRead[wanted] = append(toRead[wanted], schema.Layer{ID: entry.ID, Spec: entry.Spec})
 				objects += entry.Spec.Objects()
 			}
 		}
 	}
-	if len(layers) == 0 {
-		return nil, nil
+	if len(planned) == 0 {
+		return verdicts, nil
 	}
 	turn, err := s.Admission.checking.Enter(ctx, namespace, objects)
 	if err != nil {
@@ -134,20 +148,26 @@ func (s *Shard) readChains(ctx context.Context, successors []successor, doomed d
 	defer turn.End()
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout+readTimeout)
 	defer cancel()
-	atStake := s.layersAtStake(successors, doomed)
 	asking, stop := context.WithTimeout(ctx, verifyTimeout)
 	defer stop()
-	verdicts, tailsErr := s.Store.ReadTails(asking, layers)
-	layers = slices.DeleteFunc(layers, func(l schema.Layer) bool { return !atStake[l.ID] || !verdicts[l.ID] })
-	if len(layers) == 0 {
-		return verdicts, tailsErr
-	}
-	for _, l := range layers {
-		delete(verdicts, l.ID)
-	}
-	whole, wholeErr := s.Store.ReadAll(ctx, layers)
-	maps.Copy(verdicts, whole)
+	tailsErr := s.readLayers(asking, toRead[itsEnds], itsEnds, verdicts)
+	wholeErr := s.readLayers(ctx, toRead[everyByte], everyByte, verdicts)
 	return verdicts, cmp.Or(wholeErr, tailsErr)
+}
+
+// readLayers adds the store's verdicts on some layers to those of a check.
+func (s *Shard) readLayers(ctx context.Context, layers []schema.Layer, wanted extent, verdicts catalog.Verdicts) error {
+	if len(layers) == 0 {
+		return nil
+	}
+	read := s.Store.ReadTails
+	if wanted == everyByte {
+		read = s.Store.ReadAll
+	}
+	found, err := read(ctx, layers)
+	s.readings.note(layers, wanted, found)
+	maps.Copy(verdicts, found)
+	return err
 }
 
 // layersAtStake returns the layers of some successors that a doomed snapshot may be able to do without. Only an ancestor is
@@ -193,7 +213,7 @@ func (s *Shard) Unreadable(what, why string) error {
 
 // checkRestorable returns a snapshot if it can be restored now, and so may take the place of some others.
 func (s *Shard) checkRestorable(ctx context.Context, id ids.Snapshot, insteadOf []ids.Snapshot) (*api.Snapshot, error) {
-	found, err := s.checkSuccessors(ctx, []ids.Snapshot{id}, displaced{id: insteadOf})
+	found, err := s.checkSuccessors(ctx, []ids.Snapshot{id}, trust{}, displaced{id: insteadOf})
 	if err != nil {
 		return nil, err
 	}
@@ -233,7 +253,11 @@ func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.checkSuccessors(ctx, snapshots, doomed)
+	trusted, err := s.ownSnapshots(req.Trusted)
+	if err != nil {
+		return nil, err
+	}
+	found, err := s.checkSuccessors(ctx, snapshots, trust{successors: trusted, sharedLayers: true}, doomed)
 	if err != nil {
 		return nil, err
 	}

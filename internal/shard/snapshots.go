@@ -1,14 +1,12 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/server/auth/grants"
@@ -166,91 +164,4 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 	reply.Snapshot.Missing = w.missing
 	reply.Intact = req.OnlyIfIntact
 	return reply, nil
-}
-
-// ListShardSnapshots lists a namespace's snapshots on this shard. A page is
-// too many reads for a decision, so it is read after an empty commit.
-func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
-	f := newForm("list")
-	req := shardReq.Request
-	query := names.Query{
-		Namespace: f.namespace(req.GetNamespace()),
-		Labels:    f.labels(req.GetLabels()),
-		After:     optional(f, "page_token", req.GetPageToken(), ids.ParseSnapshot).Serial,
-		Limit:     f.pageSize(req.GetPageSize()),
-	}
-	f.needsNoWriters(req)
-	if f.err != nil {
-		return nil, f.err
-	}
-	s.replacements.beforeShowing(ids.Snapshot{}, query.Namespace, s.Admission.readersWait)
-	return look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
-		var page *api.ListSnapshotsResponse
-		var readErr error
-		waitErr := s.Admission.listInTurn(ctx, shardReq.Share, func() { page, readErr = s.snapshotsReply(view, query, req) })
-		return page, cmp.Or(waitErr, readErr)
-	})
-}
-
-func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
-	if req.GetTrashed() {
-		return s.trashReply(view, query, req.Sizes)
-	}
-	reply := &api.ListSnapshotsResponse{}
-	snapshots, next := names.FindSnapshots(view.View, query)
-	if next != 0 {
-		reply.NextPageToken = ids.Snapshot{Shard: s.ID, Serial: next}.String()
-	}
-	state := view.State()
-	if req.GetOnlyIfIntact() {
-		if err := s.checkIntact(state); err != nil {
-			return nil, err
-		}
-	}
-	for _, snapshot := range snapshots {
-		// A caller that keeps the newest of a listing must not count one that cannot be restored.
-		if !view.Whole(&state, snapshot.Head) && !req.GetWithMissing() {
-			continue
-		}
-		if req.GetOnlyIfIntact() {
-			if err := s.checkUnwraps(snapshot); err != nil {
-				return nil, err
-			}
-		}
-		var chain []schema.Entry
-		if req.GetSizes() {
-			sizing := s.Arbiter.Committed()
-			chain = sizing.Chain(snapshot.Head)
-			if sizing.Err() != nil {
-				if _, gone := view.Snapshot(snapshot.ID); gone == nil {
-					return nil, sizing.Err()
-				}
-				continue // it was deleted just now
-			}
-		}
-		listed := snapshotReply(snapshot)
-		listed.SandboxHead = view.IsSandboxHead(snapshot)
-		if req.GetFindPushes() {
-			showFinishedPush(listed, view.View, snapshot)
-		}
-		_, listed.Missing = s.findingIn(view.View, &state, snapshot.Head)
-		for _, e := range chain {
-			listed.Size = listed.Size + e.Spec.Size
-			listed.Depth = listed.Depth + 1
-		}
-		reply.Snapshots = append(reply.Snapshots, listed)
-	}
-	return reply, nil
-}
-
-// checkIntact fails if a layer of this shard may be lost although its snapshots are listed.
-// Those may be on any shard, so it does not matter whether this one lists any.
-func (s *Shard) checkIntact(state schema.State) error {
-	if state.Losses.Alarms > 0 {
-		return api.Errorf(api.LayerCondemned, "shard %d has missing or damaged layers, so the newest snapshots may not be restorable; run tidemark fsck", s.ID)
-	}
-	if state.Drop.UnderWay {
-		return schema.ErrDropping
-	}
-	return nil
 }

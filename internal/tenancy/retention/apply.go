@@ -7,13 +7,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// batchesAtOnce is how many batches of due snapshots share one check of the rule and of the newer ones.
-const batchesAtOnce = 4
+// callsPerShard is how many batches a pass has in progress on one shard.
+const callsPerShard = 4
 
 // mostRelated is how many snapshots a request names beside those of its batch. That many IDs fill less than half of the 1 MiB that a node accepts.
 const mostRelated = 16_000
@@ -21,35 +22,56 @@ const mostRelated = 16_000
 // errRuleChanged ends a pass. It is no failure, since the next pass has the new rule.
 var errRuleChanged = errors.New("the rule has changed")
 
-// Apply makes one pass over a namespace, and deletes what its rule no longer keeps, given a time
+// Apply makes one full pass over a namespace, and deletes what its rule no longer keeps, given a time
 // now that has certainly been reached. It does what it can while some shards are down, and then
 // returns an error.
 func Apply(ctx context.Context, cluster Cluster, sizes Sizes, namespace string, now int64) error {
-	p := &pass{cluster: cluster, sizes: sizes, namespace: namespace}
+	p := &pass{listing: listing{cluster: cluster, sizes: sizes, namespace: namespace}, watch: &watch{}}
+	return p.apply(ctx, now)
+}
+
+// A pass is the visitor that deletes.
+type pass struct {
+	listing
+	watch           *watch
+	restPerSnapshot int64 // after a full pass, in milliseconds
+	version         uint64
+
+	due         []*candidate
+	examined    int64
+	missedPages bool
+
+	readsLong   atomic.Bool // a check has outlasted a call
+	longReading sync.Mutex
+
+	mu      sync.Mutex // for the calls that run side by side
+	failure error      // the first error that the pass has continued after
+}
+
+func (p *pass) apply(ctx context.Context, now int64) error {
 	state, err := p.readRule(ctx)
 	if err != nil || state.Rule == nil {
 		return err
 	}
 	p.version = state.Version
-	l := listing{
-		cluster: cluster, sizes: sizes, namespace: namespace, labels: state.Rule.Labels, shards: state.Shards,
-		rule: state.Rule, now: min(now, state.NowUnixMs),
+	p.rule = state.Rule
+	p.labels = state.Rule.Labels
+	p.now = min(now, state.NowUnixMs)
+	if p.rule.KeepLast > 0 && p.watch.serves(p.version, now) {
+		p.findChanges(ctx, state.Shards, now)
 	}
-	if err := l.run(ctx, p); err != nil && !errors.Is(err, errRuleChanged) {
+	switch {
+	case !p.watch.serves(p.version, now):
+		err = p.lookAtAll(ctx, state.Shards, now)
+	case p.rule.KeepLast > 0:
+		err = p.lookAtGroups(ctx, state.Shards)
+	default:
+		err = p.lookAtOldest(ctx, state.Shards)
+	}
+	if err != nil && !errors.Is(err, errRuleChanged) {
 		return err
 	}
 	return p.failure
-}
-
-// A pass is the visitor that deletes.
-type pass struct {
-	cluster   Cluster
-	sizes     Sizes
-	namespace string
-	version   uint64
-
-	due     []*candidate
-	failure error // the first error that the pass has continued after
 }
 
 func (p *pass) readRule(ctx context.Context) (*api.ReadRetentionResponse, error) {
@@ -63,20 +85,32 @@ func (p *pass) readRule(ctx context.Context) (*api.ReadRetentionResponse, error)
 	return state, nil
 }
 
-func (p *pass) begin() { p.due = nil }
+func (p *pass) begin() {
+	p.due = nil
+	p.examined = 0
+}
 
 func (p *pass) keepsAbandoned([]*candidate) {}
 
 func (p *pass) shardFailed(err error) error {
+	p.missedPages = true
 	p.goOnAfter(err)
 	return nil
 }
 
-func (p *pass) goOnAfter(err error) { p.failure = cmp.Or(p.failure, err) }
+func (p *pass) goOnAfter(err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.failure = cmp.Or(p.failure, err)
+}
 
-func (p *pass) visit(ctx context.Context, _ *api.Snapshot, due []*candidate) error {
+func (p *pass) visit(ctx context.Context, listed *api.Snapshot, due []*candidate) error {
+	if listed != nil {
+		p.examined++
+		p.planRevisits(listed)
+	}
 	p.due = append(p.due, due...)
-	if len(p.due) < batchesAtOnce*p.sizes.Batch {
+	if len(p.due) < p.sizes.round() {
 		return nil
 	}
 	return p.flush(ctx)
@@ -111,18 +145,26 @@ func (p *pass) flush(ctx context.Context) error {
 			successors[s.Id] = newer
 		}
 	}
-	p.inBatches(successors, func(shard uint32, batch []string) error {
+	deleted := p.inBatches(successors, func(shard uint32, batch []string) ([]string, error) {
 		req := &api.DeleteDueRequest{Shard: shard, Successions: successions(batch, successors), Namespace: p.namespace, RuleVersion: p.version, ToTrash: state.ToTrash}
-		_, err := call(ctx, p.cluster.DeleteDue, req)
-		return err
+		reply, err := call(ctx, p.cluster.DeleteDue, req)
+		if reply.GetDeleted() < int64(len(batch)) { // It does not say which are left.
+			return nil, err
+		}
+		return batch, err
 	})
+	for _, s := range due {
+		if !deleted[s.Id] {
+			p.watch.revisit(p.rule, s.Snapshot, 0)
+		}
+	}
 	return ctx.Err()
 }
 
 // withoutNamed leaves out the snapshots that have names. They are due at every pass, and
 // their successors would be read each time. The shard that deletes has the last word about names.
 func (p *pass) withoutNamed(ctx context.Context, due []*candidate) (nameless []*candidate, _ error) {
-	err := lookUpNames(ctx, p.cluster, p.sizes, due, func(s *candidate, named bool) {
+	err := p.lookUpNames(ctx, due, func(s *candidate, named bool) {
 		if !named {
 			nameless = append(nameless, s)
 		}
@@ -131,18 +173,27 @@ func (p *pass) withoutNamed(ctx context.Context, due []*candidate) (nameless []*
 }
 
 // lookUpNames says of each of some snapshots whether it has a name.
-func lookUpNames(ctx context.Context, cluster Cluster, sizes Sizes, snapshots []*candidate, found func(s *candidate, named bool)) error {
-	for batch := range slices.Chunk(snapshots, sizes.Batch) {
-		ask := &api.ClearSnapshotsRequest{}
-		for _, s := range batch {
-			ask.Intents = append(ask.Intents, &api.Intent{Snapshot: s.Id})
+func (l *listing) lookUpNames(ctx context.Context, snapshots []*candidate, found func(s *candidate, named bool)) error {
+	for some := range slices.Chunk(snapshots, l.sizes.Batch*max(l.sizes.Pages, 1)) {
+		batches := slices.Collect(slices.Chunk(some, l.sizes.Batch))
+		replies := make([]*api.ClearSnapshotsResponse, len(batches))
+		errs := make([]error, len(batches))
+		var calls []func()
+		for i, batch := range batches {
+			ask := &api.ClearSnapshotsRequest{}
+			for _, s := range batch {
+				ask.Intents = append(ask.Intents, &api.Intent{Snapshot: s.Id})
+			}
+			calls = append(calls, func() { replies[i], errs[i] = call(ctx, l.cluster.ClearSnapshots, ask) })
 		}
-		names, err := call(ctx, cluster.ClearSnapshots, ask)
-		if err != nil {
+		l.sideBySide.Run(calls)
+		if err := cmp.Or(errs...); err != nil {
 			return fmt.Errorf("asking shard 0 for the snapshots' names: %v", err)
 		}
-		for i, named := range names.Named {
-			found(batch[i], named)
+		for i, batch := range batches {
+			for j, named := range replies[i].Named {
+				found(batch[j], named)
+			}
 		}
 	}
 	return nil
@@ -172,31 +223,44 @@ func successions(snapshots []string, successors map[string][]string) (all []*api
 	return all
 }
 
-// checkNewer returns those of the newer snapshots that can still be restored.
+// checkNewer returns those of the newer snapshots that can still be restored. The oldest successor of each
+// due snapshot is read anew, so none goes unless a snapshot that displaces it is intact now. For the others a recent reading will do.
 func (p *pass) checkNewer(ctx context.Context, due []*candidate) (kept map[string]bool) {
 	displaces := displacedBy(due)
-	kept = map[string]bool{}
-	p.inBatches(displaces, func(shard uint32, batch []string) error {
+	readAnew := map[string]bool{}
+	for _, s := range due {
+		if newer := s.successors(); len(newer) > 0 {
+			readAnew[newer[len(newer)-1].Id] = true
+		}
+	}
+	return p.inBatches(displaces, func(shard uint32, batch []string) ([]string, error) {
 		req := &api.CheckKeptRequest{Shard: shard, Snapshots: batch}
+		req.Trusted = slices.DeleteFunc(slices.Clone(batch), func(id string) bool { return readAnew[id] })
 		for _, same := range successions(batch, displaces) { // that groups them the other way round
 			req.Successions = append(req.Successions, &api.Succession{Snapshots: same.Successors, Successors: same.Snapshots})
 		}
 		reply, err := p.checkKept(ctx, req)
-		for _, id := range reply.GetKept() {
-			kept[id] = true
-		}
 		if reply.GetProblem() != "" {
 			p.goOnAfter(fmt.Errorf("one of the newest snapshots may not be restorable: %s", reply.Problem))
 		}
-		return err
+		return reply.GetKept(), err
 	})
-	return kept
 }
 
 // checkKept repeats a check while the shard is still reading. If it left the rest to the next pass, there
 // might be newer snapshots to read by then, and so on for ever. But it does not hold up other rules without end.
 func (p *pass) checkKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
 	const mostTries = 50
+	if !p.readsLong.Load() {
+		reply, err := call(ctx, p.cluster.CheckKept, req)
+		if !reply.GetUnfinished() {
+			return reply, err
+		}
+		p.readsLong.Store(true)
+	}
+	// Large layers take a node's bandwidth, and it remembers only so many unfinished readings. So such checks take turns.
+	p.longReading.Lock()
+	defer p.longReading.Unlock()
 	for try := 1; ; try++ {
 		reply, err := call(ctx, p.cluster.CheckKept, req)
 		if !reply.GetUnfinished() || try == mostTries {
@@ -206,21 +270,36 @@ func (p *pass) checkKept(ctx context.Context, req *api.CheckKeptRequest) (*api.C
 }
 
 // inBatches hands snapshots to their shards. They are the keys of related, whose values are the other
-// snapshots that a request must name with each. After a failure it goes on with the next shard.
-func (p *pass) inBatches(related map[string][]string, send func(shard uint32, batch []string) error) {
-	byShard := map[ids.Shard][]string{}
+// snapshots that a request must name with each. It returns the snapshots that send has returned.
+// After a failure, it leaves out the batches that were waiting behind that one.
+func (p *pass) inBatches(related map[string][]string, send func(shard uint32, batch []string) ([]string, error)) map[string]bool {
 	size := p.sizes.Batch
-	for _, id := range slices.Sorted(maps.Keys(related)) {
-		size = min(size, mostRelated/max(len(related[id]), 1))
-		shard, _ := ids.ShardOf(id) // it came from a listing, so it is valid
-		byShard[shard] = append(byShard[shard], id)
+	for _, others := range related {
+		size = min(size, mostRelated/max(len(others), 1))
 	}
-	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-		for batch := range slices.Chunk(byShard[shard], max(size, 1)) {
-			if err := send(uint32(shard), batch); err != nil {
+	returned := map[string]bool{}
+	sendInTurn := func(shard uint32, batches [][]string) {
+		for _, batch := range batches {
+			some, err := send(shard, batch)
+			if err != nil {
 				p.goOnAfter(fmt.Errorf("shard %d: %v", shard, err))
-				break
+				return
 			}
+			p.mu.Lock()
+			for _, id := range some {
+				returned[id] = true
+			}
+			p.mu.Unlock()
 		}
 	}
+	var calls []func()
+	snapshotsOn := byShard(slices.Collect(maps.Keys(related)))
+	for _, shard := range slices.Sorted(maps.Keys(snapshotsOn)) {
+		batches := slices.Collect(slices.Chunk(snapshotsOn[shard], max(size, 1)))
+		for queue := range slices.Chunk(batches, (len(batches)+callsPerShard-1)/callsPerShard) {
+			calls = append(calls, func() { sendInTurn(shard, queue) })
+		}
+	}
+	p.sideBySide.Run(calls)
+	return returned
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/base/task"
 )
 
 // A Cluster is the calls that retention makes to shards.
@@ -27,15 +29,20 @@ type Sizes struct {
 	Batch  int // snapshots in a decision
 	Memory int // bytes for the newest snapshots of a namespace
 	Pruned int // snapshots in a page of Prune
+	Pages  int // pages that a listing asks for at once
+	Round  int // due snapshots that share one check of the rule and of the newer ones
 	AtOnce int // deletions that Prune has in progress, which the shards commit in groups
 }
 
 // DefaultSizes keep a decision to about a millisecond.
-var DefaultSizes = Sizes{Page: 1000, Batch: 128, Memory: 128 << 20, Pruned: api.MaxPruned, AtOnce: 64}
+var DefaultSizes = Sizes{Page: 1000, Batch: 128, Memory: 128 << 20, Pruned: api.MaxPruned, Pages: 16, Round: 8192, AtOnce: 64}
+
+func (s Sizes) round() int { return max(s.Round, 4*s.Batch) }
 
 const callTimeout = 30 * time.Second
 
-func call[Req, Reply any](ctx context.Context, method func(context.Context, *Req) (*Reply, error), req *Req) (*Reply, error) {
+func call[Req, Reply any](ctx context.Context, method func(context.Context, *Req) (*Reply, error), req *Req) (_ *Reply, err error) {
+	defer panics.Recover("a call of retention", &err) // It may have a goroutine of its own.
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return method(ctx, req)
@@ -46,12 +53,15 @@ type listing struct {
 	cluster   Cluster
 	sizes     Sizes
 	namespace string
-	labels    map[string]string // only snapshots that have these are listed
-	shards    []uint32
+	labels    map[string]string  // only snapshots that have these are listed
 	rule      *api.RetentionRule // nil selects nothing
 	now       int64
 	once      bool // it is for Prune
 	withSizes bool
+
+	sideBySide task.Runner
+	afterPage  func(*page)   // may be nil
+	took       time.Duration // the time that it has kept the shards busy
 }
 
 // A Scope is what a node knows when it runs a rule for a caller.
@@ -59,6 +69,9 @@ type Scope struct {
 	Shards int       // how many the repository has
 	Now    int64     // a time that has certainly been reached
 	Until  time.Time // when to stop listing, and go on with what is known
+
+	SideBySide task.Runner // may be nil
+	Runs       *Runs       // may be nil
 }
 
 func (s Scope) shards() (all []uint32) {
@@ -84,15 +97,15 @@ type visitor interface {
 
 var errTooMany = errors.New("the snapshots that the rule keeps do not fit in memory")
 
-// run lists the namespace. If the newest snapshots of all families do not
-// fit in memory, it divides the families into parts, and lists the namespace once for each.
-func (l *listing) run(ctx context.Context, v visitor) error {
+// run lists some sources. If the newest snapshots of all families do not
+// fit in memory, it divides the families into parts, and lists the sources once for each.
+func (l *listing) run(ctx context.Context, sources []source, v visitor) error {
 	const mostParts = 4096
 	for parts := uint64(1); ; parts *= 4 {
 		v.begin()
 		var err error
 		for part := uint64(0); part < parts && err == nil; part++ {
-			err = l.runPart(ctx, v, func(s *api.Snapshot) bool {
+			err = l.runPart(ctx, sources, v, func(s *api.Snapshot) bool {
 				return parts == 1 || l.hash(familyOf(l.rule, s))%parts == part
 			})
 		}
@@ -108,7 +121,7 @@ func (l *listing) hash(f family) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-func (l *listing) runPart(ctx context.Context, v visitor, inPart func(*api.Snapshot) bool) error {
+func (l *listing) runPart(ctx context.Context, sources []source, v visitor, inPart func(*api.Snapshot) bool) error {
 	selector := newSelector(l.rule, l.now, l.sizes.Memory)
 	visitDue := func(due []*candidate) error {
 		for batch := range slices.Chunk(due, l.sizes.Batch) {
@@ -137,10 +150,23 @@ func (l *listing) runPart(ctx context.Context, v visitor, inPart func(*api.Snaps
 		}
 		return visitDue(due)
 	}
-	for _, shard := range l.shards {
-		if err := l.listShard(ctx, v, selector, shard, take); err != nil {
-			return err
+	err := l.walk(ctx, sources, func(listed *page) error {
+		if listed.err != nil {
+			selector.partial = true
+			return v.shardFailed(listed.err)
 		}
+		for _, s := range listed.snapshots {
+			if err := take(s); err != nil {
+				return err
+			}
+		}
+		if l.afterPage != nil {
+			l.afterPage(listed)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	if err := visitDue(selector.dropDisplaced()); err != nil {
 		return err
@@ -154,27 +180,4 @@ func (l *listing) runPart(ctx context.Context, v visitor, inPart func(*api.Snaps
 		return err
 	}
 	return v.flush(ctx)
-}
-
-func (l *listing) listShard(ctx context.Context, v visitor, selector *selector, shard uint32, take func(*api.Snapshot) error) error {
-	keepsLast := l.rule.GetKeepLast() > 0
-	for token := ""; ; {
-		page, err := call(ctx, l.cluster.ListShardSnapshots, &api.ListShardSnapshotsRequest{Shard: shard, Request: &api.ListSnapshotsRequest{
-			Namespace: l.namespace, Labels: l.labels, WithMissing: true, Sizes: l.withSizes,
-			FindPushes: keepsLast, OnlyIfIntact: keepsLast && l.once, PageSize: int32(l.sizes.Page), PageToken: token,
-		}})
-		if err != nil {
-			selector.partial = true
-			return v.shardFailed(during(fmt.Sprint("listing shard ", shard), err))
-		}
-		for _, s := range page.Snapshots {
-			if err := take(s); err != nil {
-				return err
-			}
-		}
-		token = page.NextPageToken
-		if token == "" {
-			return nil
-		}
-	}
 }

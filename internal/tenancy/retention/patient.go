@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -20,11 +21,11 @@ const (
 // All these calls are safe to repeat. A shard that keeps failing is waited for only once, or it would hold up every namespace.
 type patientCluster struct {
 	cluster Cluster
-	down    map[uint32]bool
+	down    sync.Map // its keys are shards
 }
 
 func newPatientCluster(cluster Cluster) *patientCluster {
-	return &patientCluster{cluster: cluster, down: map[uint32]bool{}}
+	return &patientCluster{cluster: cluster}
 }
 
 func repeat[Req, Reply any](ctx context.Context, c *patientCluster, shard uint32,
@@ -32,8 +33,9 @@ func repeat[Req, Reply any](ctx context.Context, c *patientCluster, shard uint32
 ) (*Reply, error) {
 	reply, err := method(ctx, req)
 	for failed := time.Now(); err != nil && api.ReasonOf(err).Retryable(); reply, err = method(ctx, req) {
-		if c.down[shard] || time.Since(failed) > retryFor || !clock.Sleep(ctx, retryEvery) {
-			c.down[shard] = true
+		_, isDown := c.down.Load(shard)
+		if isDown || time.Since(failed) > retryFor || !clock.Sleep(ctx, retryEvery) {
+			c.down.Store(shard, true)
 			break
 		}
 	}

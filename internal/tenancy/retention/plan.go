@@ -21,9 +21,9 @@ func Plan(ctx context.Context, cluster Cluster, sizes Sizes, req *api.PlanRetent
 	if err != nil {
 		return nil, err
 	}
-	l := listing{cluster: cluster, sizes: sizes, namespace: state.Namespace, rule: cmp.Or(req.Rule, state.Rule), now: scope.Now, shards: scope.shards()}
-	p := &plan{cluster: cluster, sizes: sizes, scope: scope}
-	err = l.run(ctx, p)
+	l := listing{cluster: cluster, sizes: sizes, namespace: state.Namespace, rule: cmp.Or(req.Rule, state.Rule), now: scope.Now, sideBySide: scope.SideBySide}
+	p := &plan{listing: l, scope: scope}
+	err = p.run(ctx, wholeShards(scope.shards()), p)
 	if errors.Is(err, errOutOfTime) {
 		p.reply.Incomplete = true
 		err = p.flush(ctx)
@@ -39,9 +39,8 @@ var errOutOfTime = errors.New("the dry run is out of time")
 
 // A plan is the visitor that only counts.
 type plan struct {
-	cluster Cluster
-	sizes   Sizes
-	scope   Scope
+	listing
+	scope Scope
 
 	due   []*candidate // whose names have yet to be looked up
 	reply *api.PlanRetentionResponse
@@ -75,7 +74,7 @@ func (p *plan) visit(ctx context.Context, listed *api.Snapshot, due []*candidate
 func (p *plan) flush(ctx context.Context) error {
 	due := p.due
 	p.due = nil
-	if err := lookUpNames(ctx, p.cluster, p.sizes, due, p.count); err != nil {
+	if err := p.lookUpNames(ctx, due, p.count); err != nil {
 		return err
 	}
 	if len(p.reply.Snapshots) > 2*shown {

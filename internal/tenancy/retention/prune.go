@@ -1,12 +1,12 @@
 package retention
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -34,24 +34,25 @@ type Repository interface {
 // Prune runs a rule once, and deals with one page of the snapshots that are due. Unlike a namespace's
 // rule, it also selects snapshots that have an expiry, and it fails if it cannot list a shard.
 func Prune(ctx context.Context, repository Repository, sizes Sizes, req *api.PruneRequest, scope Scope) (*api.PruneResponse, error) {
-	p := &pruning{repository: repository, sizes: sizes, req: req, until: scope.Until, only: map[string]bool{}}
+	p := &pruning{repository: repository, req: req, scope: scope, only: map[string]bool{}, page: map[string]selected{}}
+	p.listing = listing{
+		cluster: repository, sizes: sizes, namespace: req.Namespace, labels: req.Rule.Labels, sideBySide: scope.SideBySide,
+		rule: req.Rule, now: scope.Now, once: true, withSizes: req.DryRun,
+	}
 	for _, id := range req.Only {
 		p.only[id] = true
 	}
-	var err error
-	p.after, err = parsePageToken(req.PageToken)
+	after, runName, err := parsePageToken(req.PageToken)
 	if err != nil {
 		return nil, err
 	}
-	l := listing{
-		cluster: repository, sizes: sizes, namespace: req.Namespace, labels: req.Rule.Labels, shards: scope.shards(),
-		rule: req.Rule, now: scope.Now, once: true, withSizes: req.DryRun,
-	}
-	err = l.run(ctx, p)
-	reply := &api.PruneResponse{Examined: p.examined, NowUnixMs: scope.Now, Incomplete: errors.Is(err, errOutOfTime), Abandoned: p.abandoned}
+	p.after = after
+	err = p.findPage(ctx, cmp.Or(runName, rand.Text()))
+	reply := &api.PruneResponse{Examined: p.found.examined, NowUnixMs: scope.Now, Incomplete: errors.Is(err, errOutOfTime), Abandoned: p.found.abandoned}
 	if err != nil && !reply.Incomplete {
 		return nil, err
 	}
+	reply.Incomplete = reply.Incomplete || p.found.incomplete
 	page := p.cutPage()
 	stop := time.Now().Add(deleteFor)
 	for batch := range slices.Chunk(page, sizes.Page) {
@@ -68,30 +69,29 @@ func Prune(ctx context.Context, repository Repository, sizes Sizes, req *api.Pru
 		}
 	}
 	if done := len(reply.Snapshots); p.beyond != nil || done < len(page) {
-		reply.NextPageToken = fmt.Sprint(page[done-1].CreatedUnixMs, ".", page[done-1].Id)
+		reply.NextPageToken = pageToken(page[done-1].Snapshot, p.found.name)
+	} else if p.lastConsidered != nil {
+		reply.NextPageToken = pageToken(p.lastConsidered, p.found.name)
 	}
 	return reply, nil
 }
 
-// parsePageToken returns the date and the ID of the last snapshot of the page before.
-func parsePageToken(token string) (*api.Snapshot, error) {
-	date, id, _ := strings.Cut(token, ".")
-	created, err := strconv.ParseInt(date, 10, 64)
-	if err != nil && token != "" {
-		return nil, api.Errorf(api.InvalidArgument, "page_token: it is not from Prune; start again with none")
-	}
-	return &api.Snapshot{Id: id, CreatedUnixMs: created}, nil
-}
-
 // A pruning is the visitor that collects one page. That has the oldest, so that no ancestor outlasts the marks which lead to it.
 type pruning struct {
+	listing
 	repository Repository
-	sizes      Sizes
 	req        *api.PruneRequest
-	until      time.Time
+	scope      Scope
 	only       map[string]bool
 	after      *api.Snapshot // the page begins after this one
 
+	found *run
+	// Unless chosen is nil, the page has none but those snapshots.
+	chosen map[string]bool
+	// lastConsidered is the last snapshot that was taken from a remembered run, if more may be due.
+	lastConsidered *api.Snapshot
+
+	chosenListed        int
 	examined, abandoned int64
 	page                map[string]selected
 	bytes               int           // of the page
@@ -105,6 +105,10 @@ type selected struct {
 }
 
 func (p *pruning) begin() {
+	if p.chosen == nil {
+		p.found.due, p.found.cutAt = nil, nil
+	}
+	p.chosenListed = 0
 	p.examined = 0
 	p.abandoned = 0
 	p.page = map[string]selected{}
@@ -119,16 +123,26 @@ func (p *pruning) keepsAbandoned(snapshots []*candidate) { p.abandoned += int64(
 func (p *pruning) visit(_ context.Context, listed *api.Snapshot, due []*candidate) error {
 	if listed != nil {
 		p.examined++
+		if p.chosen[listed.Id] {
+			p.chosenListed++
+		}
 		if p.only[listed.Id] {
 			p.offer(selected{&candidate{Snapshot: listed}, false})
 		}
 	}
 	for _, c := range due {
-		if len(p.only) == 0 || p.only[c.Id] {
+		if p.chosen == nil {
+			p.found.add(asDue(c.Snapshot))
+		}
+		if p.chosen == nil || p.chosen[c.Id] {
 			p.offer(selected{c, true})
 		}
 	}
-	if time.Now().After(p.until) {
+	return p.checkTime()
+}
+
+func (p *pruning) checkTime() error {
+	if time.Now().After(p.scope.Until) {
 		return errOutOfTime
 	}
 	return nil
@@ -177,7 +191,7 @@ func (p *pruning) dealWith(ctx context.Context, batch []selected) ([]*api.Pruned
 		}
 	}
 	var doomed []*candidate
-	err := lookUpNames(ctx, p.repository, p.sizes, due, func(c *candidate, named bool) {
+	err := p.lookUpNames(ctx, due, func(c *candidate, named bool) {
 		outcomes[c].Outcome = api.PruneDue
 		if named {
 			outcomes[c].Outcome = api.PruneNamed

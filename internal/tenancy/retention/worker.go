@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -40,6 +41,9 @@ type Worker struct {
 	Interval    time.Duration
 	TokenWindow time.Duration
 	Log         *slog.Logger
+	SideBySide  task.Runner // runs the calls to shards; it may be nil
+
+	watches map[string]*watch // by namespace; only the passes over the rules use it
 
 	mu       sync.Mutex
 	failures [2]failure // of expiry, and of the rules
@@ -108,53 +112,48 @@ func (w *Worker) Expire(ctx context.Context, after expiry.Position) (_ expiry.Po
 func (w *Worker) keepApplyingRules(ctx context.Context) {
 	// The first pass comes early, or a shard that often changes its leader would never have one.
 	for interval := w.Interval / 10; clock.Sleep(ctx, interval); {
-		cluster := &timedCluster{Cluster: newPatientCluster(w.Cluster)}
-		w.note(ctx, &w.failures[1], w.applyRules(ctx, cluster))
-		interval = max(w.Interval, min(pauseFactor*cluster.listed, longestInterval))
+		listed, err := w.applyRules(ctx, newPatientCluster(w.Cluster))
+		w.note(ctx, &w.failures[1], err)
+		interval = max(w.Interval, min(pauseFactor*listed, longestInterval))
 	}
-}
-
-// A timedCluster adds up the time that listings take. What a page takes beyond a millisecond for each snapshot is spent
-// waiting, for a new leader or a slow store. That is no reason to pause, or retention would multiply every outage.
-type timedCluster struct {
-	Cluster
-	listed time.Duration
-}
-
-func (c *timedCluster) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
-	began := time.Now()
-	page, err := c.Cluster.ListShardSnapshots(ctx, req)
-	examined := len(page.GetSnapshots())
-	if page.GetNextPageToken() != "" { // a filter may have left out most of them
-		examined = int(req.Request.PageSize)
-	}
-	c.listed += min(time.Since(began), time.Duration(examined+1)*time.Millisecond)
-	return page, err
 }
 
 // ApplyRules makes one pass over each of this shard's namespaces that has a rule.
-func (w *Worker) ApplyRules(ctx context.Context) error { return w.applyRules(ctx, w.Cluster) }
+func (w *Worker) ApplyRules(ctx context.Context) error {
+	_, err := w.applyRules(ctx, w.Cluster)
+	return err
+}
 
-func (w *Worker) applyRules(ctx context.Context, cluster Cluster) (err error) {
+// applyRules also returns for how long it has listed.
+func (w *Worker) applyRules(ctx context.Context, cluster Cluster) (listed time.Duration, err error) {
 	defer panics.Recover("apply retention rules", &err)
 	namespaces, err := w.ownNamespaces()
 	if err != nil || len(namespaces) == 0 {
-		return err
+		w.watches = nil
+		return 0, err
 	}
 	now, err := w.Now(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	earlier := w.watches
+	w.watches = map[string]*watch{}
 	var failure error
 	for _, namespace := range namespaces {
-		if err := Apply(ctx, cluster, w.Sizes, namespace, now); err != nil && failure == nil {
+		p := &pass{
+			listing: listing{cluster: cluster, sizes: w.Sizes, namespace: namespace, sideBySide: w.SideBySide},
+			watch:   cmp.Or(earlier[namespace], &watch{}), restPerSnapshot: usualRest,
+		}
+		if err := p.apply(ctx, now); err != nil && failure == nil {
 			failure = fmt.Errorf("the namespace %q: %w", namespace, err)
 		}
+		w.watches[namespace] = p.watch
+		listed += p.took
 		if ctx.Err() != nil {
 			break
 		}
 	}
-	return failure
+	return listed, failure
 }
 
 func (w *Worker) ownNamespaces() (own []string, _ error) {

@@ -1,0 +1,145 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Each page costs two commits, so a listing of millions needs longer pages than maxPage. Such a page still ends at about longPageBytes.
+const longPage, longPageBytes = 5000, 1 << 20
+
+// SnapshotPageSize is PageSize for a listing of snapshots. A caller that shares the shards with others gets no long pages.
+func SnapshotPageSize(req *api.ListSnapshotsRequest, share string) (int, error) {
+	mayBeLong := share == "" && !req.GetTrashed()
+	if mayBeLong && req.GetPageSize() > maxPage {
+		return min(int(req.PageSize), longPage), nil
+	}
+	return PageSize(req.GetPageSize())
+}
+
+// shorten cuts a long page that has too many bytes.
+func shorten(page *api.ListSnapshotsResponse) {
+	if len(page.Snapshots) <= maxPage {
+		return
+	}
+	bytes := 0
+	for i, listed := range page.Snapshots {
+		bytes += proto.Size(listed)
+		if i >= maxPage && bytes > longPageBytes {
+			page.Snapshots = page.Snapshots[:i]
+			page.NextPageToken = page.Snapshots[i-1].Id
+			return
+		}
+	}
+}
+
+// A pageFinder returns a page of snapshots, and the token of the next.
+type pageFinder func(*schema.View, names.Query) (page []schema.Snapshot, token string)
+
+func (s *Shard) findPage(v *schema.View, query names.Query) (page []schema.Snapshot, token string) {
+	page, next := names.FindSnapshots(v, query)
+	if next == 0 {
+		return page, ""
+	}
+	return page, ids.Snapshot{Shard: s.ID, Serial: next}.String()
+}
+
+// ListShardSnapshots lists a namespace's snapshots on this shard. A page is
+// too many reads for a decision, so it is read after an empty commit.
+func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+	f := newForm("list")
+	req := shardReq.Request
+	query := names.Query{
+		Namespace: f.namespace(req.GetNamespace()),
+		Labels:    f.labels(req.GetLabels()),
+		Limit:     f.pageSize(req.GetPageSize()),
+	}
+	find := s.findPage
+	if shardReq.Among != nil {
+		find = f.choice(s.ID, shardReq.Among, req.GetPageToken()).page
+	} else {
+		query.After = optional(f, "page_token", req.GetPageToken(), ids.ParseSnapshot).Serial
+		query.Limit, _ = SnapshotPageSize(req, shardReq.Share) // The form has any error.
+	}
+	f.needsNoWriters(req)
+	if f.err != nil {
+		return nil, f.err
+	}
+	s.replacements.beforeShowing(ids.Snapshot{}, query.Namespace, s.Admission.readersWait)
+	return look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
+		var page *api.ListSnapshotsResponse
+		var readErr error
+		waitErr := s.Admission.listInTurn(ctx, shardReq.Share, func() { page, readErr = s.snapshotsReply(view, find, query, req) })
+		return page, cmp.Or(waitErr, readErr)
+	})
+}
+
+func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query names.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+	if req.GetTrashed() {
+		return s.trashReply(view, query, req.Sizes)
+	}
+	snapshots, token := find(view.View, query)
+	reply := &api.ListSnapshotsResponse{NextPageToken: token}
+	state := view.State()
+	if req.GetOnlyIfIntact() {
+		if err := s.checkIntact(state); err != nil {
+			return nil, err
+		}
+	}
+	var chain []schema.Entry
+	sizing := s.Arbiter.Committed() // It has its own error, since a chain may go while it is read.
+	for _, snapshot := range snapshots {
+		// A caller that keeps the newest of a listing must not count one that cannot be restored.
+		if !view.Whole(&state, snapshot.Head) && !req.GetWithMissing() {
+			continue
+		}
+		if req.GetOnlyIfIntact() {
+			if err := s.checkUnwraps(snapshot); err != nil {
+				return nil, err
+			}
+		}
+		if req.GetSizes() {
+			chain = sizing.AppendChain(chain[:0], snapshot.Head)
+			if sizing.Err() != nil {
+				if _, gone := view.Snapshot(snapshot.ID); gone == nil {
+					return nil, sizing.Err()
+				}
+				sizing = s.Arbiter.Committed()
+				continue // it was deleted just now
+			}
+		}
+		listed := snapshotReply(snapshot)
+		listed.SandboxHead = view.IsSandboxHead(snapshot)
+		if req.GetFindPushes() {
+			showFinishedPush(listed, view.View, snapshot)
+		}
+		_, listed.Missing = s.findingIn(view.View, &state, snapshot.Head)
+		for _, e := range chain {
+			listed.Size = listed.Size + e.Spec.Size
+			listed.Depth = listed.Depth + 1
+		}
+		reply.Snapshots = append(reply.Snapshots, listed)
+	}
+	shorten(reply)
+	return reply, nil
+}
+
+// checkIntact fails if a layer of this shard may be lost although its snapshots are listed.
+// Those may be on any shard, so it does not matter whether this one lists any.
+func (s *Shard) checkIntact(state schema.State) error {
+	if state.Losses.Alarms > 0 {
+		return api.Errorf(api.LayerCondemned, "shard %d has missing or damaged layers, so the newest snapshots may not be restorable; run tidemark fsck", s.ID)
+	}
+	if state.Drop.UnderWay {
+		return schema.ErrDropping
+	}
+	return nil
+}
