@@ -1125,6 +1125,7 @@ export interface Progress {
 
 /** Runs a rule once, and deletes up to 10,000 of the snapshots that it makes due, oldest first. It may be repeated.
  * Unlike a namespace's rule, it also selects snapshots that have an expiry, but never in favour of one that expires sooner.
+ * Go on while there is a `next_page_token`, even after an empty page. Later pages may leave out what has become due since the first.
  * With `keep_last` it is refused while layers are missing or damaged. */
 export interface PruneRequest {
   namespace: string;
@@ -1147,7 +1148,7 @@ export interface PruneResponse {
   /** those that were due, and those of `only` that were still there */
   snapshots: Pruned[];
   nextPageToken: string;
-  /** how many have the rule's labels */
+  /** how many have the rule's labels; with `only`, this and `abandoned` may count just those that matter to it */
   examined: number;
   /** how many are kept on abandoned branches */
   abandoned: number;

@@ -1204,6 +1204,7 @@ class Progress:
 class PruneRequest:
     """Runs a rule once, and deletes up to 10,000 of the snapshots that it makes due, oldest first. It may be repeated.
     Unlike a namespace's rule, it also selects snapshots that have an expiry, but never in favour of one that expires sooner.
+    Go on while there is a `next_page_token`, even after an empty page. Later pages may leave out what has become due since the first.
     With `keep_last` it is refused while layers are missing or damaged."""
     namespace: str = ""
     rule: RetentionRule | None = None
@@ -1227,7 +1228,7 @@ class PruneResponse:
     """those that were due, and those of `only` that were still there"""
     next_page_token: str = ""
     examined: int = 0
-    """how many have the rule's labels"""
+    """how many have the rule's labels; with `only`, this and `abandoned` may count just those that matter to it"""
     abandoned: int = 0
     """how many are kept on abandoned branches"""
     now_unix_ms: int = 0
