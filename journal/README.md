@@ -147,6 +147,8 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Warnings that stood in for safe defaults](safe-defaults.md)
 - [The trash](trash.md)
 - [Retention inside the cluster](retention.md)
+- [Retention that looks only at what has changed](retention-of-changes.md)
+- [Listing millions of snapshots](long-listings.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [Push and attach do not guess](push-does-not-guess.md)
 - [Letting tenants into the console](console-for-tenants.md)

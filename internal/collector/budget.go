@@ -20,7 +20,7 @@ const (
 	// pausePerObject keeps a background scan to a small part of a core, also while it has budget left.
 	pausePerObject = 200 * time.Microsecond
 	// defaultScrubRequests is how many requests a second the scrubs of all shards may make.
-	defaultScrubRequests = 80
+	defaultScrubRequests = 64
 	// wholeShare is the part of the scrub's requests that may go to reading whole layers.
 	wholeShare = 1.0 / 8
 )

@@ -106,7 +106,7 @@ func TestTheScanAndTheScrubKeepToTheirBudgets(t *testing.T) {
 	for _, shards := range []int{18, 180} {
 		m := newMeteredShard(t, shards)
 		m.add(5000)
-		for name, budget := range map[string]float64{"reconcile": 33, "scrub the ends of objects": 73, "scrub whole layers": 11} {
+		for name, budget := range map[string]float64{"reconcile": 33, "scrub the ends of objects": 59, "scrub whole layers": 9} {
 			bill := float64(shards) * m.monthly(name, time.Hour/2)
 			t.Logf("%s on %d shards: $%.0f a month", name, shards, bill)
 			if bill > budget || bill < budget/3 {

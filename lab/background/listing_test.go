@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
@@ -18,10 +18,20 @@ import (
 
 var listed = flag.Int("snapshots", 2_000_000, "how many snapshots to list, as a multiple of 1,000")
 
-type lineCount int
+// An output counts a command's lines, and watches its memory. The kernel's own figure would include this process's.
+type output struct {
+	cmd        *exec.Cmd
+	lines, kib int
+}
 
-func (n *lineCount) Write(text []byte) (int, error) {
-	*n += lineCount(bytes.Count(text, []byte("\n")))
+func (o *output) Write(text []byte) (int, error) {
+	before := o.lines
+	o.lines += bytes.Count(text, []byte("\n"))
+	if o.lines/1000 > before/1000 {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", o.cmd.Process.Pid)) // It may have ended.
+		_, peak, _ := strings.Cut(string(status), "VmHWM:")
+		fmt.Sscan(peak, &o.kib)
+	}
 	return len(text), nil
 }
 
@@ -39,15 +49,15 @@ func BenchmarkListing(b *testing.B) {
 	})
 	for _, command := range []string{"ls", "ls --json", "prune --dry-run --keep-last 0"} {
 		b.Run(command, func(b *testing.B) {
-			var lines lineCount
 			cmd := exec.Command(c.program, append(strings.Fields(command), "--namespace", "filler", "--timeout", "0", "--cluster", c.Path())...)
-			cmd.Stdout, cmd.Stderr = &lines, os.Stderr
+			out := output{cmd: cmd}
+			cmd.Stdout, cmd.Stderr = &out, os.Stderr
 			cpu := c.cpu(b)
 			check(b, cmd.Run())
-			if int(lines) < *listed || int(lines) > *listed+1 {
-				b.Fatalf("it printed %d lines", lines)
+			if out.lines < *listed || out.lines > *listed+1 {
+				b.Fatalf("it printed %d lines", out.lines)
 			}
-			b.ReportMetric(float64(cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10), "MiB")
+			b.ReportMetric(float64(out.kib>>10), "MiB")
 			b.ReportMetric((cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds(), "command-cpu-s")
 			b.ReportMetric((c.cpu(b) - cpu).Seconds(), "node-cpu-s")
 		})

@@ -111,6 +111,10 @@ func (p *pruning) begin() {
 	p.chosenListed = 0
 	p.examined = 0
 	p.abandoned = 0
+	p.clearPage()
+}
+
+func (p *pruning) clearPage() {
 	p.page = map[string]selected{}
 	p.bytes = 0
 	p.beyond = nil
@@ -138,10 +142,6 @@ func (p *pruning) visit(_ context.Context, listed *api.Snapshot, due []*candidat
 			p.offer(selected{c, true})
 		}
 	}
-	return p.checkTime()
-}
-
-func (p *pruning) checkTime() error {
 	if time.Now().After(p.scope.Until) {
 		return errOutOfTime
 	}

@@ -1,7 +1,6 @@
 package retention
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,16 +45,26 @@ func (p *pruning) findPage(ctx context.Context, runName string) error {
 	if len(p.only) > 0 {
 		err = p.judge(ctx, slices.Collect(maps.Keys(p.only)))
 	} else {
+		p.withSizes = false // A size takes a walk along the chain, so only the page gets them.
 		err = p.run(ctx, wholeShards(p.scope.shards()), p)
 	}
 	p.found.examined = p.examined
 	p.found.abandoned = p.abandoned
 	p.found.incomplete = errors.Is(err, errOutOfTime)
 	hasListed := err == nil || p.found.incomplete
-	if hasListed && len(p.found.due) > p.sizes.Pruned {
+	if !hasListed || len(p.found.due) == 0 {
+		return err
+	}
+	slices.SortFunc(p.found.due, oldestFirst)
+	if len(p.found.due) > p.sizes.Pruned {
 		p.scope.Runs.keep(p.found)
 	}
-	return err
+	if !p.req.DryRun {
+		return nil
+	}
+	p.withSizes = true
+	p.clearPage()
+	return p.followRun(ctx)
 }
 
 // followRun finds a page among the next snapshots of a run. A dry run takes the run's word that they are due.
@@ -70,7 +79,7 @@ func (p *pruning) followRun(ctx context.Context) error {
 	} else {
 		p.scope.Runs.forget(p.found)
 	}
-	if !p.req.DryRun {
+	if deletes := !p.req.DryRun; deletes {
 		return p.judge(ctx, next)
 	}
 	snapshots, err := p.lookUp(ctx, next)
@@ -84,7 +93,7 @@ func (p *pruning) followRun(ctx context.Context) error {
 func (p *pruning) lookUp(ctx context.Context, snapshots []string) (found []*api.Snapshot, _ error) {
 	err := p.walk(ctx, sourcesOfIDs(snapshots, p.scope.shards()), func(listed *page) error {
 		found = append(found, listed.snapshots...)
-		return cmp.Or(listed.err, p.checkTime())
+		return listed.err
 	})
 	return found, err
 }

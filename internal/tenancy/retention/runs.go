@@ -109,7 +109,6 @@ func (rs *Runs) keep(r *run) {
 	if rs == nil {
 		return
 	}
-	slices.SortFunc(r.due, oldestFirst)
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r.expiry = time.AfterFunc(runLife, func() { rs.forget(r) })
@@ -126,6 +125,9 @@ func (rs *Runs) keep(r *run) {
 }
 
 func (rs *Runs) forget(r *run) {
+	if r.expiry == nil { // it was never kept
+		return
+	}
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r.expiry.Stop()
