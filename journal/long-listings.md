@@ -21,13 +21,14 @@ from [its snapshots' groups](retention-of-changes.md).
 
 ## Results
 
-`BenchmarkListing` in `lab/background` ran on three cores of a busy machine, with the rows still in Pebble.
+`BenchmarkListing` in `lab/background` ran on three cores of a busy machine. Other work on the nodes landed between the two runs.
 
 | `ls` of 200,000 snapshots | Time | The command's processor time | The nodes' |
 |---|--:|--:|--:|
 | Streaming alone | 3.8 s | 2.4 s | 5.2 s |
 | With long pages, one buffer for chains, and no escaping of plain text | 2.4 s | 1.3 s | 3.3 s |
 
-That comes to 24 s for 2 million, where the aim is 20. `--json` streams too, but takes 88 µs for each snapshot, since it encodes each twice.
+That comes to 24 s for 2 million, where the aim is 20. Beside another benchmark, 400,000 took 7 s, and their `prune --dry-run` 22 s, before its listing dropped the sizes.
+Neither took more than 91 MiB. The full size has not been run. `--json` streams too, but takes 88 µs for each snapshot, since it encodes each twice.
 
 The first run of `prune --dry-run` took 55 s. A wrapper dropped the new field from its requests, so every shard sent everything, as one of the last release does. The answer was right.
