@@ -28,7 +28,7 @@ type devices struct {
 	output *os.File // QEMU writes to it through a descriptor that we pass
 	fdset  int
 
-	firmwareAddress uintptr // in QEMU's address space
+	firmwareAddress int64 // in QEMU's address space
 	firmware        []byte
 }
 
@@ -88,7 +88,7 @@ func (d *devices) findFirmware(memorySize int64) error {
 	if err != nil {
 		return fmt.Errorf("looking for the firmware, QEMU said %q", text)
 	}
-	d.firmwareAddress = uintptr(parsed)
+	d.firmwareAddress = int64(parsed)
 	d.firmware = make([]byte, size)
 	return nil
 }
@@ -156,7 +156,8 @@ func (d *devices) save() error {
 	if err != nil || d.firmware == nil {
 		return err
 	}
-	return readProcess(d.pid, d.firmware, []unix.RemoteIovec{{Base: d.firmwareAddress, Len: len(d.firmware)}})
+	_, err = processReader{d.pid, d.firmwareAddress}.ReadAt(d.firmware, 0)
+	return err
 }
 
 // The parts of QEMU's migration stream that we write.
