@@ -109,6 +109,11 @@ func TestAServerIsReplacedWhileItsTrackedQEMUWaitsForTheStore(t *testing.T) {
 		stack, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stack", reader.Process.Pid))
 		return strings.Contains(string(stack), "access_remote_vm")
 	})
+	t.Cleanup(func() {
+		if t.Failed() {
+			_ = unix.Unmount(h.Mount, unix.MNT_FORCE) // QEMU cannot even be killed before that
+		}
+	})
 	leave()
 	h.KillServer()
 	w.refusing.Store(false)
