@@ -117,6 +117,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Tracking a VM's writes, and copying ahead](tracking-writes.md)
 - [Trying to corrupt a guest with the tracked capture](breaking-the-tracked-capture.md)
 - [Testing real VMMs, and refreshing forks](real-vmms.md)
+- [Switching the tracked capture on](switching-tracking-on.md)
 - [Copying a VM's pages into its volume](copying-pages.md)
 - [Letting QEMU's balloon return memory](balloons.md)
 - [Should the kernel cache a volume's disks?](disks-through-fuse.md)

@@ -21,6 +21,8 @@ The opener already answered an old QEMU's `open`. For a VM with a balloon it now
 
 The cost is that a reporting guest keeps the pages that were in use in the snapshot from which it was resumed. A template with `init_on_free=1` is mostly holes.
 
+Linux 6.12 with `init_on_free=1` and reporting ran once under QEMU 7.2's emulation. It was resumed, used 400 MiB and freed them. QEMU's own memory fell from 452 to 132 MiB within 30 s, and the guest and a fork of it verified themselves. The next two checkpoints copied 96 and 2.5 MiB, and each paused it for 8 ms.
+
 ## Checkpoints
 
 The Tracker hears of each discard, and copies the file's bytes for that page once. Blocks of zeros take no room in the overlay, so a balloon over holes costs only marks in the block map.

@@ -1,6 +1,6 @@
 # Trying to corrupt a guest with the tracked capture
 
-A model that had not written [the tracked capture](tracking-writes.md) read all of it, and the parts of three Firecracker releases on which it rests. **No snapshot got a wrong page.** One bug could stop every volume of a host, and one gap could have lost a page. Both are fixed. The capture stays off.
+A model that had not written [the tracked capture](tracking-writes.md) read all of it, and the parts of three Firecracker releases on which it rests. **No snapshot got a wrong page.** One bug could stop every volume of a host, and one gap could have lost a page. Both are fixed. The capture stayed off until [the points at the end were settled](switching-tracking-on.md).
 
 The machine was busy, so most of this was reading. The runs used QEMU without KVM and the stand-in for Firecracker, on Linux 7.3 without swap space.
 

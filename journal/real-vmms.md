@@ -37,6 +37,7 @@ The agent and Firecracker logged no error. Three emulated hosts and other tests 
 A probe took the same kind of snapshot, and resumed it from restored files. That guest's disk made progress, its check was right after 29 s, and it answered a ping.
 A second probe, with one move fewer, resumed it on a host with an empty cache, and had the three cores to itself. Its guest took page faults at a steady rate, and was right after 70 s.
 So we guess that the guest was only slow, though a rare hang is not ruled out. The scenario and its limit are unchanged.
+[Later runs](switching-tracking-on.md#the-scenario-that-had-timed-out) support that guess.
 
 ## Refreshing a fork
 

@@ -1,6 +1,6 @@
 # Tracking a VM's writes, and copying ahead
 
-This is switched off. `tidemark-lab agent --track-writes` turns it on, and it stays off until [these conditions](breaking-the-tracked-capture.md#before-it-is-switched-on) are met.
+This was first built behind a switch, which is the state that the entry describes. [It is on now](switching-tracking-on.md), and [its copying is quicker](copying-pages.md).
 
 ## The problem
 

@@ -12,7 +12,7 @@ Each links to its file in the journal, which tells how it showed, what caused it
 | Crashes and hangs | 23 | 23 | 0 |
 | Leaks | 5 | 5 | 0 |
 | Slight | 26 | 25 | 1 |
-| Found since | 265 | 262 | 3 |
+| Found since | 267 | 264 | 3 |
 
 Where a second engineer broke a fix and mended it, that is told in the same journal file, under "Review", and has no row of its own.
 
@@ -285,6 +285,8 @@ Where a second engineer broke a fix and mended it, that is told in the same jour
 | unnoticed-damage-displaces | A snapshot with unnoticed damage displaced a good one. | Fixed in eab924b8 | `TestADamagedSnapshotDisplacesNoGoodOne` and `TestPruneWaitsForASnapshotThatIsSlowToRead` in `test`, `TestARuleKeepsTheSnapshotsBeforeUnnoticedDamage` and `TestARuleReadsOnlyWhatASuccessorAdds` in `internal/tenancy/retention` | Before each batch of deletions, a node reads every byte that the kept snapshots add to the doomed ones (their whole chains, unless the doomed ones are ancestors on the same shard), a rule's pass waits for that, and `GetSnapshot` and `CheckKept` have new fields. | [Journal](../../journal/bugs/unnoticed-damage-displaces-a-good-snapshot.md) |
 | K24 | Whole directories were deleted without care for ext4 without a journal. | Fixed in 2636a482 | `TestARemovedTreeLeavesNothingThatAPowerCutBringsBack` in `internal/base/dirs` | Deleting a replica's old files takes two syncs for each file, which makes a rebuild a little longer. | [Journal](../../journal/bugs/whole-directories-were-deleted-without-care.md) |
 |  | Witnesses that had stalled were passed over. | Fixed in ac213677 | `TestWitnesses` in `internal/store`, `TestSlowWitnessesDelayNeitherRoundsNorAnswers` in `internal/ownership` | While so many nodes hang that no majority can look in the bucket, each seal, backup object and confirmation of a record waits 3.25 s, where a seal waited 250 ms and a record not at all. A call that seals more than about 8,000 objects then times out. If too few others can look, a busy peer now delays deletion and the end of a cold start. Pins no longer wait for witnesses. | [Journal](../../journal/bugs/witnesses-that-had-stalled-were-passed-over.md) |
+|  | `--as-is` after a failed capture published a memory that was newer than its state. | Fixed | `TestWhatAFailedCaptureLeavesIsNotPublishedAsItIs` in `internal/agent` | Whoever then saves the VM by hand must first remove `state`. | [Journal](../../journal/switching-tracking-on.md#two-wrong-snapshots) |
+|  | Memory that a Firecracker had plugged in again, and not yet written, was saved as zeros. | Fixed | `TestMemoryThatIsPluggedInAgainIsSavedAsTheVMSeesIt` in `internal/agent` | Such a VM takes full snapshots until it moves, unless it is tracked. | [Journal](../../journal/switching-tracking-on.md#two-wrong-snapshots) |
 
 ## Lost data
 

@@ -101,3 +101,39 @@ func TestACopyCrossesPagesOfTheMap(t *testing.T) {
 		}
 	}
 }
+
+// Each round is 10 MiB of a VM's pages, in runs of 16 KiB.
+func BenchmarkScatteredRuns(b *testing.B) {
+	source := bytes.Repeat([]byte{1}, 640<<18)
+	var extents []layer.Extent
+	for at := int64(0); at < int64(len(source)); at += 1 << 18 {
+		extents = append(extents, layer.Extent{Offset: at, Length: 16 << 10})
+	}
+	for name, write := range map[string]func(*Overlay) error{
+		"Copy": func(o *Overlay) error { return o.Copy(b.Context(), "disk", extents, bytes.NewReader(source)) },
+		"WriteAt": func(o *Overlay) (err error) {
+			buffer := make([]byte, extents[0].Length)
+			for _, e := range extents {
+				copy(buffer, source[e.Offset:])
+				err = errors.Join(err, o.WriteAt(b.Context(), "disk", buffer, e.Offset))
+			}
+			return err
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			dir := b.TempDir()
+			notes, err := witness.Open(witness.DefaultBase(), dir+"/link", "boot", []string{"volume"})
+			must(b, errors.Join(err, Init(dir, noFault)))
+			defer notes.Close()
+			defer notes.Remove()
+			o, err := Open(dir, ones{}, Options{Witness: notes.Sub("volume"), Fault: noFault})
+			must(b, err)
+			defer o.Close()
+			for b.Loop() {
+				must(b, write(o))
+				generation, err := o.Freeze()
+				must(b, errors.Join(err, o.Rebase(ones{}, generation)))
+			}
+		})
+	}
+}

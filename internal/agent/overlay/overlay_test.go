@@ -26,7 +26,7 @@ func (ones) ReadAt(_ context.Context, _ string, p []byte, _ int64) error {
 	return nil
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
