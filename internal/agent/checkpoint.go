@@ -67,6 +67,9 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		return nil, err
 	}
 	defer c.checkpoint.Discard()
+	if req.Template {
+		a.prefetcher.AwaitList(ctx, v)
+	}
 	err = a.prefetcher.Record(c.checkpoint)
 	if err != nil {
 		return nil, err

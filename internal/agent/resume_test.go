@@ -1,6 +1,8 @@
 package agent_test
 
 import (
+	"bytes"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -80,6 +82,46 @@ func TestAWorkingSetIsInheritedAndPushesThePresentBytes(t *testing.T) {
 		t.Error("a page that no VM has touched was pushed")
 	}
 	vm.want("the memory", memory)
+}
+
+func TestATemplateHasItsWorkingSetInItsOwnLayer(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost(noFill)
+	memory := noise(8 * mib)
+	hot := []int{mib, 5 * mib}
+	open := func(snapshot string) *layer.Chain {
+		hold, err := w.sdk.Host(h.Status().Holder).Pin(w.ctx, snapshot)
+		w.check(err)
+		chain, err := layer.Open(w.ctx, hold)
+		w.check(err)
+		return chain
+	}
+	h.open("maker", h.learn(w.push(files{"memory": memory, "state": noise(100)}), hot...))
+	template := h.volume("checkpoint", "maker", "--as-is", "--template")
+	chain := open(template)
+	for _, offset := range hot {
+		for piece := range chain.Image("memory").Pieces(int64(offset), page) {
+			if piece.Chunk.Layer() != 2 || piece.Chunk.End() > chain.HotBytes(2) {
+				t.Errorf("the page at byte %d is not in the template's hot chunks", offset)
+			}
+		}
+	}
+	w.startHost(noFill).resumeVM("vm", template).want("the memory", memory)
+
+	withoutVM := open(h.volume("checkpoint", "maker", "--no-vm", "--template"))
+	if withoutVM.LayersWithout("memory") != withoutVM.Depth() {
+		t.Error("a snapshot with no VM has pages of its working set")
+	}
+}
+
+// awaitRegistration waits until a VMM's memory has a userfaultfd, and so gets no neighbours of its faults.
+func (w *world) awaitRegistration(pid int) {
+	w.Helper()
+	w.eventually("the VM's memory is registered", func() bool {
+		areas, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps", pid))
+		w.check(err)
+		return bytes.Contains(areas, []byte(" uw"))
+	})
 }
 
 func TestAWorkingSetThatStillServesIsNotStoredAgain(t *testing.T) {

@@ -60,6 +60,7 @@ func TestATrackedQEMUCostsWhatHasChanged(t *testing.T) {
 	h := w.startTrackingHost()
 	h.open("vm", w.pushQEMUFiles())
 	q := h.startDrivenQEMU("vm", "cache=writeback")
+	w.awaitRegistration(q.cmd.Process.Pid)
 	q.write(freeAt, noise(4*mib))
 	q.wantCopied(h, 4*mib)
 	q.wantCopied(h, 0)

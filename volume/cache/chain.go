@@ -109,6 +109,11 @@ func (s *source) ReadVerified(ctx context.Context, i int, p []byte, offset int64
 	return s.cache.getWithRetries(ctx, s.want(i, span{offset, offset + int64(len(p))}, needed), p, verify)
 }
 
+// widened returns the aligned units that a span touches, up to a limit.
+func (s span) widened(unit, limit int64) span {
+	return span{s.start / unit * unit, min(limit, (s.end+unit-1)/unit*unit)}
+}
+
 // want describes a request for some bytes of layer i.
 func (s *source) want(i int, wanted span, priority Priority) want {
 	w := want{object: &s.objects[i], span: wanted, priority: priority, timeout: firstTimeout}
@@ -116,7 +121,7 @@ func (s *source) want(i int, wanted span, priority Priority) want {
 		return w
 	}
 	size := w.object.size
-	w.around = span{wanted.start / window * window, min(size, (wanted.end+window-1)/window*window)}
+	w.around = wanted.widened(window, size)
 	// Reading the index of a small layer fetches all of the layer with it. For a large layer it
 	// fetches no chunks.
 	if wanted.end == size && size > window {

@@ -3,57 +3,36 @@ package cache
 import (
 	"context"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/store/hedge"
 )
 
 const (
-	// A request is hedged once it has taken this many times as long as is usual for its size, and at least minHedgeDelay.
-	hedgeFactor   = 4
+	// minHedgeDelay is higher than that of package hedge, because a shorter one did not help resumes.
 	minHedgeDelay = 100 * time.Millisecond
 	// Hedged requests may add a twentieth to the bytes that are fetched, so that they cannot swamp
 	// a store that is slow for everybody. Unused allowance is saved up as credit, to a limit.
 	hedgeShare       = 20
 	firstHedgeCredit = 256 << 10
 	maxHedgeCredit   = 8 * requestSize
-	// smallRequest divides the requests whose time is mostly latency from the others.
-	smallRequest = 256 << 10
 )
 
 // hedging decides when a slow request is made a second time.
 type hedging struct {
 	enabled bool
 	credit  int64 // in bytes
-	// These are moving averages of how long requests take.
-	small, large time.Duration
+	times   hedge.Transfers
 }
 
 func (h *hedging) observe(size int64, took time.Duration) {
 	h.credit = min(maxHedgeCredit, h.credit+size/hedgeShare)
-	if size > requestSize {
-		return // a fill's request says little about those that a reader makes
-	}
-	average := &h.large
-	if size <= smallRequest {
-		average = &h.small
-	}
-	if *average == 0 {
-		*average = max(1, took)
-		return
-	}
-	// Cap the sample, so that one very slow request does not raise the average enough to hide the
-	// next.
-	took = min(took, max(minHedgeDelay, hedgeFactor**average))
-	*average += (took - *average) / 8
+	h.times.For(size).Note(took)
 }
 
 // due reports whether to send a hedged request for size bytes, given how long we have waited for
 // the first.
 func (h *hedging) due(size int64, waited time.Duration) bool {
-	usual := h.small
-	if size > smallRequest || usual == 0 {
-		usual = max(h.small, h.large)
-	}
-	usual *= time.Duration(max(1, size/requestSize))
-	return usual > 0 && waited >= max(minHedgeDelay, hedgeFactor*usual) && size <= h.credit
+	return waited >= max(minHedgeDelay, h.times.For(size).Delay()) && size <= h.credit
 }
 
 // await waits for the fetch first, and returns a finished fetch that has either failed or has the

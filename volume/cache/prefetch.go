@@ -21,9 +21,31 @@ var prefetchStreams = [...]int{Soon: 256, Background: 32}
 // first, and neighbours in a layer share a request. It waits through faults of the
 // store as a read does. If the disk can keep nothing, a Background prefetch does nothing.
 func (c *Chain) Prefetch(ctx context.Context, name string, ranges []layer.Extent, priority Priority) error {
-	f, err := c.find(name)
+	wants, err := c.plan(name, ranges, priority)
 	if err != nil {
 		return err
+	}
+	return c.prefetch(ctx, wants, priority)
+}
+
+// PrefetchAround is a Prefetch with priority Soon that fetches whole aligned megabytes of the layers. A range of a VM's
+// memory points to small pieces of many files in its disk image, and the next ranges point to their neighbours.
+func (c *Chain) PrefetchAround(ctx context.Context, name string, r layer.Extent) error {
+	wants, err := c.plan(name, []layer.Extent{r}, Soon)
+	if err != nil {
+		return err
+	}
+	for i, w := range wants {
+		wants[i].around = w.widened(requestSize, w.object.size)
+	}
+	return c.prefetch(ctx, wants, Soon)
+}
+
+// plan returns the requests for some ranges of a file, the most urgent first.
+func (c *Chain) plan(name string, ranges []layer.Extent, priority Priority) ([]want, error) {
+	f, err := c.find(name)
+	if err != nil {
+		return nil, err
 	}
 	order := map[*layer.Chunk]int{}
 	for _, r := range ranges {
@@ -48,7 +70,7 @@ func (c *Chain) Prefetch(ctx context.Context, name string, ranges []layer.Extent
 	for _, r := range ranked {
 		wants = append(wants, r.want)
 	}
-	return c.prefetch(ctx, wants, priority)
+	return wants, nil
 }
 
 // PrefetchSums is Prefetch for the sums of all the chain's blocks, which are 0.4%

@@ -168,7 +168,7 @@ func (c *Chain) wantRun(run []*layer.Chunk, priority Priority) want {
 	w := c.want(run[0].Layer(), span{run[0].Offset, run[len(run)-1].End()}, priority)
 	// Whoever prefetches some of a layer's working set will soon want most of it.
 	if hot := c.layers.HotBytes(run[0].Layer()); priority == Soon && w.end <= hot {
-		w.around = span{w.start / requestSize * requestSize, min(hot, (w.end+requestSize-1)/requestSize*requestSize)}
+		w.around = w.widened(requestSize, hot)
 	}
 	return w
 }

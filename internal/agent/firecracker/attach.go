@@ -206,6 +206,9 @@ func (c Capturer) finishLoad(ctx context.Context, v *volume.Volume, pid int, a *
 			return err
 		}
 	}
+	if a.Untracked == "" {
+		_ = vmm.RegisterFromStart(pid, a.Userfaultfd, a.Regions) // otherwise its working set is only larger
+	}
 	if !o.Paused {
 		if err := (process{o.Socket}).setState(ctx, "Resumed"); err != nil {
 			return err

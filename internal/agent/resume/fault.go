@@ -3,7 +3,6 @@ package resume
 import (
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/layer"
-	"github.com/tidemark/tidemark/volume/cache"
 )
 
 const (
@@ -64,7 +63,7 @@ func (p *Prefetcher) Reading(image *volume.Image, offset int64) {
 		return
 	}
 	p.follow(func() {
-		m.report("fetching around a read", m.chain.Prefetch(m.ctx, r.file, []layer.Extent{r.extent()}, cache.Soon))
+		m.report("fetching around a read", m.chain.PrefetchAround(m.ctx, r.file, r.extent()))
 	})
 }
 

@@ -31,6 +31,7 @@ const (
 // its own learner, so that a checkpoint never reveals what another fork's VM has done.
 type learner struct {
 	memory *memory
+	volume *volume.Volume
 	ctx    context.Context // ends when the volume is closed
 	cancel context.CancelFunc
 
@@ -40,10 +41,12 @@ type learner struct {
 	touched    workingSet
 	isTouched  map[uint32]bool // has the same pages
 	recorded   workingSet      // what Record last wrote, or nil
+	// began is when the VMM was found, and reviewed is when Record last looked at it.
+	began, reviewed time.Time
 }
 
-func newLearner(m *memory) *learner {
-	l := &learner{memory: m, candidates: map[int]bool{}, isTouched: map[uint32]bool{}}
+func newLearner(m *memory, v *volume.Volume) *learner {
+	l := &learner{memory: m, volume: v, candidates: map[int]bool{}, isTouched: map[uint32]bool{}}
 	l.ctx, l.cancel = context.WithCancel(m.ctx)
 	return l
 }
@@ -89,6 +92,12 @@ func (p *Prefetcher) Opened(v *volume.Volume, pid int) {
 func (l *learner) watch(pid int) {
 	defer l.dropCandidate(pid)
 	began := time.Now()
+	makeExact := sync.OnceFunc(func() {
+		<-l.memory.opened
+		if l.memory.hasData() {
+			l.memory.o.MakeExact(l.ctx, l.volume, pid)
+		}
+	})
 	for {
 		// Order matters most among the first pages, so the scans are frequent at first.
 		age := time.Since(began)
@@ -106,6 +115,7 @@ func (l *learner) watch(pid int) {
 		if !wantsMore {
 			return
 		}
+		makeExact()
 	}
 }
 
@@ -125,7 +135,9 @@ func (l *learner) add(pid int, pages []uint32) bool {
 	if l.vmm != 0 && l.vmm != pid {
 		return false
 	}
-	l.vmm = pid
+	if l.vmm == 0 {
+		l.vmm, l.began = pid, time.Now()
+	}
 	for _, page := range pages {
 		if len(l.touched) < maxPages && !l.isTouched[page] {
 			l.isTouched[page] = true
@@ -141,6 +153,9 @@ func (l *learner) add(pid int, pages []uint32) bool {
 func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 	l := p.learnerOf(checkpoint.Volume())
 	if l == nil || !isClosed(l.memory.listed) || !l.memory.hasData() {
+		return nil
+	}
+	if isDue := l.beginReview(); !isDue {
 		return nil
 	}
 	for _, pid := range l.toScan() {
@@ -163,6 +178,30 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 		l.recorded = learnt
 	}
 	return err
+}
+
+// beginReview reports whether Record should look at the VM. That takes up to 10 ms, and an old
+// VM's first touches say little about a resume. So after watchFor it looks ever more rarely.
+func (l *learner) beginReview() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	age := time.Since(l.began)
+	isOld := l.vmm != 0 && age > watchFor
+	if isOld && time.Since(l.reviewed) < age/4 {
+		return false
+	}
+	l.reviewed = time.Now()
+	return true
+}
+
+// AwaitList returns once the working set that a volume has inherited has been read, or ctx has ended. Until then, a checkpoint ignores it.
+func (p *Prefetcher) AwaitList(ctx context.Context, v *volume.Volume) {
+	if l := p.learnerOf(v); l != nil {
+		select {
+		case <-l.memory.listed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // WorkingSet returns the runs of pages in the working set that a volume has now, the most urgent first.

@@ -31,6 +31,9 @@ type Options struct {
 	// Touched returns the pages of a memory file that are in a process's page tables.
 	// It fails if the process does not map the file.
 	Touched func(pid int, image *volume.Image) ([]uint32, error)
+	// MakeExact is called once for the process that has resumed a volume's VM. From then on, if
+	// possible, Touched has only the pages that the VM uses, and not their neighbours.
+	MakeExact func(ctx context.Context, v *volume.Volume, pid int)
 	// FillRate is the host's budget for the background fill, in bytes a second. With zero, nothing is filled.
 	FillRate int64
 	// FillLimit is the most bytes that are filled for one memory file, or for the disks of one volume.
@@ -116,7 +119,7 @@ func (p *Prefetcher) Start(v *volume.Volume) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	m, isNew := p.memoryOf(v.Mapped())
-	p.learners[v] = newLearner(m)
+	p.learners[v] = newLearner(m, v)
 	mustLoad := m.beginLoad()
 	if !mustLoad {
 		return
