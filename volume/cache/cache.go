@@ -19,6 +19,7 @@ package cache
 import (
 	"cmp"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -154,9 +155,20 @@ func (c *Cache) SeedIndex(l *api.Layer, built *layer.Object) {
 func (c *Cache) seedEnd(l *api.Layer, built *layer.Object, length int64) {
 	id := objectIDOf(l)
 	start := max(0, built.Size-length) / pageSize * pageSize
-	buf := make([]byte, min(requestSize, built.Size-start))
-	for at := start; at < built.Size; at += requestSize {
-		part := buf[:min(requestSize, built.Size-at)]
+	// One core would take longer than the layer's upload, and its checkpoint waits for both.
+	const cores, leastShare = 4, 16 * requestSize
+	share := (1 + (built.Size-start)/cores/leastShare) * leastShare
+	var seeding sync.WaitGroup
+	for from := start; from < built.Size; from += share {
+		seeding.Go(func() { c.seedSpan(id, built, span{from, min(from+share, built.Size)}) })
+	}
+	seeding.Wait()
+}
+
+func (c *Cache) seedSpan(id objectID, built *layer.Object, s span) {
+	buf := make([]byte, min(requestSize, s.size()))
+	for at := s.start; at < s.end; at += requestSize {
+		part := buf[:min(requestSize, s.end-at)]
 		_, err := built.ReadAt(part, at)
 		if err == nil {
 			c.disk.write(id, part, at)
