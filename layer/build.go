@@ -108,7 +108,7 @@ type Builder struct {
 	// once.
 	Progress func(n int64)
 	// Workers limits how many cores are used. Each worker needs about 4 MiB of memory. The default
-	// is all cores.
+	// is all cores, and 32 workers for a merge.
 	Workers int
 	// Parent is the chain on which Build's layer will lie, or nil for a root. The layer points to the
 	// blocks that Parent's files have, and does not store them again.

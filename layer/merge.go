@@ -1,11 +1,15 @@
 package layer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
 )
+
+// mergeWorkers is more than most machines have cores, because a merge's worker mostly waits for the store.
+const mergeWorkers = 32
 
 // Merge makes one layer that stands for the layers [from:] of a chain, on top of
 // layer from-1. It ignores b.Parent and b.Replaced.
@@ -20,6 +24,7 @@ func (b Builder) Merge(ctx context.Context, chain *Chain, from int) (*Object, er
 	}
 	b.Parent = chain.Prefix(from)
 	b.Replaced = 0
+	b.Workers = cmp.Or(b.Workers, mergeWorkers)
 	b.Encrypt = b.Encrypt || chain.indexes[chain.Depth()-1].encrypted
 	return b.Build(ctx, mergeInputs(chain, b.Parent)...)
 }
