@@ -28,7 +28,12 @@ from [its snapshots' groups](retention-of-changes.md).
 | Streaming alone | 3.8 s | 2.4 s | 5.2 s |
 | With long pages, one buffer for chains, and no escaping of plain text | 2.4 s | 1.3 s | 3.3 s |
 
-That comes to 24 s for 2 million, where the aim is 20. Beside another benchmark, 400,000 took 7 s, and their `prune --dry-run` 22 s, before its listing dropped the sizes.
-Neither took more than 91 MiB. The full size has not been run. `--json` streams too, but takes 88 µs for each snapshot, since it encodes each twice.
+| 2 million snapshots, in one run | Time | Memory | The command's processor time | The nodes' |
+|---|--:|--:|--:|--:|
+| `ls` | 21.7 s | 53 MiB | 12 s | 30 s |
+| `prune --dry-run` | 61 s | 72 MiB | 18 s | 102 s |
+
+The aim was 20 s and 100 MiB, so both miss the time. `prune` lists everything once on each node that it reaches, and would be quicker if it kept to one.
+`--json` streams too, but takes 88 µs for each snapshot, since it encodes each twice.
 
 The first run of `prune --dry-run` took 55 s. A wrapper dropped the new field from its requests, so every shard sent everything, as one of the last release does. The answer was right.
