@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -60,25 +60,35 @@ func (w *world) pushFile(o files.PushOptions, name string, data []byte) *api.Sna
 
 // contentsOf returns the bytes of every file under some directories, and those of each backup decompressed.
 func (w *world) contentsOf(dirs ...string) (all []byte, backups int) {
-	decoder, err := zstd.NewReader(nil)
-	w.check(err)
-	defer decoder.Close()
-	const frame = "\x28\xb5\x2f\xfd"
 	for _, dir := range dirs {
 		// A file that goes during the walk is of no interest.
 		_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 			data, _ := os.ReadFile(path)
 			all = append(all, data...)
 			if strings.Contains(path, "/log/") && strings.Contains(path, ".part") {
-				// A part that was not encrypted would have a frame of zstd after its envelope.
-				plain, _ := decoder.DecodeAll(data[max(bytes.Index(data, []byte(frame)), 0):], nil)
-				all = append(all, plain...)
+				all = append(all, decompressPart(data)...)
 				backups++
 			}
 			return nil
 		})
 	}
 	return all, backups
+}
+
+// decompressPart returns the rows in the part of a base, unless that is encrypted.
+func decompressPart(data []byte) []byte {
+	const keyingSize, checksumSize = 20, 4
+	lines := bytes.SplitN(data, []byte("\n"), 3)
+	rest := lines[len(lines)-1]
+	if len(rest) < keyingSize+checksumSize {
+		return nil
+	}
+	body := rest[keyingSize : len(rest)-checksumSize]
+	if size, err := s2.DecodedLen(body); err != nil || size > 64<<20 {
+		return nil
+	}
+	plain, _ := s2.Decode(nil, body)
+	return plain
 }
 
 func theBucketShowsNothing(w *world) {

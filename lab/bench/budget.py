@@ -30,7 +30,7 @@ CAUSES = {
     "Witness and loss calls": r"http2|witnesses\)|\.Witness|[cC]onfirmLosses|askAboutLosses|lostAmong|store\.\(\*poll|findBatch",
     "Plain HTTP, roll calls": r"connectrpc|net/http\.\(\*(Server\)\.Serve|connReader|response\)|conn\)\.(close|readRequest))",
     "Log writes and syncs": r"raft/wal\.\(\*WAL\)\.(write|tendFiles)$",
-    "Pebble's background": r"startSpill|pebble/v2\.\(\*DB\)\.(compact|flush|runCompaction)|pprof\.Do|RawColumnWriter",
+    "Checkpoints, cold rows": r"checkpointIfDue|pebble/v2\.\(\*DB\)\.(compact|flush|runCompaction)|pprof\.Do|RawColumnWriter",
     "Applying commits": r"\(\*replica\)\.apply",
     "Raft and gossip": r"etcd\.io/raft|raft/(wire|wal|cluster)|raft\.\(\*(replica|Engine\)\.[a-z]|network|superv|shard\)\.Commit)",
     "Arbiters deciding": r"arbiter\.\(\*Loop\)\.Run|arbiter\.\(\*Order\)",

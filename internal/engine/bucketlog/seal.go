@@ -12,9 +12,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"strings"
-	"sync"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 )
 
 // Every object has this envelope:
@@ -23,7 +22,7 @@ import (
 //	NOTE \n         the ownership record in a head, and otherwise empty
 //	key version     4 bytes; 0 if it is not encrypted
 //	salt            16 random bytes, so no two objects have the same bytes or the same key
-//	contents        a zstd frame under AES-256-GCM, which also authenticates all of the above
+//	contents        an S2 block under AES-256-GCM, which also authenticates all of the above
 //	CRC-32C         4 bytes, of all of the above; it needs no key
 //
 // Later formats must keep the two lines and the checksum.
@@ -37,24 +36,11 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// The two constructors fail only if their options are invalid.
-var (
-	encoders = sync.Pool{New: func() any {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(256<<10), zstd.WithEncoderCRC(false))
-		return e
-	}}
-	decoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxContents), zstd.WithDecoderConcurrency(0))
-		return d
-	})
-)
-
-// compress takes an encoder of its own, so that a head never waits for the part of a base.
-func compress(data []byte) []byte {
-	e := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(e)
-	return e.EncodeAll(data, nil)
+func decompress(block []byte) ([]byte, error) {
+	if size, err := s2.DecodedLen(block); err == nil && size > maxContents {
+		return nil, s2.ErrTooLarge
+	}
+	return s2.Decode(nil, block)
 }
 
 func (a Archive) place(name string) string {
@@ -73,7 +59,7 @@ func (a Archive) seal(name, note string, contents []byte) ([]byte, error) {
 	rand.Read(salt)
 	data := fmt.Appendf(nil, "%s%s %s\n%s\n", magic, format, a.place(name), note)
 	data = append(binary.BigEndian.AppendUint32(data, version), salt...)
-	body := compress(contents)
+	body := s2.Encode(nil, contents)
 	if a.Keys != nil {
 		aead, err := a.cipher(version, salt)
 		if err != nil {
@@ -145,7 +131,7 @@ func (a Archive) open(name string, data []byte) (note string, contents []byte, e
 	if err != nil {
 		return "", nil, fmt.Errorf("opening %s: %w", a.Bucket.Key(name), err)
 	}
-	contents, err = decoder().DecodeAll(body, nil)
+	contents, err = decompress(body)
 	if err != nil {
 		return "", nil, a.corrupt(name, "%v", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
 )
 
@@ -67,4 +68,21 @@ func TestADiskWithNoRoomForACheckpointSaysSoAndLosesNothing(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Loading large rows takes longer than a regrouping waits for its election.
+func TestAReplicaThatGoesBackToTheGateKeepsItsRowsInMemory(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	c.tuning.smallCheckpoint = 0
+	n := c.nodes[0]
+	n.start()
+	c.write(0, "large", noise(10<<10))
+	c.must(n.engine.Load().running(0).rows.Flush())
+	c.write(0, "k", "v")
+	n.spoil(0, "rows/checkpoint", flipBit) // so a load would fail
+	n.free.Store(0)
+	n.awaitState(cluster.Waiting)
+	n.free.Store(1000)
+	c.want(0, "k", "v")
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -91,19 +92,23 @@ type disk struct {
 func (k *supervisor) openDisk(id uint64) (*disk, error) {
 	d := &disk{breaker: breaker.New()}
 	dir := k.replicaDir(id)
+	began := time.Now()
 	if err := dirs.Make(dir); err != nil {
 		return d, err
 	}
 	// Open the log even if the rows are damaged, because it shows how far the shard had committed.
 	applied := uint64(math.MaxUint64)
 	var rowsErr, err error
+	opts := k.rowsOptions(dir, d.breaker)
+	opts.Parked = k.takeParked()
 	d.rows, rowsErr = breaker.Get(d.breaker, func() (*rows.Rows, error) {
-		return rows.Open(k.rowsOptions(dir, d.breaker))
+		return rows.Open(opts)
 	})
 	var apply func(*pb.Entry) error
 	if rowsErr == nil {
 		applied, apply = d.rows.Applied(), d.replay
 	}
+	loaded := time.Now()
 	d.log, err = raftlog.Open(raftlog.Options{
 		Dir: dir, ID: id, WAL: k.e.wal, Applied: applied, Segment: k.e.tuning.segment(), Breaker: d.breaker, Log: k.log,
 		Apply: apply,
@@ -112,6 +117,11 @@ func (k *supervisor) openDisk(id uint64) (*disk, error) {
 	err = errors.Join(rowsErr, err)
 	if err == nil && d.rows.Applied() < d.log.NeedsRows() {
 		err = fmt.Errorf("the rows are at entry %d, but the log begins after %d", d.rows.Applied(), d.log.NeedsRows())
+	}
+	if err == nil && time.Since(began) > time.Second {
+		used, _ := d.rows.Memory()
+		k.log.Info("the rows are in memory", "mib", used>>20,
+			"loading", loaded.Sub(began).Round(time.Millisecond), "replaying", time.Since(loaded).Round(time.Millisecond))
 	}
 	return d, err
 }
@@ -167,18 +177,35 @@ func (d *disk) close() error {
 	defer d.breaker.Close()
 	var rowsErr, logErr error
 	if d.rows != nil {
-		if d.breaker.Err() == nil && d.rows.CheckpointSize() <= smallCheckpoint {
-			rowsErr = d.breaker.Do(d.rows.Flush) // spares the next start a replay
-		}
-		if errors.Is(rowsErr, errNoRoomForRows) {
-			rowsErr = nil // the log still has it all
-		}
-		rowsErr = errors.Join(rowsErr, d.breaker.Finish(d.rows.Close))
+		rowsErr = d.breaker.Finish(d.rows.Close)
 	}
 	if d.log != nil {
 		logErr = d.breaker.Finish(d.log.Close)
 	}
 	return errors.Join(rowsErr, logErr)
+}
+
+// putRowsAway spares the next opening of sound rows its replay. Small rows are saved, and large ones stay in memory.
+func (k *supervisor) putRowsAway(d *disk) error {
+	if d.rows == nil || d.breaker.Failed() {
+		return nil
+	}
+	if d.rows.CheckpointSize() > k.e.tuning.smallCheckpoint {
+		parked, err := breaker.Get(d.breaker, d.rows.Park)
+		k.parked = parked
+		return err
+	}
+	if err := d.breaker.Do(d.rows.Flush); !errors.Is(err, errNoRoomForRows) { // the log still has it all
+		return err
+	}
+	return nil
+}
+
+// takeParked returns nil unless rows are parked.
+func (k *supervisor) takeParked() *rows.Parked {
+	parked := k.parked
+	k.parked = nil
+	return parked
 }
 
 // transient reports whether a failure comes from the state of the machine, such as a full disk, and

@@ -81,6 +81,9 @@ func (r *replica) shortenLog() error {
 		return r.log.Shorten(t.flushedIndex, checkpoints(1))
 	}
 	keep := checkpoints(uint64(tuning.keptCheckpoints))
+	// A large follower takes longer to restart, and costs more to rebuild.
+	size := r.rows.CheckpointSize()
+	keep.Bytes = max(keep.Bytes, (size-min(size, tuning.smallCheckpoint))/2)
 	if t.rebuilding(time.Now(), t.catchingUp.Load()) {
 		keep = checkpoints(rebuildCheckpoints)
 	}

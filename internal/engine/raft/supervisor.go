@@ -36,10 +36,11 @@ type supervisor struct {
 	loads   loads
 
 	// Only run uses the remaining fields.
-	id         uint64 // the ID of the replica on disk, or 0
-	runID      uint64 // see cluster.Replica.Run
-	damage     error  // why that replica must be rebuilt
-	past       past   // of its files, when they were last closed
+	id         uint64       // the ID of the replica on disk, or 0
+	runID      uint64       // see cluster.Replica.Run
+	damage     error        // why that replica must be rebuilt
+	past       past         // of its files, when they were last closed
+	parked     *rows.Parked // or nil
 	failedAt   time.Time
 	hasDropped bool
 	served     time.Time // when it learned that the shard is past its founding, or zero
@@ -136,6 +137,7 @@ func (k *supervisor) obsolete() bool {
 }
 
 func (k *supervisor) run(ctx context.Context, lead engine.Lead) {
+	defer func() { k.takeParked().Free() }()
 	retryAfter := firstRetry
 	since := k.e.opened
 	for ctx.Err() == nil {
@@ -313,7 +315,7 @@ func (k *supervisor) close(d *disk) {
 	}
 	k.enter(phase{state: cluster.Opening})
 	k.past = d.past()
-	if err := d.close(); err != nil {
+	if err := errors.Join(k.putRowsAway(d), d.close()); err != nil {
 		k.log.Warn("the replica's files did not close cleanly", "error", err)
 	}
 }
@@ -322,6 +324,7 @@ func (k *supervisor) close(d *disk) {
 func (k *supervisor) dropFiles() error { return k.moveFiles(k.dir(droppedDir)) }
 
 func (k *supervisor) moveFiles(to string) error {
+	k.takeParked().Free()
 	if err := dirs.RemoveAll(context.Background(), to); err != nil {
 		return err
 	}

@@ -41,6 +41,15 @@ type database struct {
 	closing atomic.Bool
 }
 
+func (r *Rows) newDatabase(hot *tables.Tables, saved summary) *database {
+	db := &database{owner: r, hot: hot}
+	db.saved.Store(&saved)
+	for _, table := range []byte(r.opts.Ended.Tables) {
+		db.mayBeCold[table] = true
+	}
+	return db
+}
+
 // load reads the database in currentDir, which is empty if it has no checkpoint.
 func (r *Rows) load() (*database, error) {
 	if err := errors.Join(dirs.Make(r.path(currentDir)), r.remove(currentDir, nextFile)); err != nil {
@@ -50,18 +59,21 @@ func (r *Rows) load() (*database, error) {
 	if err := errors.Join(dirs.Sync(r.path(currentDir)), dirs.Sync(r.opts.Dir)); err != nil {
 		return nil, err
 	}
-	db := &database{owner: r, hot: tables.New()}
-	db.saved.Store(new(summary))
-	for _, table := range []byte(r.opts.Ended.Tables) {
-		db.mayBeCold[table] = true
-	}
+	var found summary
 	file, err := openCheckpoint(r.path(currentDir, checkpointFile))
-	if errors.Is(err, os.ErrNotExist) {
-		return db, r.remove(currentDir, coldDir)
-	} else if err != nil {
+	if err == nil {
+		defer file.close()
+		found = file.summary
+	} else if !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	defer file.close()
+	if db, err := r.unpark(found); db != nil || err != nil {
+		return db, err
+	}
+	db := r.newDatabase(tables.New(), found)
+	if file == nil {
+		return db, db.openCold(found)
+	}
 	if err := db.loadFrom(file); err != nil {
 		return nil, errors.Join(err, db.close())
 	}
@@ -70,7 +82,6 @@ func (r *Rows) load() (*database, error) {
 
 func (db *database) loadFrom(file *checkpointReader) error {
 	r := db.owner
-	db.saved.Store(&file.summary)
 	if err := r.opts.Room.Memory(file.summary.Memory); err != nil {
 		return err
 	}
@@ -147,6 +158,10 @@ func (db *database) release() { db.users.Add(-1) }
 
 func (db *database) close() error {
 	db.hot.Close()
+	return db.closeCold()
+}
+
+func (db *database) closeCold() error {
 	alreadyClosing := db.closing.Swap(true)
 	cold := db.cold.Load()
 	if alreadyClosing || cold == nil {

@@ -184,6 +184,7 @@ func TestRowsAgainstAMap(t *testing.T) {
 			h.commit(r, 10)
 			view, err := r.View()
 			must(t, err)
+			t.Cleanup(func() { must(t, view.Close()) }) // after a failure, the rows' Close would wait for it
 			err = r.Checkpoint(Plan{FreeMemory: seed > 0, Pace: func() error {
 				h.commit(r, 2)
 				h.check(r)
@@ -199,6 +200,17 @@ func TestRowsAgainstAMap(t *testing.T) {
 			switch h.random.IntN(10) {
 			case 0, 1:
 				r = h.reopen(r)
+			case 3:
+				opts := testOptions(r.opts.Dir)
+				opts.Parked, err = r.Park()
+				must(t, err)
+				if _, _, err := r.Get([]byte("a")); err == nil {
+					t.Fatal("parked rows can be read")
+				}
+				r = openRowsWith(t, opts)
+				if r.Applied() != h.end() {
+					t.Fatalf("the rows were parked at %d, and are now at %d", h.end(), r.Applied())
+				}
 			case 2:
 				rebuilt := openRows(t, t.TempDir())
 				must(t, rebuilt.Install(pages(t, r, io.EOF)))

@@ -18,8 +18,10 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func openRows(t *testing.T, dir string) *Rows {
-	r, err := Open(testOptions(dir))
+func openRows(t *testing.T, dir string) *Rows { return openRowsWith(t, testOptions(dir)) }
+
+func openRowsWith(t *testing.T, opts Options) *Rows {
+	r, err := Open(opts)
 	must(t, err)
 	t.Cleanup(func() { must(t, r.Close()) })
 	return r

@@ -37,6 +37,7 @@ type Options struct {
 	Ended   engine.Ended
 	Cache   *pebble.Cache // for the cold rows of all of a node's replicas
 	Room    Room          // or nil
+	Parked  *Parked       // or nil
 	Breaker *breaker.Breaker
 	Log     *slog.Logger
 }
@@ -86,6 +87,7 @@ func Open(opts Options) (*Rows, error) {
 	r := newRows(opts)
 	for _, step := range []func() error{r.finishInstall, r.migrate, r.open} {
 		if err := step(); err != nil {
+			opts.Parked.Free()
 			return nil, err
 		}
 	}
@@ -158,11 +160,18 @@ func (r *Rows) Pause() (resume func()) {
 func (r *Rows) Close() error {
 	r.closed.Store(true)
 	r.current.Load().hot.Close() // first, because a halted goroutine may hold one of the locks for ever
-	r.rebuilding.Lock()
-	defer r.rebuilding.Unlock()
-	r.saving.Lock()
-	defer r.saving.Unlock()
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	unlock := r.lockAll()
+	defer unlock()
 	return r.current.Load().close()
+}
+
+func (r *Rows) lockAll() (unlock func()) {
+	r.rebuilding.Lock()
+	r.saving.Lock()
+	r.mu.Lock()
+	return func() {
+		r.mu.Unlock()
+		r.saving.Unlock()
+		r.rebuilding.Unlock()
+	}
 }

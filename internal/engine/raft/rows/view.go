@@ -82,12 +82,13 @@ func (v *View) scan(from []byte, visit func(key, value []byte) bool) error {
 	return m.finish()
 }
 
-// Close releases the view.
+// Close releases the view. It may be repeated.
 func (v *View) Close() error {
 	err := v.hot.Close()
 	if v.cold != nil {
 		defer v.db.release()
 		err = errors.Join(err, v.cold.Close())
+		v.cold = nil
 	}
 	return err
 }
