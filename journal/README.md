@@ -111,6 +111,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Checkpoints of a volume, through crashes and merges](checkpoints.md)
 - [When to merge, and what](merge-policy.md)
 - [Working sets: a list of pages, and no copy of them](working-sets.md)
+- [Crowds, herds and disks alone](crowds-and-herds.md)
 - [Storing a working set together](storing-working-sets-together.md)
 - [Where a cold resume spends its time](cold-resumes.md)
 - [Checkpointing a stock QEMU](qemu-checkpoints.md)

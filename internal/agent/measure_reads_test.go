@@ -96,7 +96,9 @@ func TestMeasureAHerd(t *testing.T) {
 			hot = append(hot, (16*chunk+i)*page)
 		}
 	}
-	snapshot := w.startHost().learn(w.push(files{"memory": memory, "state": noise(100)}), hot...)
+	builder := w.startHost()
+	builder.open("template", builder.learn(w.push(files{"memory": memory, "state": noise(100)}), hot...))
+	snapshot := builder.volume("checkpoint", "template", "--as-is", "--template")
 	var herd []host
 	for range hosts {
 		herd = append(herd, w.startHost())

@@ -80,12 +80,6 @@ func (m *memory) beginLoad() bool {
 	return true
 }
 
-func (m *memory) isLoading() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.loading
-}
-
 func (m *memory) endLoad() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
