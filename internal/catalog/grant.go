@@ -292,6 +292,9 @@ func (tx *Tx) restOnParent(parent schema.Layer, rec schema.TokenRecord) {
 // record only needs to name the last one.
 func (tx *Tx) stack(req Add, top schema.Layer) schema.TokenRecord {
 	for _, spec := range req.Specs {
+		if tx.State.AwaitsBases() { // An old node's link would forget for ever that its parent is spread.
+			spec = spec.Unspread()
+		}
 		top = tx.AddChild(top, schema.Layer{State: schema.Open, Spec: spec, Payer: req.Payer, NeverSealed: true})
 	}
 	rec := tx.putHold(req.Request, top.ID, 0)
@@ -334,6 +337,10 @@ func (tx *Tx) addedOf(req Add, rec schema.TokenRecord, err error) (Added, error)
 		id := tx.LayerID(rec.Layer - uint64(len(layers)-1-i))
 		layers[i] = schema.Layer{ID: id, Parent: parent, Spec: spec, State: schema.Deleted}
 		if l, found := tx.LayerOrLink(id.Serial); found {
+			if l.Spec.Unspread() == spec.Unspread() { // The first try has settled whether it is spread.
+				spec = l.Spec
+				layers[i].Spec = spec
+			}
 			if l.State.Usable() && (l.Spec != spec || l.Parent != parent) {
 				return Added{}, schema.TokenMismatch
 			}

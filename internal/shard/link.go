@@ -128,7 +128,7 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.NeedLink, caller cat
 	for _, l := range pinned.Chain {
 		answer.Chain = append(answer.Chain, schema.Entry{
 			ID:   field(f, "id", l.Id, ids.ParseLayer),
-			Spec: f.specs([]*api.LayerSpec{l.Spec})[0],
+			Spec: f.storedSpec(l.Spec),
 		})
 	}
 	return answer, f.err

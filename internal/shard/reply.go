@@ -15,7 +15,7 @@ import (
 func (s *Shard) layerReply(l schema.Layer) *api.Layer {
 	reply := &api.Layer{
 		Id:    l.ID.String(),
-		Spec:  &api.LayerSpec{Kind: l.Spec.Kind, Size: l.Spec.Size, Sha256: hex.EncodeToString(l.Spec.SHA256[:]), PartSize: l.Spec.PartSize(), Spread: l.Spec.IsSpread()},
+		Spec:  specReply(l.Spec),
 		State: api.LayerState(l.State),
 		Key:   s.Store.Repository().Key(l.ID),
 	}
@@ -23,6 +23,19 @@ func (s *Shard) layerReply(l schema.Layer) *api.Layer {
 		reply.Parent = l.Parent.String()
 	}
 	return reply
+}
+
+func specReply(spec schema.Spec) *api.LayerSpec {
+	return &api.LayerSpec{Kind: spec.Kind, Size: spec.Size, Sha256: hex.EncodeToString(spec.SHA256[:]), PartSize: spec.PartSize(), Spread: spec.IsSpread()}
+}
+
+// storedSpec undoes another shard's specReply. Its field spread is a fact, while that of a request is only a wish.
+func (f *form) storedSpec(reply *api.LayerSpec) schema.Spec {
+	spec := f.specs([]*api.LayerSpec{reply})[0]
+	if reply.GetSpread() {
+		spec.PartShift |= schema.SpreadParts
+	}
+	return spec
 }
 
 func (s *Shard) layersReply(layers []schema.Layer) []*api.Layer {

@@ -52,6 +52,12 @@ const SpreadParts = 1 << 6
 // IsSpread reports whether the layer's parts are spread over prefixes.
 func (s Spec) IsSpread() bool { return s.PartShift&SpreadParts != 0 }
 
+// Unspread returns the spec of the same parts under one prefix.
+func (s Spec) Unspread() Spec {
+	s.PartShift &^= SpreadParts
+	return s
+}
+
 // PartNumber returns the number in the key of one of the layer's objects. The first is 0.
 func (s Spec) PartNumber(n int) int { return ids.PartNumber(n, s.IsSpread()) }
 
