@@ -27,6 +27,8 @@ const (
 	dialTimeout = 3 * time.Second
 	// A proxy may swallow the upgrade, so calls wait no longer than this for the first dial.
 	firstDialWait = 250 * time.Millisecond
+	// That dial takes two round trips. If so many plain calls succeed in a row without it, it will never succeed.
+	maxOvertaken = 4
 	// After a dial fails, calls use plain HTTP for a while. The pause is longer if something
 	// answered and refused, such as a proxy that allows no upgrades.
 	pauseAfterFailure, pauseAfterRefusal = 250 * time.Millisecond, 10 * time.Second
@@ -60,11 +62,13 @@ type Client struct {
 	// tried is closed when the first dial has succeeded or failed, or has taken firstDialWait.
 	tried     chan struct{}
 	markTried func()
-	// replaced is not nil from the end of one mux connection until the next is open or is refused,
-	// and is closed at that point. Meanwhile only one call at a time may use plain HTTP, which
-	// plainTurn enforces.
-	replaced  chan struct{}
+	// awaited is not nil while a mux connection is expected, and is closed once that is open or is
+	// refused. Meanwhile only one call at a time may use plain HTTP, which plainTurn enforces.
+	awaited   chan struct{}
 	plainTurn chan struct{}
+	// overtaken counts the plain calls that have succeeded while the first mux connection was expected.
+	overtaken     int
+	everConnected bool
 }
 
 // NewClient returns a client for the node at url. For a mux connection, httpClient must
@@ -85,6 +89,7 @@ func NewHostClient(url string, httpClient connect.HTTPClient) *Client {
 		url:                     url,
 		http:                    httpClient,
 		tried:                   make(chan struct{}),
+		awaited:                 make(chan struct{}),
 		plainTurn:               make(chan struct{}, 1),
 	}
 	c.markTried = sync.OnceFunc(func() { close(c.tried) })
@@ -149,18 +154,22 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 		t = c.current.Load()
 	}
 	for ; t == nil; t = c.current.Load() {
-		replaced := c.startDial()
-		if replaced == nil {
+		awaited := c.startDial()
+		if awaited == nil {
 			return plain(ctx, req)
 		}
-		// Mux connections end when a node is overloaded. If each of their calls then opened
+		// Mux connections end, or are slow to open, when a node is overloaded. If each call then opened
 		// a connection of its own, the node would never recover.
 		select {
 		case c.plainTurn <- struct{}{}:
 			defer func() { <-c.plainTurn }()
 			c.startDial() // the last one may have failed while this call waited
-			return plain(ctx, req)
-		case <-replaced:
+			reply, err := plain(ctx, req)
+			if err == nil {
+				c.noteOvertaken()
+			}
+			return reply, err
+		case <-awaited:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -231,12 +240,12 @@ func decodeReply(ctx context.Context, f frame, reply proto.Message) error {
 }
 
 // startDial starts to dial in the background, unless that is already under way. It returns
-// c.replaced.
+// c.awaited.
 func (c *Client) startDial() <-chan struct{} {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.dialing || c.closed {
-		return c.replaced
+		return c.awaited
 	}
 	c.dialing = true
 	go func() {
@@ -255,14 +264,24 @@ func (c *Client) startDial() <-chan struct{} {
 		defer c.mu.Unlock()
 		c.dialing = false
 	}()
-	return c.replaced
+	return c.awaited
+}
+
+// noteOvertaken ends the wait for a first mux connection, once it is clear that the node is not merely slow.
+func (c *Client) noteOvertaken() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.overtaken++
+	if !c.everConnected && c.overtaken >= maxOvertaken {
+		c.stopWaiting()
+	}
 }
 
 // stopWaiting wakes the calls that wait for a new mux connection. The caller holds c.mu.
 func (c *Client) stopWaiting() {
-	if c.replaced != nil {
-		close(c.replaced)
-		c.replaced = nil
+	if c.awaited != nil {
+		close(c.awaited)
+		c.awaited = nil
 	}
 }
 
@@ -305,6 +324,7 @@ func (c *Client) use(t *mux) error {
 	}
 	c.mu.Lock()
 	c.current.Store(t)
+	c.everConnected = true
 	c.markTried()
 	if c.closed {
 		t.end(errClosed)
@@ -315,7 +335,7 @@ func (c *Client) use(t *mux) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.closed {
-		c.replaced = make(chan struct{})
+		c.awaited = make(chan struct{})
 	}
 	c.current.Store(nil)
 	return nil
