@@ -46,6 +46,12 @@ type batched struct {
 // starter returns the mux.Starter of this node.
 func (r *Router) starter(d *admitter) mux.Starter {
 	return func(b *batch.Batch, call *mux.Call) {
+		if probe, ok := call.Request().(*api.GetTopologyRequest); ok { // A fleet sends many of these just when the node is slow.
+			reply, err := calls{Router: r}.GetTopology(&call.Hurry, probe)
+			d.observe(call.Procedure(), err, time.Since(call.Began()))
+			call.Answer(&call.Hurry, b, " ", reply, err)
+			return
+		}
 		local := r.localFor(call.Request())
 		if local == nil {
 			call.Repeat()

@@ -112,16 +112,15 @@ func (p *poller) run() {
 	for {
 		n, _ := unix.EpollWait(p.sockets, events, 0) // it does not wait, and so is not interrupted
 		p.dispatch(events[:max(n, 0)], &load)
-		switch {
-		case n == len(events):
-		case load.isBusy(time.Now()):
+		if load.isBusy(time.Now()) && n < len(events) {
 			time.Sleep(beat)
-		default:
-			p.awaitEvent()
 		}
+		p.awaitEvent()
 	}
 }
 
+// awaitEvent goes through Go's poller, even if events are waiting. Go looks at that only when it has little else to do, and
+// then wakes Raft's sockets too. If a timer alone began each round, new calls would starve the work on the earlier ones.
 func (p *poller) awaitEvent() {
 	armed := false
 	_ = p.alarm.Read(func(alarm uintptr) (done bool) { // the file is never closed, and has no deadline
@@ -130,8 +129,8 @@ func (p *poller) awaitEvent() {
 			err := unix.EpollCtl(int(alarm), unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 			if err != nil {
 				time.Sleep(beat)
-				return true
 			}
+			return err != nil
 		}
 		// Only taking the alarm's event disarms it. If it stayed armed, the next event could come before the next wait, and be missed.
 		var rung [1]unix.EpollEvent
