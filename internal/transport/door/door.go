@@ -53,6 +53,10 @@ const (
 	// The node is congested for a period after a goroutine has waited this long for a core.
 	longestDelay = 5 * time.Millisecond
 	probeEvery   = 5 * time.Millisecond
+	// A node's cores may be slow, or shared with other processes. So if goroutines wait for longer than usualDelay,
+	// the room for calls that are not finishing shrinks in proportion, until it is mostNarrowing times smaller.
+	usualDelay    = 15 * time.Millisecond
+	mostNarrowing = 16
 	// A crowd that comes after a calm may be only a burst, so at first all its calls rank as finishing.
 	burstLasts = 300 * time.Millisecond
 	calmAfter  = time.Second
@@ -73,6 +77,7 @@ type Door struct {
 	needingStore, others      crowd
 	probeDue                  time.Time // zero unless a probe is under way
 	congestedUntil            time.Time
+	waited                    time.Duration // by the last probes
 	crowdedSince, lastCrowded time.Time
 	turnedAway                int64
 }
@@ -99,11 +104,12 @@ func (d *Door) Enter(c Call) (Pass, error) {
 	defer d.mu.Unlock()
 	now := time.Now()
 	d.age(now)
+	d.startProbe(now)
 	crowd := &d.others
 	if limit.NeedsStore(c.Procedure) {
 		crowd = &d.needingStore
 	}
-	if d.exceeds(crowd, rank) && d.congested(now) && !d.absorbsBurst(crowd, now) {
+	if d.exceeds(crowd, d.narrowed(rank, now)) && d.congested(now) && !d.absorbsBurst(crowd, now) {
 		d.turnedAway++
 		return Pass{}, c.refusal()
 	}
@@ -150,12 +156,25 @@ func (d *Door) absorbsBurst(c *crowd, now time.Time) bool {
 	return now.Sub(d.crowdedSince) < burstLasts && !d.exceeds(c, finishing)
 }
 
-// congested also starts a probe, so that only a crowded node pays for those.
-func (d *Door) congested(now time.Time) bool {
-	if d.probeDue.IsZero() {
+// startProbe does nothing unless the door could close, so that only a crowded node pays for probes.
+func (d *Door) startProbe(now time.Time) {
+	const least = retried / mostNarrowing
+	crowded := d.exceeds(&d.others, least) || d.exceeds(&d.needingStore, least)
+	if crowded && d.probeDue.IsZero() {
 		d.probeDue = now.Add(probeEvery)
 		go d.measure(d.probeDue)
 	}
+}
+
+func (d *Door) narrowed(r rank, now time.Time) rank {
+	if r == finishing || d.probeDue.IsZero() {
+		return r
+	}
+	waited := max(d.waited, now.Sub(d.probeDue), usualDelay)
+	return max(rank(time.Duration(r)*usualDelay/waited), r/mostNarrowing)
+}
+
+func (d *Door) congested(now time.Time) bool {
 	return now.Before(d.congestedUntil) || now.Sub(d.probeDue) > longestDelay
 }
 
@@ -164,6 +183,7 @@ func (d *Door) measure(due time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.probeDue = time.Time{}
+	d.waited = max(waited, d.waited*3/4)
 	if waited > longestDelay {
 		d.congestedUntil = time.Now().Add(period)
 	}

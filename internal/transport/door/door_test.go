@@ -57,10 +57,10 @@ func TestANodeWithFreeCoresTurnsNobodyAway(t *testing.T) {
 }
 
 func TestABurstGetsMoreRoomThanALastingCrowd(t *testing.T) {
-	for _, wait := range []time.Duration{2 * longestDelay, time.Hour} {
+	for wait, lasting := range map[time.Duration]rank{2 * longestDelay: beginning, 4 * usualDelay: beginning / 4, time.Hour: beginning / mostNarrowing} {
 		withDoor(t, wait, func(t *testing.T, d *Door) {
 			admitted := keepCrowded(d, 100)
-			if admitted[5] != int(finishing) || admitted[99] != int(beginning) {
+			if admitted[5] != int(finishing) || admitted[99] != int(lasting) {
 				t.Fatalf("with a wait of %v, the rounds admitted %v", wait, admitted)
 			}
 		})
