@@ -404,7 +404,9 @@ func (t *mux) watch() {
 		t.end(errSilent)
 		return
 	}
-	t.ping()
+	if quiet > 1 { // The first tick may have had replies.
+		t.ping()
+	}
 	time.AfterFunc(tick, t.watch)
 }
 

@@ -361,6 +361,27 @@ func TestTheFirstCallsOpenOnlyOneConnection(t *testing.T) {
 	}
 }
 
+func TestASlowFirstDialLetsOneCallAtATimeGoThePlainWay(t *testing.T) {
+	t.Parallel()
+	for overtaken, want := range map[int]int32{0: 1, maxOvertaken: 50} {
+		n := newNode(t, func(_ http.ResponseWriter, req *http.Request) { <-req.Context().Done() })
+		c := n.client(t)
+		for range overtaken {
+			if err := ask(t.Context(), c, "", "x"); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for range 50 {
+			go ask(t.Context(), c, "stick", "")
+		}
+		eventually(t, "the plain calls", func() bool { return n.stuck.Load() >= want })
+		time.Sleep(firstDialWait)
+		if calls := n.stuck.Load(); calls != want {
+			t.Errorf("after %d plain calls have succeeded, %d are under way", overtaken, calls)
+		}
+	}
+}
+
 func TestImpatientCallersFindASilentTrunk(t *testing.T) {
 	t.Parallel()
 	ctx, giveUp := context.WithCancel(t.Context())

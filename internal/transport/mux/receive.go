@@ -124,8 +124,9 @@ func (s *session) receive(ctx context.Context, b *batch.Batch, f frame, size int
 // receiveControl also slows down a flood of pings or abandons. Each call earns one free control frame,
 // and any others wait for their turn as calls do.
 func (s *session) receiveControl(ctx context.Context, b *batch.Batch, f frame, size int) error {
-	paid := s.paidFrames > 0 && size == 0
-	if !paid && batch.WouldWait(ctx) {
+	if s.paidFrames > 0 && size == 0 {
+		s.paidFrames--
+	} else if _, err := s.checker.Allow(ctx, "", size); mustWait(ctx, err) { // There is nothing to refuse.
 		return errMustWait
 	}
 	if f.kind == abandon {
@@ -133,12 +134,12 @@ func (s *session) receiveControl(ctx context.Context, b *batch.Batch, f frame, s
 	} else if mustFlush, _ := s.queue(f.call, succeeded, nil, nil); mustFlush { // a frame with no payload cannot fail to encode
 		b.AtEnd(s)
 	}
-	if paid {
-		s.paidFrames--
-	} else {
-		_, _ = s.checker.Allow(ctx, "", size) // there is nothing to refuse
-	}
 	return s.skip(b, size)
+}
+
+// mustWait reports whether Allow has failed only because its context is a batch.Hurry.
+func mustWait(ctx context.Context, refusal error) bool {
+	return refusal != nil && ctx.Err() != nil && batch.WouldWait(ctx)
 }
 
 // skip discards a frame.
@@ -165,7 +166,7 @@ func (s *session) receiveCall(ctx context.Context, b *batch.Batch, f frame, size
 	procedure := s.methods[f.kind].procedure
 	reserved := limit.CallCost(procedure) + size
 	ended, refusal := s.checker.Allow(ctx, procedure, size)
-	if ctx.Err() != nil && refusal != nil && batch.WouldWait(ctx) {
+	if mustWait(ctx, refusal) {
 		return errMustWait
 	}
 	s.paidFrames = min(s.paidFrames+1, maxPaidFrames)
