@@ -67,6 +67,8 @@ Heartbeats use the SDK's connections, so a node has more idle connections than a
 | It parses a presigned URL's query once a second | Nothing that could be measured |
 | A layer's bytes are made when they are read, and there are more workers with fewer threads | Not measured |
 
+The loop first took 64 connections in each turn. A worker that had one thread and too little CPU then fell 5 s behind, and stayed there. It now takes all that are ready.
+
 At 4,000 a second on the same three busy cores, the store took 56 µs and the workers 161, beside the nodes' 516. A third of the workers' time is system calls, mostly for each call's own packet, which a real fleet sends too.
 
 The catalog's log takes 83 bytes of the bucket for each loaded layer, and more with each base. With the collector's slack, the store would have needed more memory than a replica. So the log's objects go to a file.

@@ -72,7 +72,7 @@ func (f *fleet) spawn(i int, setup worker.Setup, ready chan<- struct{}) (err err
 	// A worker with a thread for every core would spend them looking for work.
 	threads := max(2, runtime.GOMAXPROCS(0)/f.options.Workers)
 	if setup.Lean {
-		threads = max(1, runtime.GOMAXPROCS(0)/f.options.Workers/2)
+		threads = max(2, threads/2)
 	}
 	cmd.Env = append([]string{"GOGC=400", "GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
 	cmd.Stderr = os.Stderr

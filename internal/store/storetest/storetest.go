@@ -33,6 +33,7 @@ func Run(t *testing.T, b s3.Bucket) {
 		"Replace":             trial.replace,
 		"ReplaceRace":         trial.replaceRace,
 		"Verify":              trial.verify,
+		"Glance":              trial.glance,
 		"Delete":              trial.delete,
 		"OpenFrom":            trial.openFrom,
 		"List":                trial.list,
@@ -133,6 +134,22 @@ func (t trial) verify() {
 	t.want("create", t.Create(t.ctx, key, data), nil)
 	t.want("a wrong size", t.Verify(t.ctx, key, 6, sha256.Sum256(data)), s3.ErrMismatch)
 	t.want("a wrong checksum", t.Verify(t.ctx, key, 5, sha256.Sum256([]byte("other"))), s3.ErrMismatch)
+}
+
+// glance demands only that the first reply comes, since a store need not support pipelining.
+func (t trial) glance() {
+	keys := []string{t.prefix + "first", t.prefix + "absent", t.prefix + "the last"}
+	t.want("create", t.Create(t.ctx, keys[0], []byte("one")), nil)
+	t.want("create", t.Create(t.ctx, keys[2], []byte("another")), nil)
+	for i, got := range s3.Glance(t.ctx, t.Bucket, keys) {
+		want, err := t.Head(t.ctx, keys[i])
+		switch {
+		case got == nil && i > 0:
+			t.Logf("%s was not found at a glance", keys[i])
+		case got == nil, err != nil, *got != want:
+			t.Errorf("%s: got %+v, want %+v (%v)", keys[i], got, want, err)
+		}
+	}
 }
 
 func (t trial) openFrom() {

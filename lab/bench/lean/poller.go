@@ -41,7 +41,8 @@ func startPoller(ctx context.Context) (*poller, error) {
 	}
 	p := &poller{epoll: epoll}
 	go func() {
-		events := make([]unix.EpollEvent, 64)
+		// A busy process gives the poller few turns, so each must take all that is ready.
+		events := make([]unix.EpollEvent, 16<<10)
 		buffer := make([]byte, 64<<10)
 		_ = waiter.Read(func(uintptr) bool { // it fails once the file is closed
 			for p.readReady(events, buffer) {

@@ -173,6 +173,9 @@ func (t *trunk) deliver(frame []byte) {
 func (t *trunk) failOverdue() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if len(t.waiting) == 0 {
+		return
+	}
 	for number, c := range t.waiting {
 		if c.ctx.Err() != nil {
 			delete(t.waiting, number)
