@@ -29,6 +29,9 @@ The reader of XML refuses a reply that is cut short at any byte, and one whose r
 
 A HEAD is now sent again once it has taken four times as long as usual. With the DELETEs' hedger as it was, a store that hung would have got a dozen copies of each. So those repeats may add only a tenth.
 
+Under an overload, nodes opened a connection to the store for each waiting read of a layer. That killed the benchmark's store, and with a low limit of descriptors it failed the nodes' own replicas, which could not open their files.
+Those reads now share a sixteenth of the descriptors, or 1,024 at most, and the lean HEADs as many again. The log has connections of its own.
+
 A pin's URLs were each formatted, searched for their key, and decoded again, to be packed. They are now signed straight into the reply, and three quarters of that time is the signatures themselves.
 
 ## The calls

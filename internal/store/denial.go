@@ -99,7 +99,7 @@ func (l *Layers) Responds(ctx context.Context, id ids.Layer) error {
 
 // askBeside asks for an object that does not exist, next to a key. It returns nil if the store says so.
 func askBeside(ctx context.Context, bucket s3.Bucket, key string) error {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	ctx, cancel := context.WithTimeout(s3.Urgent(ctx), pollTimeout)
 	defer cancel()
 	absent := path.Dir(key) + "/absent"
 	_, err := bucket.Head(ctx, absent)

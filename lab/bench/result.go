@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/lab/bench/forest"
@@ -135,6 +136,11 @@ func (r Result) Print(w io.Writer) {
 			r.NodesCPU/r.Over, r.StoresCPU/r.Over, r.WorkersCPU/r.Over, r.MachineCPU/r.Over, r.Cores)
 		fmt.Fprintf(w, "  a reference nodes %.0f µs, stores %.0f µs, workers %.0f µs of CPU\n", r.NodesMicros, r.StoresMicros, r.WorkersMicros)
 		fmt.Fprintf(w, "  a node      %d MiB at most, %d B of disk a layer\n", r.NodePeakMiB, r.DiskPerLayer)
+	}
+	for _, note := range r.Notes {
+		if strings.HasPrefix(note, "VIOLATION") {
+			fmt.Fprintf(w, "  %s\n", note)
+		}
 	}
 	if r.Scenario != nil {
 		fmt.Fprintf(w, "  scenario    %+v\n", r.Scenario)

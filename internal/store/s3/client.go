@@ -73,6 +73,9 @@ func New(c config.Store) (Bucket, error) {
 		DisableCompression:  true,
 	}}
 	s := &Client{transport: transport, bucket: c.Bucket, prefix: c.KeyPrefix(), region: region, where: c.URL + "/" + c.Bucket}
+	transport.layersPrefix = s.prefix + LayersPrefix
+	transport.layerConns = maxLayerConns()
+	s.glances.inUse = make(chan struct{}, transport.layerConns)
 	s.uploadHeaders = uploadHeaders(s3utils.IsAmazonEndpoint(*u))
 	s.credentials = newCredentialCache(c, region, s.ClockOffset)
 	options := minio.Options{

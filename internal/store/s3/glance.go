@@ -55,6 +55,12 @@ func (s *Client) glance(ctx context.Context, keys []string, found []*Head) {
 	if err != nil {
 		return
 	}
+	select {
+	case s.glances.inUse <- struct{}{}:
+		defer func() { <-s.glances.inUse }()
+	case <-ctx.Done():
+		return
+	}
 	conn, err := s.glances.take(ctx)
 	if err != nil {
 		return

@@ -27,7 +27,8 @@ const (
 type glanceConns struct {
 	// origin returns the store's scheme and host, or nil if it is reached through a proxy.
 	origin func() *url.URL
-	tls    *tls.Config // nil for the system's roots
+	tls    *tls.Config   // nil for the system's roots
+	inUse  chan struct{} // bounds the connections
 
 	mu       sync.Mutex
 	idle     []*glanceConn // the latest last

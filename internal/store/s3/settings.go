@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +59,12 @@ func (s *Client) classify(err error) error {
 type datedTransport struct {
 	*http.Transport
 	last atomic.Pointer[clockReading]
+
+	// These are for poolFor.
+	layersPrefix string
+	layerConns   int
+	bounded      *http.Transport
+	makeBounded  sync.Once
 }
 
 // A clockReading is what the store's clock said at a moment of this process's monotonic clock.
@@ -68,7 +75,7 @@ type clockReading struct {
 
 func (t *datedTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	sent := time.Now()
-	resp, err := t.Transport.RoundTrip(req)
+	resp, err := t.poolFor(req).RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}

@@ -52,6 +52,9 @@ func (h *held) Release(ctx context.Context) error {
 func grant[Req, Reply any](
 	ctx context.Context, h *Host, method byte, id string, req *Req, bySDK func(*route.Router, context.Context, *Req) (*Reply, error),
 ) (*Reply, error) {
+	if ctx.Err() != nil { // It is never sent, so no node need hear of its token.
+		return nil, ctx.Err()
+	}
 	holdIn := func(reply *Reply) *api.Hold { return any(reply).(interface{ GetHold() *api.Hold }).GetHold() }
 	reply, err := send(ctx, h.Client, method, id, req, bySDK)
 	if holdIn(reply).GetReleased() {

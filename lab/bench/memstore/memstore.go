@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/config"
@@ -79,7 +80,7 @@ func Serve(ctx context.Context, listener net.Listener, c config.LocalStore, sett
 	}
 	server := newServer(b, c, settings)
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
+	go func() { failed <- server.Serve(patientListener{listener}) }()
 	select {
 	case err := <-failed:
 		return errors.Join(err, b.save(c.Dir))
@@ -89,4 +90,17 @@ func Serve(ctx context.Context, listener net.Listener, c config.LocalStore, sett
 	defer cancel()
 	_ = server.ShutdownWithContext(patience) // It would wait for a connection that has never been used.
 	return b.save(c.Dir)
+}
+
+// A patientListener waits while the process has no free descriptor. The server would stop for good.
+type patientListener struct{ net.Listener }
+
+func (l patientListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if !errors.Is(err, syscall.EMFILE) {
+			return conn, err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
 }

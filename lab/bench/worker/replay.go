@@ -19,6 +19,7 @@ func (w *worker) sometimes(what string, again replay) {
 	if !chance(replayShare) {
 		return
 	}
+	answered := time.Now()
 	w.after(w.Workload.ReplayAfter, func() {
 		now := time.Now()
 		ctx, cancel := context.WithTimeout(w.ctx, Timeout)
@@ -29,7 +30,7 @@ func (w *worker) sometimes(what string, again replay) {
 		switch {
 		case reason.Retryable():
 			w.miss(now, "replay of "+what, err)
-		case reason == api.TokenExpired && w.Workload.TokenWindow < w.Workload.ReplayAfter+2*Timeout:
+		case reason == api.TokenExpired && w.Workload.TokenWindow < max(w.Workload.ReplayAfter+Timeout, time.Since(answered))+Timeout:
 		case err != nil:
 			w.violation("replay of "+what, err)
 		case wrong != nil:

@@ -1,0 +1,55 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+func TestReadsOfLayersTakeFewConnectionsAndHoldUpNothingElse(t *testing.T) {
+	const bound = 2
+	arrived := make(chan struct{}, 100)
+	ctx, release := context.WithCancel(t.Context())
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", "0")
+		if strings.HasSuffix(r.URL.Path, "hangs") {
+			arrived <- struct{}{}
+			<-ctx.Done()
+		}
+	}))
+	defer server.Close()
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	defer release()
+	s := clientOf(t, server.URL)
+	s.transport.layerConns = bound
+	s.glances.inUse = make(chan struct{}, bound)
+	read := func(ctx context.Context, all *sync.WaitGroup) {
+		all.Go(func() { _, _ = s.Head(ctx, LayersPrefix+"hangs") })
+		all.Go(func() { Glance(ctx, s, []string{LayersPrefix + "hangs"}) })
+	}
+	for range bound {
+		read(ctx, &reads)
+		<-arrived
+		<-arrived
+	}
+
+	briefly, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+	defer cancel()
+	var more sync.WaitGroup
+	read(briefly, &more)
+	more.Wait()
+	if len(arrived) > 0 {
+		t.Error("a read got a connection beyond the bound")
+	}
+	_, record := s.Head(ctx, OwnPrefix+"record")
+	_, probe := s.Head(Urgent(ctx), LayersPrefix+"absent")
+	if err := errors.Join(record, probe); err != nil {
+		t.Error(err)
+	}
+}
