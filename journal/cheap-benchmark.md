@@ -71,6 +71,9 @@ The loop first took 64 connections in each turn. A worker that had one thread an
 
 At 4,000 a second on the same three busy cores, the store took 56 µs and the workers 161, beside the nodes' 516. A third of the workers' time is system calls, mostly for each call's own packet, which a real fleet sends too.
 
+On 32 cores whose host was busy, db12a691 with `--fleet` at 30,000 a second took 52 µs in the store, 205 in the workers and 413 in the nodes. **That misses the aim of 100 µs for the first two.**
+At those costs the machine is full at about 48,000 a second.
+
 The catalog's log takes 83 bytes of the bucket for each loaded layer, and more with each base. With the collector's slack, the store would have needed more memory than a replica. So the log's objects go to a file.
 
 Loading a layer takes 12 µs of all processes' CPU, of which 2.6 are in its shard's arbiter. So 200 million should take two to three minutes with twelve shards on 32 cores, and at least 90 GB of disk.
