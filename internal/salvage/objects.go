@@ -22,7 +22,7 @@ import (
 func (r *run) compareWithBucket(ctx context.Context, s *shard) error {
 	sizes := r.space.NewTable()
 	defer sizes.Clear()
-	highest, err := r.listLayers(ctx, s, sizes)
+	highest, err := r.listLayers(ctx, r.Store, s, sizes)
 	if err == nil {
 		err = r.findAbsent(ctx, s, sizes)
 	}
@@ -35,7 +35,27 @@ func (r *run) compareWithBucket(ctx context.Context, s *shard) error {
 	return nil
 }
 
-func encodeSize(size int64) []byte { return binary.AppendVarint(nil, size) }
+func sizeKey(id ids.Layer, hashPrefix int) schema.Key {
+	return schema.LayerKey(id.Serial).Tag(byte(hashPrefix))
+}
+
+// isListedWhole adds up what listLayers has stored for each of a layer's prefixes.
+func isListedWhole(listing *schema.View, l schema.Layer) bool {
+	prefixes := 1
+	if l.Spec.IsSpread() {
+		prefixes = min(l.Spec.Objects(), ids.SpreadPrefixes)
+	}
+	var total int64
+	for n := range prefixes {
+		encoded, listed := listing.GetBytes(sizeKey(l.ID, l.ID.SpreadPrefix(n)))
+		if !listed {
+			return false
+		}
+		size, _ := binary.Varint(encoded)
+		total += size
+	}
+	return total == l.Spec.Size
+}
 
 // beforeLostCommits returns a time, in Unix milliseconds, before all that a shard's rows lack. A layer may have
 // been deleted since, and a late upload may then have put other bytes under its key.
@@ -43,8 +63,12 @@ func (r *run) beforeLostCommits(s *shard) int64 {
 	return s.chosen.state().Reached(r.Node.Collector.TokenWindow.Milliseconds())
 }
 
-// listLayers stores the size of each layer whose objects are older than a shard's rows. It returns the highest serial of all.
-func (r *run) listLayers(ctx context.Context, s *shard, sizes *scratch.Table) (highest uint64, _ error) {
+type lister interface {
+	ListEach(context.Context, []store.Cursor) []store.Listing
+}
+
+// listLayers stores each layer's size under each prefix, if those objects are older than a shard's rows. It returns the highest serial of all.
+func (r *run) listLayers(ctx context.Context, buckets lister, s *shard, sizes *scratch.Table) (highest uint64, _ error) {
 	old := r.beforeLostCommits(s) - store.RequestLife.Milliseconds() // The store would have refused a clock that was further off.
 	cursors := make([]store.Cursor, ids.HashPrefixes)
 	for i := range cursors {
@@ -52,13 +76,13 @@ func (r *run) listLayers(ctx context.Context, s *shard, sizes *scratch.Table) (h
 	}
 	for len(cursors) > 0 {
 		var next []store.Cursor
-		for i, page := range r.Store.ListEach(ctx, cursors) {
+		for i, page := range buckets.ListEach(ctx, cursors) {
 			if page.Err != nil {
 				return 0, page.Err
 			}
 			for _, layer := range page.Listed {
 				if layer.Written != 0 && layer.Written < old {
-					sizes.Put(schema.LayerKey(layer.ID.Serial), encodeSize(layer.Size))
+					sizes.Put(sizeKey(layer.ID, cursors[i].HashPrefix), binary.AppendVarint(nil, layer.Size))
 				}
 				highest = max(highest, layer.ID.Serial)
 				cursors[i].After = layer.ID
@@ -83,7 +107,7 @@ func (r *run) findAbsent(ctx context.Context, s *shard, sizes *scratch.Table) er
 			if l.State != schema.Sealed || l.Synthetic {
 				continue
 			}
-			if size, _ := listing.GetBytes(schema.LayerKey(l.ID.Serial)); string(size) != string(encodeSize(l.Spec.Size)) {
+			if !isListedWhole(listing, l) {
 				doubtful = append(doubtful, l)
 			}
 		}
