@@ -109,10 +109,6 @@ func (c *batched) prepare() (reply proto.Message, err error) {
 		return c.local.Heartbeat(&c.Hurry, req)
 	case *api.AnswerRollCallRequest:
 		return c.local.AnswerRollCall(&c.Hurry, req)
-	case *api.ReleaseRequest:
-		if req.ForAnother { // Local.Release must first ask whether the holder lives.
-			return nil, errRepeat
-		}
 	}
 	c.parts = c.local.NewCall(c.Request())
 	if c.parts == nil {

@@ -39,8 +39,8 @@ const (
 	leaderWait = 3 * time.Second
 )
 
-// Local is a shard that this node leads. A batched call passes by its methods, so if one of
-// them adds a step to a shard.Call, batched.prepare must know.
+// Local is a shard that this node leads. A request for which NewCall has a shard.Call
+// never reaches its other methods, however it has arrived.
 type Local struct {
 	*shard.Shard
 	Loop       *arbiter.Loop
@@ -151,15 +151,6 @@ func shardNamed(field, id string) (uint32, error) {
 		return 0, api.Errorf(api.InvalidArgument, "%s: %v", field, err)
 	}
 	return uint32(to), nil
-}
-
-// routed routes a call that shardOf knows.
-func (m method[Req, Reply]) routed(ctx context.Context, c calls, req *Req) (*Reply, error) {
-	to, err := shardOf(req)
-	if err != nil {
-		return nil, err
-	}
-	return m.on(ctx, c, to, req)
 }
 
 // on routes a call to a shard. Every call can be repeated, so it tries again

@@ -65,7 +65,12 @@ func (s *Shard) NewCall(request proto.Message) Call {
 	return nil
 }
 
-// run makes a call, and waits wherever it must.
+// Run makes a call, and waits wherever it must.
+func (s *Shard) Run(ctx context.Context, call Call) (proto.Message, error) {
+	return run[proto.Message](ctx, s, call)
+}
+
+// run is Run for a caller that knows the type of the reply.
 func run[Reply proto.Message](ctx context.Context, s *Shard, call Call) (none Reply, _ error) {
 	defer call.End()
 	if err := call.Prepare(ctx); err != nil {

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"context"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+// batchableMethods returns the names of the methods of calls that a batch may pass by.
+func batchableMethods() map[string]bool {
+	names := map[string]bool{"Heartbeat": true, "AnswerRollCall": true}
+	local := &Local{Shard: &shard.Shard{}}
+	for m := range reflect.TypeFor[calls]().Methods() {
+		input := m.Type.In(m.Type.NumIn() - 1)
+		if input.String() != "*api."+m.Name+"Request" {
+			continue
+		}
+		if local.NewCall(reflect.New(input.Elem()).Interface().(proto.Message)) != nil {
+			names[m.Name] = true
+		}
+	}
+	return names
+}
+
+func TestTheRouteOfABatchableCallAddsNoStep(t *testing.T) {
+	unseen := batchableMethods()
+	if !unseen["Pin"] {
+		t.Fatalf("only these are batched: %v", unseen)
+	}
+	paths, _ := filepath.Glob("*.go") // The pattern is valid.
+	for _, path := range paths {
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, declared := range file.Decls {
+			f, isFunc := declared.(*ast.FuncDecl)
+			if !isFunc || f.Recv == nil {
+				continue
+			}
+			if types.ExprString(f.Recv.List[0].Type) == "calls" && onlyRoutes(f) {
+				delete(unseen, f.Name.Name)
+			}
+		}
+	}
+	for name := range unseen {
+		t.Errorf("calls.%s does more than route, and a batched call would skip that", name)
+	}
+}
+
+func onlyRoutes(f *ast.FuncDecl) bool {
+	first, returns := f.Body.List[0].(*ast.ReturnStmt)
+	want := strings.ReplaceAll("via((*Local).NAME, (*peer).NAME).routed(ctx, c, req)", "NAME", f.Name.Name)
+	return returns && types.ExprString(first.Results[0]) == want
+}
+
+func TestACallTakesTheSameStepsOutsideABatch(t *testing.T) {
+	n := startBatchedNode(t)
+	n.bucket.gated.Store(false)
+	refusing := via(func(*Local, context.Context, *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+		return nil, api.Errorf(api.NotFound, "the method was called")
+	}, nil)
+	for _, forAnother := range []bool{false, true} {
+		req := &api.ReleaseRequest{Hold: ids.Hold{Holder: 1, Serial: 1}.String(), ForAnother: forAnother}
+		_, batched := n.client.Release(t.Context(), req)
+		_, alone := refusing.routed(t.Context(), calls{Router: n.Router}, req)
+		if api.ReasonOf(batched) != api.ReasonOf(alone) {
+			t.Errorf("%v gets %v in a batch, and %v alone", req, batched, alone)
+		}
+	}
+}
