@@ -55,6 +55,7 @@ type guard struct {
 	ballast    ballast
 	deletes    hedge.Hedger
 	heads      hedge.Hedger
+	records    hedge.Transfers
 
 	raced atomic.Pointer[time.Time] // when the bucket last passed a probe with races
 }

@@ -1,0 +1,34 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/store/hedge"
+)
+
+// repeatPatience is how long a write that has failed waits to hear whether its own repeat has won instead.
+const repeatPatience = time.Second
+
+// replaceRecord is Replace for an ownership record or a head in bucket i. All of a shard's publishes wait for that
+// write, so it is sent again if it is late. The requests have the same bytes and the same condition, so at most one takes
+// effect, and to everybody else they are one write. As with any write, an error leaves open whether it has (I15).
+func (l *Layers) replaceRecord(ctx context.Context, i int, key string, data []byte, version string) (string, error) {
+	var repeats atomic.Int32 // that have not failed
+	return hedge.Transfer(ctx, &l.guards[i].records, int64(len(data)), func(ctx context.Context, try *hedge.Try) (string, error) {
+		if try.IsRepeat {
+			repeats.Add(1)
+		}
+		newVersion, err := l.buckets[i].Replace(ctx, key, data, version)
+		switch {
+		case err == nil:
+		case try.IsRepeat:
+			repeats.Add(-1)
+		case repeats.Load() > 0:
+			clock.Sleep(ctx, repeatPatience) // the repeat's success ends ctx
+		}
+		return newVersion, err
+	})
+}
