@@ -4,3 +4,66 @@
 
 A checkpoint builds its layer, hashes it, adds its row, uploads it and has it sealed, one step after another. With the store 20 ms away, 100 MB/s a stream and four cores,
 10 MiB took 48 ms to build and 81 ms to upload, and 1 GiB took 3.1 s and 1.3 s. One stalled request cost a checkpoint 62 s, and a restore 122 s.
+
+## What each step gained
+
+These are medians of checkpoints of a disk with the benchmark guest's data, which compresses to 55%. The agent, three nodes and the store shared **three** cores of a busy machine, so trust the ratios.
+
+| 10 MiB, 15 runs, ms | Until the first PUT | Upload | Publish | Durable |
+|---|--:|--:|--:|--:|
+| 1eaaa134's agent | 79 | 80 | 55 | 214 |
+| Smaller batches for a small layer, and one queue for all files | 61 | 79 | 52 | 192 |
+| libzstd at level 3, which shortens the first column; and three parts, which shorten the second | 49 | 44 | 52 | **147** |
+
+| 1 GiB, 3 runs, s | Until the first PUT | Upload | Durable | Agent's processor |
+|---|--:|--:|--:|--:|
+| 1eaaa134's agent | 4.4 | 2.2 | 6.9 | 13.8 |
+| libzstd at level 1, and all parts at once | 2.9 | 1.1 | **4.2** | 8.5 |
+
+- **libzstd** was already linked, for Pebble. A build without cgo keeps Go's encoder, and every build decodes in Go, because frames are not trusted.
+  The binding cannot ask for a frame's checksum, so we append it. Level 3 stores about 3% less than level 1, and is used up to 256 MiB.
+- **SHA-256 stays.** It is 15% of the profile, and another hash could not be compared with the sums of existing base images.
+- **Parts** cost a PUT, HEADs, and a URL in every pin. So their number grows only with the square root of the size. A layer of 20 MB has five, where it had one.
+- Seeding the cache took 1.1 s on one core, which is as long as the upload. It now uses four. That was not measured by itself.
+
+## Why the upload still waits for the build
+
+A row has its layer's size and checksum before any byte is sent (I4), so building and uploading cannot overlap. I designed two ways around that, and built neither.
+
+| | What it would change |
+|---|---|
+| A row that grows by whole parts, each growth a compare-and-swap on the checksum of the parts so far | I4 would hold for each part. But a spec would no longer be fixed, and retries, receipts, quotas, a child's copies of its ancestors and a seal's verdict all rest on that. |
+| A large checkpoint as several layers | The catalog stays as it is. Chains get deeper, and merges and recovery assume one layer for each checkpoint. |
+
+On four cores, neither would gain much. For 10 MiB, the last part would still leave after the build, and would take as long as all three do now. A GiB takes 8.5 processor seconds, so even a perfect pipeline needs 2.1 s.
+Without one, the cores are partly idle only while 18 parts go up side by side, which takes 0.36 s at 100 MB/s each. That bounds the gain, by computation.
+**Reconsider this for hosts with many cores and a slow link,** where the two steps take equally long and a pipeline would halve the time.
+
+Of those processor seconds, 34% are zstd, 15% SHA-256, and 23% the kernel's first touch of pages for scratch files and the cache, which is unusually slow on this virtual machine.
+
+## Hedging
+
+One package now decides for everybody when a request is late: after twice the usual time, and four deviations beyond it. The earlier four times would have added 180 ms to a checkpoint of 150.
+An upload is late when it has been *silent* for that long, so a slow link causes few repeats. About an eighth of the transfers may be repeats at once.
+
+| 10 MiB, with 1% of requests taking 300 ms; 400 runs | Median, ms | p99, ms | Ratio |
+|---|--:|--:|--:|
+| PUTs and HEADs hedged | 152 | 432 | 2.8 |
+| The write of the shard's head too | 175 | 266 | **1.5** |
+
+The second run met a busier machine, and its builds were 14 ms slower. I had expected the first row to be enough, as it was in a trial on 1eaaa134. But a publish now also waits for the log's head.
+Repeating that conditional write is safe: both requests have the same bytes and condition, so at most one takes effect, and a failure was always ambiguous.
+
+## Push, restore and squash
+
+The large file is 512 MiB of Go's module cache, and its child changes 2,000 blocks and adds a copy of the file. The small one has 100 KiB. One run each, in seconds:
+
+| | Small, before | After | Large, before | After |
+|---|--:|--:|--:|--:|
+| Push | 0.21 | 0.16 | 2.8 | 2.1 |
+| Push of the child | 0.25 | 0.24 | 3.4 | 1.3 |
+| Restore of one file | 0.14 | 0.14 | 1.2 | 1.1 |
+| Squash | 0.49 | 0.44 | **7.2** | **3.2** |
+
+The squash was the worst: it used 3 processor seconds in 7 s. It had a worker for each core, and each waited for the store in turn. It now has 32, which alone took it from 6.8 s to 3.2.
+A restore still fetches a chunk once for each file that uses it.
