@@ -46,8 +46,8 @@ func (d *demo) deleteAndKillNode(ctx context.Context) error {
 	victim.Kill()
 
 	last := d.latest()
-	err = d.untilBucket(ctx, slices.Concat(d.resumed.chain, d.attached.snapshot.chain), func(keys []string) bool {
-		return !slices.Contains(keys, last.chain[len(last.chain)-1].Key)
+	err = d.untilBucket(ctx, slices.Concat(d.resumed.chain, d.attached.snapshot.chain), func(layers []string) bool {
+		return !slices.Contains(layers, last.chain[len(last.chain)-1].Id)
 	})
 	if err == nil {
 		say("The fork's checkpoint is collected, and every layer that a VM needs is still in the bucket.")
@@ -67,7 +67,7 @@ func (d *demo) verifyAndStop(ctx context.Context) error {
 		return err
 	}
 	held := d.attached.snapshot
-	err = d.untilBucket(ctx, held.chain, func(keys []string) bool { return len(keys) == len(held.chain) })
+	err = d.untilBucket(ctx, held.chain, func(layers []string) bool { return len(layers) == len(held.chain) })
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (d *demo) verifyAndStop(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = d.untilBucket(ctx, nil, func(keys []string) bool { return len(keys) == 0 })
+	err = d.untilBucket(ctx, nil, func(layers []string) bool { return len(layers) == 0 })
 	if err == nil {
 		say("After Ctrl-C, attach has released its hold, and the bucket has no layer.")
 	}
@@ -108,21 +108,21 @@ func (d *demo) leader(ctx context.Context, shard int) (leader *local.Process, er
 	return leader, err
 }
 
-// untilBucket waits until the keys of the bucket's layers meet a condition, and
+// untilBucket waits until the IDs of the bucket's layers meet a condition, and
 // fails if a held layer is gone. It looks at the store's disk, and so trusts no node.
-func (d *demo) untilBucket(ctx context.Context, held []*api.Layer, done func(keys []string) bool) error {
+func (d *demo) untilBucket(ctx context.Context, held []*api.Layer, done func(layers []string) bool) error {
 	store := d.Cluster.File().Store
 	bucket := os.DirFS(filepath.Join(store.Dir, store.Bucket))
 	return until(ctx, "the garbage is gone", func() (bool, error) {
-		var keys []string
+		var keys, layers []string
 		err := fs.WalkDir(bucket, "layers", func(key string, entry fs.DirEntry, err error) error {
 			if errors.Is(err, fs.ErrNotExist) { // the store removes directories as they empty
 				return nil
 			}
 			if err == nil && !entry.IsDir() {
-				// A big layer has more objects, whose keys are the first one's and a suffix.
-				first, _, _ := strings.Cut(key, ".")
-				keys = append(keys, first)
+				// A big layer has more objects, under several prefixes. Their names are its ID and a suffix.
+				id, _, _ := strings.Cut(entry.Name(), ".")
+				keys, layers = append(keys, key), append(layers, id)
 			}
 			return err
 		})
@@ -131,6 +131,7 @@ func (d *demo) untilBucket(ctx context.Context, held []*api.Layer, done func(key
 				return false, errors.Join(err, fmt.Errorf("layer %s is held, and is not in the bucket", layer.Id))
 			}
 		}
-		return done(slices.Compact(keys)), err
+		slices.Sort(layers)
+		return done(slices.Compact(layers)), err
 	})
 }
