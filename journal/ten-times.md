@@ -144,6 +144,8 @@ A damaged checkpoint is `rows.ErrUnreadable`, and the replica is rebuilt as it i
 
 ## The batched path
 
+[Calls in batches](batched-calls.md) says what was built.
+
 Today each call has a goroutine, a context, a timer, a channel and several wake-ups. The five hot calls become plain structs that pass through stages, with one hand-over for each batch.
 
 1. **Read.** A few pollers, about one for each four cores, own the trunks' sockets. Each reads all that are ready, decodes into pooled structs, and checks the door, the ticket and the grant. With TLS, a connection keeps its reading goroutine, which feeds the same batches.

@@ -4,7 +4,7 @@ import "time"
 
 // Most of the cost of a commit does not depend on its size, so a busy shard cuts only one group in each
 // beat. The beats are multiples of each other, and follow the wall clock. So the shards of a node cut together,
-// and share its syncs and wake-ups.
+// and share its syncs and wake-ups (journal/batched-calls.md).
 const shortestBeat, longestBeat = 2 * time.Millisecond, 8 * time.Millisecond
 
 // A pacer lengthens the beat while cores or disks are short. It takes commits that are slower than

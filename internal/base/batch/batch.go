@@ -1,6 +1,6 @@
 // Package batch lets one goroutine advance many calls. Each call takes a step that does not wait,
 // and leaves what is dear, such as a wake-up or a write to a socket, to the end of the batch, where
-// it is done once for all of them.
+// it is done once for all of them. journal/batched-calls.md has the measurements.
 package batch
 
 import "slices"
