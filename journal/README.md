@@ -78,6 +78,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [A new leader's cold cache, and Pebble without cgo](cache-without-cgo.md)
 - [The benchmarks of earlier commits](earlier-benchmarks.md), and [the full records of later runs](runs/)
 - [What a reference costs, and how to make that a tenth](ten-times.md)
+- [A replica's rows are in memory, with checkpoints](replica-checkpoints.md)
 - [Rows in packed pages, and not in typed records](packed-pages.md)
 - [Rules that cost microseconds](lean-rules.md)
 - [A recount before every deletion](recount.md)

@@ -1,7 +1,7 @@
 # What a reference costs, and how to make that a tenth
 
 The aim is ten times the references of 1eaaa134 on the same cores. There a reference cost the nodes 917 µs of CPU at saturation, so it must come to about 80.
-**The design below was the plan,** and its gains are estimates. Its typed tables gave way to [packed pages](packed-pages.md), [lean rules](lean-rules.md) and [another recount](recount.md).
+**The design below was the plan,** and its gains are estimates. Its typed tables gave way to [packed pages](packed-pages.md), [checkpoints](replica-checkpoints.md), [lean rules](lean-rules.md) and [another recount](recount.md).
 
 ## The budget
 

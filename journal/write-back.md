@@ -1,5 +1,7 @@
 # Young rows stay in memory
 
+The buffer has since given way to [rows in memory](replica-checkpoints.md). Its code is `internal/engine/raft/writeback` in 1eaaa134.
+
 ## The problem
 
 A reference is about 16 writes on each replica, and most are undone within a minute: holds, queue entries,

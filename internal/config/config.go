@@ -244,7 +244,7 @@ type Testing struct {
 	// hundred commits, and moves tombstones and all tokens' records to its disk.
 	//
 	// Faults can then strike during those moves, which is not a gain that was measured. It is off because every
-	// retry then reads the disk. Set it only in fault tests. See journal/checkpoints.md.
+	// retry then reads the disk. Set it only in fault tests. See journal/replica-checkpoints.md.
 	ColdRows bool `toml:"cold_rows,omitempty"`
 }
 

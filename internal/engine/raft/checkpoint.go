@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
@@ -16,7 +17,7 @@ import (
 )
 
 // A checkpoint writes all of a replica's rows. So a large replica takes one only when its log has
-// grown by nearly as much, which bounds both that work and the replay at a start (journal/checkpoints.md).
+// grown by nearly as much, which bounds both that work and the replay at a start (journal/replica-checkpoints.md).
 
 const (
 	// A checkpoint of up to this size is so quick that it does not wait for that, or for its turn.
@@ -24,7 +25,7 @@ const (
 	// Replaying an entry costs about as much as replaying this many of its bytes.
 	entryCost = 128
 
-	// Such a checkpoint is taken after tuning.checkpoint of log. It is also taken after a random time
+	// Such a checkpoint is taken after tuning.checkpointBytes of log. It is also taken after a random time
 	// between half of flushEvery and all of it, unless the log has grown by less than both flushEntries
 	// and flushBytes.
 	flushEvery   = 20 * time.Second
@@ -120,6 +121,10 @@ func (r *replica) checkpointIfDue(ctx context.Context) error {
 	switch {
 	case ctx.Err() != nil || errors.Is(err, errNoRoomForRows):
 		return nil
+	case errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE):
+		r.k.log.Warn("a checkpoint has to wait", "error", err)
+		clock.Sleep(ctx, time.Second)
+		return nil
 	case err != nil:
 		return fmt.Errorf("taking a checkpoint: %w", err)
 	case size > smallCheckpoint:
@@ -136,13 +141,18 @@ const (
 	// It also rests after each of the log's syncs that takes longer than this, for as long as that took.
 	slowSync    = 3 * time.Millisecond
 	longestRest = 10 * time.Millisecond
+	// But it writes at least this many times as fast as the log grows.
+	leastLead = 8
 )
 
 // paceCheckpoint returns a function for rows.Plan. It stops resting when the log has reached the size overdue.
-func (r *replica) paceCheckpoint(ctx context.Context, overdue uint64) func() error {
+func (r *replica) paceCheckpoint(ctx context.Context, overdue uint64) func(done uint64) error {
 	share := min(max(float64(runtime.GOMAXPROCS(0))/coresForCheckpoints, leastOfACore), 1)
 	rested := time.Now()
-	return func() error {
+	logAtStart := r.log.Written()
+	var progress uint64
+	return func(done uint64) error {
+		progress += done
 		worked := time.Since(rested)
 		if worked < time.Millisecond {
 			return ctx.Err()
@@ -151,7 +161,7 @@ func (r *replica) paceCheckpoint(ctx context.Context, overdue uint64) func() err
 		if took := r.k.e.wal.BatchTook(); took > slowSync {
 			rest = max(rest, took)
 		}
-		if r.log.Written() < overdue {
+		if r.log.Written() <= min(overdue, logAtStart+progress/leastLead) {
 			time.Sleep(min(rest, longestRest))
 		}
 		runtime.Gosched()

@@ -98,10 +98,6 @@ var defaults = tuning{
 	recoveryWait:  recoveryWait,
 }
 
-func (t tuning) checkpoint() raftlog.Size {
-	return raftlog.Size{Bytes: t.checkpointBytes, Entries: t.checkpointEntries}
-}
-
 // segment is the unit in which a log is dropped, and in which a leader reads it for a follower that lags.
 func (t tuning) segment() raftlog.Size {
 	return raftlog.Size{Bytes: min(t.checkpointBytes, 4<<20), Entries: min(t.checkpointEntries, 4096)}

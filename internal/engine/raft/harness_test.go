@@ -92,7 +92,7 @@ var allEnded = engine.Ended{Tables: "knr", Is: func(_, _ []byte, _ time.Time) bo
 func (n *testNode) makeCold(id ids.Shard) {
 	n.c.Helper()
 	for range 2 { // the first checkpoint still has them
-		n.c.must(n.engine.Load().running(id).rows.Checkpoint(rows.Plan{Pace: func() error { return nil }, FreeMemory: true}))
+		n.c.must(n.engine.Load().running(id).rows.Checkpoint(rows.Plan{Pace: func(uint64) error { return nil }, FreeMemory: true}))
 	}
 }
 

@@ -15,13 +15,14 @@ var fewEndedBytes uint64 = 256 << 20
 
 // A Plan says how to take one checkpoint.
 type Plan struct {
-	// Pace is called every millisecond or so. It may sleep, and its error ends the checkpoint.
-	Pace func() error
+	// Pace is called every millisecond or so, with the bytes that were done since its last call.
+	// It may sleep, and its error ends the checkpoint.
+	Pace func(bytes uint64) error
 	// FreeMemory moves the ended rows to the disk, however few they are.
 	FreeMemory bool
 }
 
-func fullSpeed() error { return nil }
+func fullSpeed(uint64) error { return nil }
 
 // Flush takes a checkpoint at full speed, unless the last one has all that has been applied.
 func (r *Rows) Flush() error {
@@ -71,7 +72,7 @@ func (db *database) beginMarking() {
 }
 
 // save replaces the checkpoint. It returns how many of its bytes a move would take out of memory.
-func (db *database) save(pace func() error) (movable uint64, err error) {
+func (db *database) save(pace func(uint64) error) (movable uint64, err error) {
 	r := db.owner
 	if err := cmp.Or(r.stopped(), r.opts.Room.Disk(r.CheckpointSize())); err != nil {
 		return 0, err

@@ -104,14 +104,14 @@ func (e *endedRows) has(key, value []byte) bool { return e.tables[key[0]] && e.i
 
 // move takes the checkpoint's ended and erased rows out of memory. Deletions were being marked when
 // that checkpoint began.
-func (db *database) move(pace func() error) error {
+func (db *database) move(pace func(uint64) error) error {
 	r := db.owner
 	file, err := openCheckpoint(r.path(currentDir, checkpointFile))
 	if err != nil {
 		return err
 	}
 	defer file.close()
-	proceed := func() error { return cmp.Or(pace(), r.stopped()) }
+	proceed := func(done *engine.Batch) error { return cmp.Or(pace(uint64(len(done.Bytes()))), r.stopped()) }
 	ended := r.endedAt(time.Now())
 	moving := new(engine.Batch)
 	moveGathered := func() error {
@@ -132,7 +132,7 @@ func (db *database) move(pace func() error) error {
 		if err == nil && len(moving.Bytes()) >= moveBytes {
 			err = moveGathered()
 		}
-		return cmp.Or(err, proceed())
+		return cmp.Or(err, proceed(page))
 	})
 	if err != nil {
 		return err
@@ -153,7 +153,7 @@ func (db *database) copyToCold(writes *engine.Batch) error {
 }
 
 // dropUnchanged drops the hot rows that say the same as some writes to the cold rows.
-func (db *database) dropUnchanged(copied *engine.Batch, proceed func() error) error {
+func (db *database) dropUnchanged(copied *engine.Batch, proceed func(done *engine.Batch) error) error {
 	var some engine.Batch
 	count := 0
 	err := copied.Each(func(op engine.Op, key, value []byte) error {
@@ -164,9 +164,9 @@ func (db *database) dropUnchanged(copied *engine.Batch, proceed func() error) er
 		if count++; count%dropAtOnce != 0 {
 			return nil
 		}
-		err := db.dropIfEqual(&some)
+		err := cmp.Or(db.dropIfEqual(&some), proceed(&some))
 		some = *engine.BatchOf(some.Bytes()[:0])
-		return cmp.Or(err, proceed())
+		return err
 	})
 	if err != nil {
 		return err

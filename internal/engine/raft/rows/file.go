@@ -52,7 +52,7 @@ type checkpointWriter struct {
 	proceed func() error  // is asked before each page is written
 }
 
-func (r *Rows) createCheckpoint(path string, pace func() error) (*checkpointWriter, error) {
+func (r *Rows) createCheckpoint(path string, pace func(uint64) error) (*checkpointWriter, error) {
 	r.opts.Breaker.Fence()
 	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -62,7 +62,7 @@ func (r *Rows) createCheckpoint(path string, pace func() error) (*checkpointWrit
 		summary: summary{Size: uint64(headerSize)},
 		file:    vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeBackBytes, NoSyncOnClose: true}),
 		page:    engine.BatchOf(make([]byte, pageHeaderSize)),
-		proceed: func() error { return errors.Join(pace(), r.stopped(), r.opts.Room.Disk(0)) },
+		proceed: func() error { return errors.Join(pace(pageBytes), r.stopped(), r.opts.Room.Disk(0)) },
 	}
 	if _, err := w.file.Write(make([]byte, headerSize)); err != nil {
 		return nil, errors.Join(err, w.file.Close())

@@ -185,7 +185,7 @@ func TestRowsAgainstAMap(t *testing.T) {
 			view, err := r.View()
 			must(t, err)
 			t.Cleanup(func() { must(t, view.Close()) }) // after a failure, the rows' Close would wait for it
-			err = r.Checkpoint(Plan{FreeMemory: seed > 0, Pace: func() error {
+			err = r.Checkpoint(Plan{FreeMemory: seed > 0, Pace: func(uint64) error {
 				h.commit(r, 2)
 				h.check(r)
 				if h.random.IntN(8) == 0 {
@@ -256,7 +256,7 @@ func TestAScanSeesOneMomentWhileRowsMove(t *testing.T) {
 		for range total / 5 {
 			next()
 		}
-		must(t, r.Checkpoint(Plan{FreeMemory: true, Pace: func() error { next(); return nil }}))
+		must(t, r.Checkpoint(Plan{FreeMemory: true, Pace: func(uint64) error { next(); return nil }}))
 	}
 	if hot := r.current.Load().hot.Rows(); hot > 20 {
 		t.Errorf("%d rows are still in memory", hot)
