@@ -78,6 +78,9 @@ const (
 	// RepositoryServiceFenceHostProcedure is the fully-qualified name of the RepositoryService's
 	// FenceHost RPC.
 	RepositoryServiceFenceHostProcedure = "/tidemark.v1.RepositoryService/FenceHost"
+	// RepositoryServiceFenceHostsProcedure is the fully-qualified name of the RepositoryService's
+	// FenceHosts RPC.
+	RepositoryServiceFenceHostsProcedure = "/tidemark.v1.RepositoryService/FenceHosts"
 	// RepositoryServicePinProcedure is the fully-qualified name of the RepositoryService's Pin RPC.
 	RepositoryServicePinProcedure = "/tidemark.v1.RepositoryService/Pin"
 	// RepositoryServiceGetHoldProcedure is the fully-qualified name of the RepositoryService's GetHold
@@ -144,6 +147,7 @@ type RepositoryServiceClient interface {
 	ListHolders(context.Context, *ListHoldersRequest) (*ListHoldersResponse, error)
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	FenceHost(context.Context, *FenceHostRequest) (*FenceHostResponse, error)
+	FenceHosts(context.Context, *FenceHostsRequest) (*FenceHostsResponse, error)
 	Pin(context.Context, *PinRequest) (*PinResponse, error)
 	GetHold(context.Context, *GetHoldRequest) (*GetHoldResponse, error)
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
@@ -199,6 +203,12 @@ func NewRepositoryServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			httpClient,
 			baseURL+RepositoryServiceFenceHostProcedure,
 			connect.WithSchema(repositoryServiceMethods.ByName("FenceHost")),
+			connect.WithClientOptions(opts...),
+		),
+		fenceHosts: connect.NewClient[FenceHostsRequest, FenceHostsResponse](
+			httpClient,
+			baseURL+RepositoryServiceFenceHostsProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("FenceHosts")),
 			connect.WithClientOptions(opts...),
 		),
 		pin: connect.NewClient[PinRequest, PinResponse](
@@ -330,6 +340,7 @@ type repositoryServiceClient struct {
 	listHolders      *connect.Client[ListHoldersRequest, ListHoldersResponse]
 	heartbeat        *connect.Client[HeartbeatRequest, HeartbeatResponse]
 	fenceHost        *connect.Client[FenceHostRequest, FenceHostResponse]
+	fenceHosts       *connect.Client[FenceHostsRequest, FenceHostsResponse]
 	pin              *connect.Client[PinRequest, PinResponse]
 	getHold          *connect.Client[GetHoldRequest, GetHoldResponse]
 	release          *connect.Client[ReleaseRequest, ReleaseResponse]
@@ -382,6 +393,15 @@ func (c *repositoryServiceClient) Heartbeat(ctx context.Context, req *HeartbeatR
 // FenceHost calls tidemark.v1.RepositoryService.FenceHost.
 func (c *repositoryServiceClient) FenceHost(ctx context.Context, req *FenceHostRequest) (*FenceHostResponse, error) {
 	response, err := c.fenceHost.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FenceHosts calls tidemark.v1.RepositoryService.FenceHosts.
+func (c *repositoryServiceClient) FenceHosts(ctx context.Context, req *FenceHostsRequest) (*FenceHostsResponse, error) {
+	response, err := c.fenceHosts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -574,6 +594,7 @@ type RepositoryServiceHandler interface {
 	ListHolders(context.Context, *ListHoldersRequest) (*ListHoldersResponse, error)
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	FenceHost(context.Context, *FenceHostRequest) (*FenceHostResponse, error)
+	FenceHosts(context.Context, *FenceHostsRequest) (*FenceHostsResponse, error)
 	Pin(context.Context, *PinRequest) (*PinResponse, error)
 	GetHold(context.Context, *GetHoldRequest) (*GetHoldResponse, error)
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
@@ -625,6 +646,12 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 		RepositoryServiceFenceHostProcedure,
 		svc.FenceHost,
 		connect.WithSchema(repositoryServiceMethods.ByName("FenceHost")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repositoryServiceFenceHostsHandler := connect.NewUnaryHandlerSimple(
+		RepositoryServiceFenceHostsProcedure,
+		svc.FenceHosts,
+		connect.WithSchema(repositoryServiceMethods.ByName("FenceHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repositoryServicePinHandler := connect.NewUnaryHandlerSimple(
@@ -757,6 +784,8 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 			repositoryServiceHeartbeatHandler.ServeHTTP(w, r)
 		case RepositoryServiceFenceHostProcedure:
 			repositoryServiceFenceHostHandler.ServeHTTP(w, r)
+		case RepositoryServiceFenceHostsProcedure:
+			repositoryServiceFenceHostsHandler.ServeHTTP(w, r)
 		case RepositoryServicePinProcedure:
 			repositoryServicePinHandler.ServeHTTP(w, r)
 		case RepositoryServiceGetHoldProcedure:
@@ -820,6 +849,10 @@ func (UnimplementedRepositoryServiceHandler) Heartbeat(context.Context, *Heartbe
 
 func (UnimplementedRepositoryServiceHandler) FenceHost(context.Context, *FenceHostRequest) (*FenceHostResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.FenceHost is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) FenceHosts(context.Context, *FenceHostsRequest) (*FenceHostsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.FenceHosts is not implemented"))
 }
 
 func (UnimplementedRepositoryServiceHandler) Pin(context.Context, *PinRequest) (*PinResponse, error) {

@@ -1666,6 +1666,113 @@ func (*FenceHostResponse) Descriptor() ([]byte, []int) {
 	return file_repository_proto_rawDescGZIP(), []int{17}
 }
 
+// This is FenceHost for many holders, such as those of a rack. Only an admin may call it. If one
+// of them is unknown or still sends heartbeats, the call fences none, and its error names that holder.
+// After `unavailable`, some may be fenced; repeat the call.
+type FenceHostsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holders       []string               `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty"` // at most 4,000
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	EvenIfAlive   bool                   `protobuf:"varint,3,opt,name=even_if_alive,json=evenIfAlive,proto3" json:"even_if_alive,omitempty"`
+	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceHostsRequest) Reset() {
+	*x = FenceHostsRequest{}
+	mi := &file_repository_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceHostsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceHostsRequest) ProtoMessage() {}
+
+func (x *FenceHostsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceHostsRequest.ProtoReflect.Descriptor instead.
+func (*FenceHostsRequest) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FenceHostsRequest) GetHolders() []string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *FenceHostsRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *FenceHostsRequest) GetEvenIfAlive() bool {
+	if x != nil {
+		return x.EvenIfAlive
+	}
+	return false
+}
+
+func (x *FenceHostsRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+type FenceHostsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceHostsResponse) Reset() {
+	*x = FenceHostsResponse{}
+	mi := &file_repository_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceHostsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceHostsResponse) ProtoMessage() {}
+
+func (x *FenceHostsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceHostsResponse.ProtoReflect.Descriptor instead.
+func (*FenceHostsResponse) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{19}
+}
+
 // Pin is a low-level call. Its caller must release the hold, and replace it if a salvage loses it, as "After a
 // recovery" in docs/how-to/api.md says. To read a snapshot, open a volume or use the Go SDK's Hold, which do both.
 type PinRequest struct {
@@ -1713,7 +1820,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_repository_proto_msgTypes[18]
+	mi := &file_repository_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1832,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[18]
+	mi := &file_repository_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1845,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{18}
+	return file_repository_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PinRequest) GetToken() string {
@@ -1934,7 +2041,7 @@ type PinResponse struct {
 
 func (x *PinResponse) Reset() {
 	*x = PinResponse{}
-	mi := &file_repository_proto_msgTypes[19]
+	mi := &file_repository_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2053,7 @@ func (x *PinResponse) String() string {
 func (*PinResponse) ProtoMessage() {}
 
 func (x *PinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[19]
+	mi := &file_repository_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2066,7 @@ func (x *PinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinResponse.ProtoReflect.Descriptor instead.
 func (*PinResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{19}
+	return file_repository_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PinResponse) GetHold() *Hold {
@@ -2029,7 +2136,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_repository_proto_msgTypes[20]
+	mi := &file_repository_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2148,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[20]
+	mi := &file_repository_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2161,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{20}
+	return file_repository_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Renewal) GetAfterMs() int64 {
@@ -2085,7 +2192,7 @@ type PackedURLs struct {
 
 func (x *PackedURLs) Reset() {
 	*x = PackedURLs{}
-	mi := &file_repository_proto_msgTypes[21]
+	mi := &file_repository_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2204,7 @@ func (x *PackedURLs) String() string {
 func (*PackedURLs) ProtoMessage() {}
 
 func (x *PackedURLs) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[21]
+	mi := &file_repository_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2217,7 @@ func (x *PackedURLs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedURLs.ProtoReflect.Descriptor instead.
 func (*PackedURLs) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{21}
+	return file_repository_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PackedURLs) GetPrefixes() []string {
@@ -2158,7 +2265,7 @@ type GetHoldRequest struct {
 
 func (x *GetHoldRequest) Reset() {
 	*x = GetHoldRequest{}
-	mi := &file_repository_proto_msgTypes[22]
+	mi := &file_repository_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2277,7 @@ func (x *GetHoldRequest) String() string {
 func (*GetHoldRequest) ProtoMessage() {}
 
 func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[22]
+	mi := &file_repository_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2290,7 @@ func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{22}
+	return file_repository_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetHoldRequest) GetHold() string {
@@ -2259,7 +2366,7 @@ type GetHoldResponse struct {
 
 func (x *GetHoldResponse) Reset() {
 	*x = GetHoldResponse{}
-	mi := &file_repository_proto_msgTypes[23]
+	mi := &file_repository_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2378,7 @@ func (x *GetHoldResponse) String() string {
 func (*GetHoldResponse) ProtoMessage() {}
 
 func (x *GetHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[23]
+	mi := &file_repository_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2391,7 @@ func (x *GetHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{23}
+	return file_repository_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetHoldResponse) GetHold() *Hold {
@@ -2368,7 +2475,7 @@ type PackedChain struct {
 
 func (x *PackedChain) Reset() {
 	*x = PackedChain{}
-	mi := &file_repository_proto_msgTypes[24]
+	mi := &file_repository_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2487,7 @@ func (x *PackedChain) String() string {
 func (*PackedChain) ProtoMessage() {}
 
 func (x *PackedChain) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[24]
+	mi := &file_repository_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2500,7 @@ func (x *PackedChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedChain.ProtoReflect.Descriptor instead.
 func (*PackedChain) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{24}
+	return file_repository_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PackedChain) GetRepository() string {
@@ -2475,7 +2582,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_repository_proto_msgTypes[25]
+	mi := &file_repository_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2594,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[25]
+	mi := &file_repository_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2607,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{25}
+	return file_repository_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReleaseRequest) GetHold() string {
@@ -2554,7 +2661,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_repository_proto_msgTypes[26]
+	mi := &file_repository_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2673,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[26]
+	mi := &file_repository_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2686,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{26}
+	return file_repository_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReleaseResponse) GetSettlement() *Settlement {
@@ -2600,7 +2707,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_repository_proto_msgTypes[27]
+	mi := &file_repository_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2719,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[27]
+	mi := &file_repository_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2732,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{27}
+	return file_repository_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListHoldsRequest) GetHolder() string {
@@ -2659,7 +2766,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_repository_proto_msgTypes[28]
+	mi := &file_repository_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2778,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[28]
+	mi := &file_repository_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2791,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{28}
+	return file_repository_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -2735,7 +2842,7 @@ type AddLayersRequest struct {
 
 func (x *AddLayersRequest) Reset() {
 	*x = AddLayersRequest{}
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2854,7 @@ func (x *AddLayersRequest) String() string {
 func (*AddLayersRequest) ProtoMessage() {}
 
 func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2867,7 @@ func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersRequest.ProtoReflect.Descriptor instead.
 func (*AddLayersRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{29}
+	return file_repository_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AddLayersRequest) GetToken() string {
@@ -2892,7 +2999,7 @@ type AddLayersResponse struct {
 
 func (x *AddLayersResponse) Reset() {
 	*x = AddLayersResponse{}
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3011,7 @@ func (x *AddLayersResponse) String() string {
 func (*AddLayersResponse) ProtoMessage() {}
 
 func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3024,7 @@ func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersResponse.ProtoReflect.Descriptor instead.
 func (*AddLayersResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{30}
+	return file_repository_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddLayersResponse) GetHold() *Hold {
@@ -2950,7 +3057,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3069,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3082,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{31}
+	return file_repository_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SealRequest) GetLayer() string {
@@ -3014,7 +3121,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3133,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3146,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{32}
+	return file_repository_proto_rawDescGZIP(), []int{34}
 }
 
 type GetLayerRequest struct {
@@ -3052,7 +3159,7 @@ type GetLayerRequest struct {
 
 func (x *GetLayerRequest) Reset() {
 	*x = GetLayerRequest{}
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3171,7 @@ func (x *GetLayerRequest) String() string {
 func (*GetLayerRequest) ProtoMessage() {}
 
 func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3184,7 @@ func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerRequest.ProtoReflect.Descriptor instead.
 func (*GetLayerRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{33}
+	return file_repository_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetLayerRequest) GetLayer() string {
@@ -3103,7 +3210,7 @@ type GetLayerResponse struct {
 
 func (x *GetLayerResponse) Reset() {
 	*x = GetLayerResponse{}
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3222,7 @@ func (x *GetLayerResponse) String() string {
 func (*GetLayerResponse) ProtoMessage() {}
 
 func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3235,7 @@ func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerResponse.ProtoReflect.Descriptor instead.
 func (*GetLayerResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{34}
+	return file_repository_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetLayerResponse) GetLayer() *Layer {
@@ -3184,7 +3291,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3303,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3316,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{35}
+	return file_repository_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PublishRequest) GetToken() string {
@@ -3362,7 +3469,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3481,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3494,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{36}
+	return file_repository_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PublishResponse) GetSnapshot() *Snapshot {
@@ -3420,7 +3527,7 @@ type SandboxCheckpoint struct {
 
 func (x *SandboxCheckpoint) Reset() {
 	*x = SandboxCheckpoint{}
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3539,7 @@ func (x *SandboxCheckpoint) String() string {
 func (*SandboxCheckpoint) ProtoMessage() {}
 
 func (x *SandboxCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3552,7 @@ func (x *SandboxCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SandboxCheckpoint.ProtoReflect.Descriptor instead.
 func (*SandboxCheckpoint) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{37}
+	return file_repository_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SandboxCheckpoint) GetSandbox() string {
@@ -3510,7 +3617,7 @@ type OpenedSandbox struct {
 
 func (x *OpenedSandbox) Reset() {
 	*x = OpenedSandbox{}
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3629,7 @@ func (x *OpenedSandbox) String() string {
 func (*OpenedSandbox) ProtoMessage() {}
 
 func (x *OpenedSandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3642,7 @@ func (x *OpenedSandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedSandbox.ProtoReflect.Descriptor instead.
 func (*OpenedSandbox) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{38}
+	return file_repository_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *OpenedSandbox) GetId() string {
@@ -3633,7 +3740,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3752,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3765,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{39}
+	return file_repository_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DeleteSnapshotRequest) GetSnapshot() string {
@@ -3736,7 +3843,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +3855,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +3868,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{40}
+	return file_repository_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DeleteSnapshotResponse) GetReplacedBy() string {
@@ -3809,7 +3916,7 @@ type UndeleteSnapshotRequest struct {
 
 func (x *UndeleteSnapshotRequest) Reset() {
 	*x = UndeleteSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3821,7 +3928,7 @@ func (x *UndeleteSnapshotRequest) String() string {
 func (*UndeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3834,7 +3941,7 @@ func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{41}
+	return file_repository_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UndeleteSnapshotRequest) GetSnapshot() string {
@@ -3867,7 +3974,7 @@ type UndeleteSnapshotResponse struct {
 
 func (x *UndeleteSnapshotResponse) Reset() {
 	*x = UndeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3879,7 +3986,7 @@ func (x *UndeleteSnapshotResponse) String() string {
 func (*UndeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *UndeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3892,7 +3999,7 @@ func (x *UndeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*UndeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{42}
+	return file_repository_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *UndeleteSnapshotResponse) GetSnapshot() *Snapshot {
@@ -3920,7 +4027,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4039,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4052,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{43}
+	return file_repository_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetSnapshotRequest) GetSnapshot() string {
@@ -3995,7 +4102,7 @@ type GetSnapshotResponse struct {
 
 func (x *GetSnapshotResponse) Reset() {
 	*x = GetSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4114,7 @@ func (x *GetSnapshotResponse) String() string {
 func (*GetSnapshotResponse) ProtoMessage() {}
 
 func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4127,7 @@ func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{44}
+	return file_repository_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetSnapshotResponse) GetSnapshot() *Snapshot {
@@ -4074,7 +4181,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4086,7 +4193,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4206,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{45}
+	return file_repository_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -4182,7 +4289,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4194,7 +4301,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +4314,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{46}
+	return file_repository_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -4236,7 +4343,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4248,7 +4355,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4261,7 +4368,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{47}
+	return file_repository_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Name) GetName() string {
@@ -4293,7 +4400,7 @@ type SetNameRequest struct {
 
 func (x *SetNameRequest) Reset() {
 	*x = SetNameRequest{}
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4412,7 @@ func (x *SetNameRequest) String() string {
 func (*SetNameRequest) ProtoMessage() {}
 
 func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4425,7 @@ func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameRequest.ProtoReflect.Descriptor instead.
 func (*SetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{48}
+	return file_repository_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetNameRequest) GetToken() string {
@@ -4365,7 +4472,7 @@ type SetNameResponse struct {
 
 func (x *SetNameResponse) Reset() {
 	*x = SetNameResponse{}
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4377,7 +4484,7 @@ func (x *SetNameResponse) String() string {
 func (*SetNameResponse) ProtoMessage() {}
 
 func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4390,7 +4497,7 @@ func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameResponse.ProtoReflect.Descriptor instead.
 func (*SetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{49}
+	return file_repository_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SetNameResponse) GetPrevious() string {
@@ -4412,7 +4519,7 @@ type GetNameRequest struct {
 
 func (x *GetNameRequest) Reset() {
 	*x = GetNameRequest{}
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4424,7 +4531,7 @@ func (x *GetNameRequest) String() string {
 func (*GetNameRequest) ProtoMessage() {}
 
 func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4437,7 +4544,7 @@ func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameRequest.ProtoReflect.Descriptor instead.
 func (*GetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{50}
+	return file_repository_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetNameRequest) GetName() string {
@@ -4463,7 +4570,7 @@ type GetNameResponse struct {
 
 func (x *GetNameResponse) Reset() {
 	*x = GetNameResponse{}
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4475,7 +4582,7 @@ func (x *GetNameResponse) String() string {
 func (*GetNameResponse) ProtoMessage() {}
 
 func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4488,7 +4595,7 @@ func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameResponse.ProtoReflect.Descriptor instead.
 func (*GetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{51}
+	return file_repository_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetNameResponse) GetSnapshot() string {
@@ -4510,7 +4617,7 @@ type ListNamesRequest struct {
 
 func (x *ListNamesRequest) Reset() {
 	*x = ListNamesRequest{}
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4629,7 @@ func (x *ListNamesRequest) String() string {
 func (*ListNamesRequest) ProtoMessage() {}
 
 func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4642,7 @@ func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamesRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{52}
+	return file_repository_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListNamesRequest) GetPrefix() string {
@@ -4578,7 +4685,7 @@ type ListNamesResponse struct {
 
 func (x *ListNamesResponse) Reset() {
 	*x = ListNamesResponse{}
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4590,7 +4697,7 @@ func (x *ListNamesResponse) String() string {
 func (*ListNamesResponse) ProtoMessage() {}
 
 func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4603,7 +4710,7 @@ func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamesResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{53}
+	return file_repository_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListNamesResponse) GetNames() []*Name {
@@ -4640,7 +4747,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_repository_proto_msgTypes[54]
+	mi := &file_repository_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4652,7 +4759,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[54]
+	mi := &file_repository_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4665,7 +4772,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{54}
+	return file_repository_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetTopologyRequest) GetBrief() bool {
@@ -4697,7 +4804,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_repository_proto_msgTypes[55]
+	mi := &file_repository_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4709,7 +4816,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[55]
+	mi := &file_repository_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4829,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{55}
+	return file_repository_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetTopologyResponse) GetRepository() string {
@@ -4785,7 +4892,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_repository_proto_msgTypes[56]
+	mi := &file_repository_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4797,7 +4904,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[56]
+	mi := &file_repository_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4810,7 +4917,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{56}
+	return file_repository_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -4974,7 +5081,13 @@ const file_repository_proto_rawDesc = "" +
 	"\brebooted\x18\x03 \x01(\bR\brebooted\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12\"\n" +
 	"\reven_if_alive\x18? \x01(\bR\vevenIfAlive\"\x13\n" +
-	"\x11FenceHostResponse\"\xd6\x04\n" +
+	"\x11FenceHostResponse\"\x96\x01\n" +
+	"\x11FenceHostsRequest\x12\x18\n" +
+	"\aholders\x18\x01 \x03(\tR\aholders\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\"\n" +
+	"\reven_if_alive\x18\x03 \x01(\bR\vevenIfAlive\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x14\n" +
+	"\x12FenceHostsResponse\"\xd6\x04\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
@@ -5282,12 +5395,14 @@ const file_repository_proto_rawDesc = "" +
 	"\tTrashMode\x12\x1a\n" +
 	"\x16TRASH_MODE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15TRASH_MODE_WHILE_ROOM\x10\x01\x12\x14\n" +
-	"\x10TRASH_MODE_PURGE\x10\x022\xe0\x0e\n" +
+	"\x10TRASH_MODE_PURGE\x10\x022\xaf\x0f\n" +
 	"\x11RepositoryService\x12S\n" +
 	"\fRegisterHost\x12 .tidemark.v1.RegisterHostRequest\x1a!.tidemark.v1.RegisterHostResponse\x12P\n" +
 	"\vListHolders\x12\x1f.tidemark.v1.ListHoldersRequest\x1a .tidemark.v1.ListHoldersResponse\x12J\n" +
 	"\tHeartbeat\x12\x1d.tidemark.v1.HeartbeatRequest\x1a\x1e.tidemark.v1.HeartbeatResponse\x12J\n" +
-	"\tFenceHost\x12\x1d.tidemark.v1.FenceHostRequest\x1a\x1e.tidemark.v1.FenceHostResponse\x128\n" +
+	"\tFenceHost\x12\x1d.tidemark.v1.FenceHostRequest\x1a\x1e.tidemark.v1.FenceHostResponse\x12M\n" +
+	"\n" +
+	"FenceHosts\x12\x1e.tidemark.v1.FenceHostsRequest\x1a\x1f.tidemark.v1.FenceHostsResponse\x128\n" +
 	"\x03Pin\x12\x17.tidemark.v1.PinRequest\x1a\x18.tidemark.v1.PinResponse\x12D\n" +
 	"\aGetHold\x12\x1b.tidemark.v1.GetHoldRequest\x1a\x1c.tidemark.v1.GetHoldResponse\x12D\n" +
 	"\aRelease\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12J\n" +
@@ -5323,7 +5438,7 @@ func file_repository_proto_rawDescGZIP() []byte {
 }
 
 var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_repository_proto_goTypes = []any{
 	(LayerState)(0),                  // 0: tidemark.v1.LayerState
 	(TrashMode)(0),                   // 1: tidemark.v1.TrashMode
@@ -5345,165 +5460,170 @@ var file_repository_proto_goTypes = []any{
 	(*HeartbeatResponse)(nil),        // 17: tidemark.v1.HeartbeatResponse
 	(*FenceHostRequest)(nil),         // 18: tidemark.v1.FenceHostRequest
 	(*FenceHostResponse)(nil),        // 19: tidemark.v1.FenceHostResponse
-	(*PinRequest)(nil),               // 20: tidemark.v1.PinRequest
-	(*PinResponse)(nil),              // 21: tidemark.v1.PinResponse
-	(*Renewal)(nil),                  // 22: tidemark.v1.Renewal
-	(*PackedURLs)(nil),               // 23: tidemark.v1.PackedURLs
-	(*GetHoldRequest)(nil),           // 24: tidemark.v1.GetHoldRequest
-	(*GetHoldResponse)(nil),          // 25: tidemark.v1.GetHoldResponse
-	(*PackedChain)(nil),              // 26: tidemark.v1.PackedChain
-	(*ReleaseRequest)(nil),           // 27: tidemark.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),          // 28: tidemark.v1.ReleaseResponse
-	(*ListHoldsRequest)(nil),         // 29: tidemark.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),        // 30: tidemark.v1.ListHoldsResponse
-	(*AddLayersRequest)(nil),         // 31: tidemark.v1.AddLayersRequest
-	(*AddLayersResponse)(nil),        // 32: tidemark.v1.AddLayersResponse
-	(*SealRequest)(nil),              // 33: tidemark.v1.SealRequest
-	(*SealResponse)(nil),             // 34: tidemark.v1.SealResponse
-	(*GetLayerRequest)(nil),          // 35: tidemark.v1.GetLayerRequest
-	(*GetLayerResponse)(nil),         // 36: tidemark.v1.GetLayerResponse
-	(*PublishRequest)(nil),           // 37: tidemark.v1.PublishRequest
-	(*PublishResponse)(nil),          // 38: tidemark.v1.PublishResponse
-	(*SandboxCheckpoint)(nil),        // 39: tidemark.v1.SandboxCheckpoint
-	(*OpenedSandbox)(nil),            // 40: tidemark.v1.OpenedSandbox
-	(*DeleteSnapshotRequest)(nil),    // 41: tidemark.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),   // 42: tidemark.v1.DeleteSnapshotResponse
-	(*UndeleteSnapshotRequest)(nil),  // 43: tidemark.v1.UndeleteSnapshotRequest
-	(*UndeleteSnapshotResponse)(nil), // 44: tidemark.v1.UndeleteSnapshotResponse
-	(*GetSnapshotRequest)(nil),       // 45: tidemark.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),      // 46: tidemark.v1.GetSnapshotResponse
-	(*ListSnapshotsRequest)(nil),     // 47: tidemark.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 48: tidemark.v1.ListSnapshotsResponse
-	(*Name)(nil),                     // 49: tidemark.v1.Name
-	(*SetNameRequest)(nil),           // 50: tidemark.v1.SetNameRequest
-	(*SetNameResponse)(nil),          // 51: tidemark.v1.SetNameResponse
-	(*GetNameRequest)(nil),           // 52: tidemark.v1.GetNameRequest
-	(*GetNameResponse)(nil),          // 53: tidemark.v1.GetNameResponse
-	(*ListNamesRequest)(nil),         // 54: tidemark.v1.ListNamesRequest
-	(*ListNamesResponse)(nil),        // 55: tidemark.v1.ListNamesResponse
-	(*GetTopologyRequest)(nil),       // 56: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),      // 57: tidemark.v1.GetTopologyResponse
-	(*ErrorDetail)(nil),              // 58: tidemark.v1.ErrorDetail
-	nil,                              // 59: tidemark.v1.Transfer.HeadersEntry
-	nil,                              // 60: tidemark.v1.Snapshot.LabelsEntry
-	nil,                              // 61: tidemark.v1.Terms.LabelsEntry
-	nil,                              // 62: tidemark.v1.PublishRequest.LabelsEntry
-	nil,                              // 63: tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	nil,                              // 64: tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	(*Settlement)(nil),               // 65: tidemark.v1.Settlement
-	(*TakeTicketRequest)(nil),        // 66: tidemark.v1.TakeTicketRequest
-	(*AnswerRollCallRequest)(nil),    // 67: tidemark.v1.AnswerRollCallRequest
-	(*ReturnTicketRequest)(nil),      // 68: tidemark.v1.ReturnTicketRequest
-	(*ConfirmGroupRequest)(nil),      // 69: tidemark.v1.ConfirmGroupRequest
-	(*TakeTicketResponse)(nil),       // 70: tidemark.v1.TakeTicketResponse
-	(*AnswerRollCallResponse)(nil),   // 71: tidemark.v1.AnswerRollCallResponse
-	(*ReturnTicketResponse)(nil),     // 72: tidemark.v1.ReturnTicketResponse
-	(*ConfirmGroupResponse)(nil),     // 73: tidemark.v1.ConfirmGroupResponse
+	(*FenceHostsRequest)(nil),        // 20: tidemark.v1.FenceHostsRequest
+	(*FenceHostsResponse)(nil),       // 21: tidemark.v1.FenceHostsResponse
+	(*PinRequest)(nil),               // 22: tidemark.v1.PinRequest
+	(*PinResponse)(nil),              // 23: tidemark.v1.PinResponse
+	(*Renewal)(nil),                  // 24: tidemark.v1.Renewal
+	(*PackedURLs)(nil),               // 25: tidemark.v1.PackedURLs
+	(*GetHoldRequest)(nil),           // 26: tidemark.v1.GetHoldRequest
+	(*GetHoldResponse)(nil),          // 27: tidemark.v1.GetHoldResponse
+	(*PackedChain)(nil),              // 28: tidemark.v1.PackedChain
+	(*ReleaseRequest)(nil),           // 29: tidemark.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),          // 30: tidemark.v1.ReleaseResponse
+	(*ListHoldsRequest)(nil),         // 31: tidemark.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),        // 32: tidemark.v1.ListHoldsResponse
+	(*AddLayersRequest)(nil),         // 33: tidemark.v1.AddLayersRequest
+	(*AddLayersResponse)(nil),        // 34: tidemark.v1.AddLayersResponse
+	(*SealRequest)(nil),              // 35: tidemark.v1.SealRequest
+	(*SealResponse)(nil),             // 36: tidemark.v1.SealResponse
+	(*GetLayerRequest)(nil),          // 37: tidemark.v1.GetLayerRequest
+	(*GetLayerResponse)(nil),         // 38: tidemark.v1.GetLayerResponse
+	(*PublishRequest)(nil),           // 39: tidemark.v1.PublishRequest
+	(*PublishResponse)(nil),          // 40: tidemark.v1.PublishResponse
+	(*SandboxCheckpoint)(nil),        // 41: tidemark.v1.SandboxCheckpoint
+	(*OpenedSandbox)(nil),            // 42: tidemark.v1.OpenedSandbox
+	(*DeleteSnapshotRequest)(nil),    // 43: tidemark.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),   // 44: tidemark.v1.DeleteSnapshotResponse
+	(*UndeleteSnapshotRequest)(nil),  // 45: tidemark.v1.UndeleteSnapshotRequest
+	(*UndeleteSnapshotResponse)(nil), // 46: tidemark.v1.UndeleteSnapshotResponse
+	(*GetSnapshotRequest)(nil),       // 47: tidemark.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),      // 48: tidemark.v1.GetSnapshotResponse
+	(*ListSnapshotsRequest)(nil),     // 49: tidemark.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 50: tidemark.v1.ListSnapshotsResponse
+	(*Name)(nil),                     // 51: tidemark.v1.Name
+	(*SetNameRequest)(nil),           // 52: tidemark.v1.SetNameRequest
+	(*SetNameResponse)(nil),          // 53: tidemark.v1.SetNameResponse
+	(*GetNameRequest)(nil),           // 54: tidemark.v1.GetNameRequest
+	(*GetNameResponse)(nil),          // 55: tidemark.v1.GetNameResponse
+	(*ListNamesRequest)(nil),         // 56: tidemark.v1.ListNamesRequest
+	(*ListNamesResponse)(nil),        // 57: tidemark.v1.ListNamesResponse
+	(*GetTopologyRequest)(nil),       // 58: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),      // 59: tidemark.v1.GetTopologyResponse
+	(*ErrorDetail)(nil),              // 60: tidemark.v1.ErrorDetail
+	nil,                              // 61: tidemark.v1.Transfer.HeadersEntry
+	nil,                              // 62: tidemark.v1.Snapshot.LabelsEntry
+	nil,                              // 63: tidemark.v1.Terms.LabelsEntry
+	nil,                              // 64: tidemark.v1.PublishRequest.LabelsEntry
+	nil,                              // 65: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	nil,                              // 66: tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	(*Settlement)(nil),               // 67: tidemark.v1.Settlement
+	(*TakeTicketRequest)(nil),        // 68: tidemark.v1.TakeTicketRequest
+	(*AnswerRollCallRequest)(nil),    // 69: tidemark.v1.AnswerRollCallRequest
+	(*ReturnTicketRequest)(nil),      // 70: tidemark.v1.ReturnTicketRequest
+	(*ConfirmGroupRequest)(nil),      // 71: tidemark.v1.ConfirmGroupRequest
+	(*TakeTicketResponse)(nil),       // 72: tidemark.v1.TakeTicketResponse
+	(*AnswerRollCallResponse)(nil),   // 73: tidemark.v1.AnswerRollCallResponse
+	(*ReturnTicketResponse)(nil),     // 74: tidemark.v1.ReturnTicketResponse
+	(*ConfirmGroupResponse)(nil),     // 75: tidemark.v1.ConfirmGroupResponse
 }
 var file_repository_proto_depIdxs = []int32{
 	2,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
 	4,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
-	59, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
+	61, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
 	4,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
 	10, // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
 	9,  // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
-	65, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
-	60, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	67, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
+	62, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
 	10, // 9: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
 	8,  // 10: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
-	61, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
+	63, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
 	5,  // 12: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
 	11, // 13: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
-	11, // 14: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 15: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
-	40, // 16: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	8,  // 17: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
-	3,  // 18: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
-	22, // 19: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
-	23, // 20: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
-	26, // 21: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
-	11, // 22: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 23: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
-	3,  // 24: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
-	22, // 25: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	65, // 26: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
-	6,  // 27: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	2,  // 28: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
-	11, // 29: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 30: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
-	3,  // 31: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	11, // 32: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
-	3,  // 33: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	62, // 34: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	8,  // 35: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
-	39, // 36: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
-	11, // 37: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
-	7,  // 38: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	40, // 39: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	65, // 40: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
-	11, // 41: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
-	1,  // 42: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
-	7,  // 43: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	7,  // 44: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	3,  // 45: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	63, // 46: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	7,  // 47: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	49, // 48: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	64, // 49: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	12, // 50: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	14, // 51: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	16, // 52: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	18, // 53: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	20, // 54: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	24, // 55: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	27, // 56: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	29, // 57: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	66, // 58: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
-	67, // 59: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
-	68, // 60: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
-	69, // 61: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
-	31, // 62: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	33, // 63: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	35, // 64: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	37, // 65: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	41, // 66: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	43, // 67: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
-	45, // 68: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	47, // 69: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	50, // 70: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	52, // 71: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	54, // 72: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	56, // 73: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	13, // 74: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	15, // 75: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	17, // 76: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	19, // 77: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	21, // 78: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	25, // 79: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	28, // 80: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	30, // 81: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	70, // 82: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
-	71, // 83: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
-	72, // 84: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
-	73, // 85: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
-	32, // 86: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	34, // 87: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	36, // 88: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	38, // 89: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	42, // 90: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	44, // 91: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
-	46, // 92: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	48, // 93: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	51, // 94: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	53, // 95: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	55, // 96: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	57, // 97: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	74, // [74:98] is the sub-list for method output_type
-	50, // [50:74] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	11, // 14: tidemark.v1.FenceHostsRequest.caller:type_name -> tidemark.v1.Caller
+	11, // 15: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 16: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
+	42, // 17: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	8,  // 18: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
+	3,  // 19: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
+	24, // 20: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
+	25, // 21: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
+	28, // 22: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
+	11, // 23: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 24: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
+	3,  // 25: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
+	24, // 26: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
+	67, // 27: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
+	6,  // 28: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	2,  // 29: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
+	11, // 30: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 31: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
+	3,  // 32: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
+	11, // 33: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
+	3,  // 34: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	64, // 35: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	8,  // 36: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
+	41, // 37: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
+	11, // 38: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
+	7,  // 39: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	42, // 40: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	67, // 41: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
+	11, // 42: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
+	1,  // 43: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
+	7,  // 44: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	7,  // 45: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	3,  // 46: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	65, // 47: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	7,  // 48: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	51, // 49: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	66, // 50: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	12, // 51: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	14, // 52: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	16, // 53: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	18, // 54: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	20, // 55: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
+	22, // 56: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	26, // 57: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	29, // 58: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	31, // 59: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	68, // 60: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
+	69, // 61: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
+	70, // 62: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
+	71, // 63: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
+	33, // 64: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	35, // 65: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	37, // 66: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	39, // 67: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	43, // 68: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	45, // 69: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
+	47, // 70: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	49, // 71: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	52, // 72: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	54, // 73: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	56, // 74: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	58, // 75: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	13, // 76: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	15, // 77: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	17, // 78: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	19, // 79: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	21, // 80: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
+	23, // 81: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	27, // 82: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	30, // 83: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	32, // 84: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	72, // 85: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
+	73, // 86: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
+	74, // 87: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
+	75, // 88: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
+	34, // 89: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	36, // 90: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	38, // 91: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	40, // 92: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	44, // 93: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	46, // 94: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
+	48, // 95: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	50, // 96: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	53, // 97: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	55, // 98: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	57, // 99: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	59, // 100: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	76, // [76:101] is the sub-list for method output_type
+	51, // [51:76] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -5512,20 +5632,20 @@ func file_repository_proto_init() {
 		return
 	}
 	file_ticket_proto_init()
-	file_repository_proto_msgTypes[18].OneofWrappers = []any{
+	file_repository_proto_msgTypes[20].OneofWrappers = []any{
 		(*PinRequest_Snapshot)(nil),
 		(*PinRequest_Layer)(nil),
 		(*PinRequest_Sandbox)(nil),
 	}
-	file_repository_proto_msgTypes[39].OneofWrappers = []any{}
-	file_repository_proto_msgTypes[48].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[41].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   63,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -150,6 +150,18 @@ func (c *Client) FenceEvenIfAlive(ctx context.Context, holder, reason string) er
 	return err
 }
 
+// FenceAll is Fence for up to api.MaxFenced holders, and needs an admin. It fences none if one is unknown or alive.
+func (c *Client) FenceAll(ctx context.Context, holders []string, reason string) error {
+	_, err := c.rpc.FenceHosts(ctx, &api.FenceHostsRequest{Holders: holders, Reason: reason})
+	return err
+}
+
+// FenceAllEvenIfAlive is FenceAll without the check of the heartbeats.
+func (c *Client) FenceAllEvenIfAlive(ctx context.Context, holders []string, reason string) error {
+	_, err := c.rpc.FenceHosts(ctx, &api.FenceHostsRequest{Holders: holders, Reason: reason, EvenIfAlive: true})
+	return err
+}
+
 // Snapshot returns a snapshot and its chain, root first, by ID or by name. It takes no hold, so the
 // chain may be deleted at any time.
 func (c *Client) Snapshot(ctx context.Context, snapshot string) (*api.Snapshot, []*api.Layer, error) {

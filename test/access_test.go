@@ -168,6 +168,7 @@ var mayCall = map[protoreflect.Name]string{
 	"ListHolders":    "admin host",
 	"Heartbeat":      "admin host",
 	"FenceHost":      "admin host",
+	"FenceHosts":     "admin",
 	"ReturnTicket":   "admin host",
 	"AnswerRollCall": "admin host",
 	"TakeTicket":     "admin host",

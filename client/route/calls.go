@@ -76,6 +76,10 @@ func (r *Router) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api
 	return call(ctx, r, firstShard.in(fences), (*mux.Client).FenceHost, req)
 }
 
+func (r *Router) FenceHosts(ctx context.Context, req *api.FenceHostsRequest) (*api.FenceHostsResponse, error) {
+	return call(ctx, r, firstShard.in(fences), (*mux.Client).FenceHosts, req)
+}
+
 func (r *Router) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
 	return call(ctx, r, shardOf(cmp.Or(req.GetSnapshot(), req.GetLayer(), req.GetSandbox())), (*mux.Client).Pin, req)
 }

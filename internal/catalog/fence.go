@@ -8,7 +8,7 @@ import (
 
 // A host that dies cannot release its holds, and silence does not prove that it is dead.
 // So holds never expire. Instead, whoever knows that a host has stopped fences its holder.
-// Shard 0 records the fence and sends it to every shard. Each shard first refuses the
+// Shard 0 records the fence in a log, which it sends to every shard. Each shard first refuses the
 // holder for ever, and only then releases its holds (I9).
 
 // AdmitHolder refuses a holder that was never issued, or is fenced (I9).
@@ -30,13 +30,13 @@ func (tx *Tx) AdmitHolder(holder ids.Holder) error {
 	return nil
 }
 
-// Fence records a fence on shard 0. It reports whether some shard has yet to be told of it.
-func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
+// Fence records a fence on shard 0. It returns its position in the log, or 0 if every shard has it already.
+func (tx *Tx) Fence(id ids.Holder, reason string) (position uint64, err error) {
 	if !tx.KnowsAs([]byte(tx.State.Secret), id) {
-		return false, schema.UnknownHolder
+		return 0, schema.UnknownHolder
 	}
 	tx.RecordFence(id, reason)
-	return tx.Has(schema.Table(schema.TableDriving).Holder(id.Number)), nil
+	return tx.FencePosition(id.Number), nil
 }
 
 // RecordFence records the fence of a holder that is known to have been issued.
@@ -49,17 +49,12 @@ func (tx *Tx) RecordFence(id ids.Holder, reason string) {
 		h.FencedAt = tx.Env.Now
 		h.FencedBy = tx.Actor
 		tx.PutRow(schema.Table(schema.TableHolder).Holder(id.Number), &h)
-		tx.PutKey(schema.Table(schema.TableDriving).Holder(id.Number))
+		tx.LogFence(id.Number)
 		tx.Unwatch(id.Number)
 		tx.DeleteTickets(id.Number)
 		tx.Refuse(id.Number)
 		policy.UncountHolder(&tx.Tx, h)
 	}
-}
-
-// FenceDriven notes that every shard refuses the holder.
-func (tx *Tx) FenceDriven(holder uint32) {
-	tx.DeleteRow(schema.Table(schema.TableDriving).Holder(holder))
 }
 
 // Refuse makes this shard refuse a holder for ever. It comes before Drain, so the holder cannot
@@ -68,7 +63,9 @@ func (tx *Tx) Refuse(holder uint32) {
 	if k := schema.Table(schema.TableFenced).Holder(holder); holder != schema.LinkHolder && !tx.Has(k) {
 		tx.PutKey(k)
 		tx.State.Cache.Fenced(holder)
-		tx.PutKey(schema.Table(schema.TableDraining).Holder(holder))
+		if tx.Count(schema.Table(schema.TableHold).Holder(holder), 1) > 0 { // On most shards a host holds nothing.
+			tx.PutKey(schema.Table(schema.TableDraining).Holder(holder))
+		}
 	}
 }
 

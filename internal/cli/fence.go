@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -12,52 +14,143 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
+// A fencing has the flags of the command fence.
+type fencing struct {
+	cmd         *cobra.Command
+	reason      string
+	evenIfAlive bool
+	byHost      bool
+}
+
 func init() {
-	var reason string
-	var evenIfAlive bool
 	cmd := &cobra.Command{
-		Use:   "fence HOLDER --reason TEXT",
-		Short: "Attest that a holder is dead, and end all its holds",
+		Use:   "fence HOLDER... --reason TEXT",
+		Short: "Attest that holders are dead, and end all their holds",
 		Long: `Fence is the only way to end the holds of a host that crashed. Use it once you
 know that this life of the host can no longer run its VMs. It cannot be undone.
 
-A holder that still sends heartbeats is refused. If it was heard from just now, the
+With --hosts, give the names of hosts that are off, such as those of a rack. All
+their holders are fenced, including those of their parts, such as HOST/cli.
+
+If a holder still sends heartbeats, none is fenced. If it was heard from just now, the
 node waits for up to two of their intervals, or 20 s by default, to find out.`,
 		Example: `  tidemark holders web-17
-  tidemark fence $HOLDER --reason "powered off through its BMC"`,
-		Args: cobra.ExactArgs(1),
+  tidemark fence $HOLDER --reason "powered off through its BMC"
+  tidemark fence --hosts web-{100..139} --reason "the rack has no power"`,
+		Args: cobra.MinimumNArgs(1),
 	}
+	f := &fencing{cmd: cmd}
 	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
-		holds := 0
-		for _, err := range r.Host(args[0]).Holds(ctx) {
-			if errors.Is(err, api.HolderFenced) {
-				break // a fence may be repeated
-			} else if err != nil {
-				return err
-			}
-			holds++
+		args = slices.Compact(slices.Sorted(slices.Values(args)))
+		switch {
+		case f.byHost:
+			return f.fenceHosts(ctx, r, args)
+		case len(args) > 1:
+			return f.fenceMany(ctx, r, args, nil)
 		}
-		plan := fmt.Sprintf("This fences %s for good and ends its %s. If it still runs VMs, their layers can be deleted under them.", args[0], english.Plural(holds, "hold", ""))
-		if !r.yes {
-			plan += r.identify(ctx, args[0])
-		}
-		return r.confirmed(cmd, plan, func(ctx context.Context) error {
-			fence := r.Fence
-			if evenIfAlive {
-				fence = r.FenceEvenIfAlive
-			}
-			if err := fence(ctx, args[0], reason); err != nil {
-				return err
-			}
-			r.row("fenced " + args[0])
-			return r.object(&api.FenceHostResponse{}, map[string]any{"holder": args[0]})
-		})
+		return f.fenceOne(ctx, r, args[0])
 	})
 	r.addYesFlag(cmd)
-	cmd.Flags().StringVar(&reason, "reason", "", "how you know that it is dead")
-	cmd.Flags().BoolVar(&evenIfAlive, "even-if-alive", false, "fence it although it may still send heartbeats, as a stolen host does")
+	cmd.Flags().StringVar(&f.reason, "reason", "", "how you know that they are dead")
+	cmd.Flags().BoolVar(&f.evenIfAlive, "even-if-alive", false, "fence them although they may still send heartbeats, as a stolen host does")
+	cmd.Flags().BoolVar(&f.byHost, "hosts", false, "the arguments are the names of hosts")
 	cobra.CheckErr(cmd.MarkFlagRequired("reason"))
 	root.AddCommand(cmd)
+}
+
+func (f *fencing) fenceOne(ctx context.Context, r *remote, holder string) error {
+	holds := 0
+	for _, err := range r.Host(holder).Holds(ctx) {
+		if errors.Is(err, api.HolderFenced) {
+			break // a fence may be repeated
+		} else if err != nil {
+			return err
+		}
+		holds++
+	}
+	plan := fmt.Sprintf("This fences %s for good and ends its %s. If it still runs VMs, their layers can be deleted under them.", holder, english.Plural(holds, "hold", ""))
+	if !r.yes {
+		plan += r.identify(ctx, holder)
+	}
+	return r.confirmed(f.cmd, plan, func(ctx context.Context) error {
+		fence := r.Fence
+		if f.evenIfAlive {
+			fence = r.FenceEvenIfAlive
+		}
+		if err := fence(ctx, holder, f.reason); err != nil {
+			return err
+		}
+		return r.printFenced(holder)
+	})
+}
+
+// fenceHosts lists all holders once, which for a rack takes fewer calls than asking about each host.
+func (f *fencing) fenceHosts(ctx context.Context, r *remote, hosts []string) error {
+	found := map[string]bool{}
+	var unfenced, fenced []string
+	for h, err := range r.Holders(ctx, "") {
+		if err != nil {
+			return err
+		}
+		named := namesOfHost(hosts, h.Host)
+		for _, host := range named {
+			found[host] = true
+		}
+		switch {
+		case len(named) == 0:
+		case h.Fenced:
+			fenced = append(fenced, h.Id)
+		default:
+			unfenced = append(unfenced, h.Id)
+		}
+	}
+	for _, host := range hosts {
+		if !found[host] {
+			return api.Errorf(api.NotFound, "no host is called %q, so none was fenced; see tidemark holders", host)
+		}
+	}
+	return f.fenceMany(ctx, r, unfenced, fenced)
+}
+
+// namesOfHost returns those of some sorted names that are a host's own, or of which it is a part.
+func namesOfHost(sorted []string, host string) (names []string) {
+	for name := host; name != ""; name = name[:max(0, strings.LastIndex(name, "/"))] {
+		if _, found := slices.BinarySearch(sorted, name); found {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// fenceMany counts no holds, which would take a call to every shard for each holder. It also repeats some earlier
+// fences, which an interrupted command may have left on their way to the shards.
+func (f *fencing) fenceMany(ctx context.Context, r *remote, holders, earlier []string) error {
+	if len(holders) > api.MaxFenced {
+		return api.Errorf(api.InvalidArgument, "these are %d holders; fence at most %d at a time", len(holders), api.MaxFenced)
+	}
+	plan := fmt.Sprintf("This fences %s for good and ends all their holds. If one still runs VMs, their layers can be deleted under them.", english.Plural(len(holders), "holder", ""))
+	return r.confirmed(f.cmd, plan, func(ctx context.Context) error {
+		fence := r.FenceAll
+		if f.evenIfAlive {
+			fence = r.FenceAllEvenIfAlive
+		}
+		for some := range slices.Chunk(slices.Concat(holders, earlier), api.MaxFenced) {
+			if err := fence(ctx, some, f.reason); err != nil {
+				return err
+			}
+		}
+		return r.printFenced(holders...)
+	})
+}
+
+func (r *remote) printFenced(holders ...string) error {
+	for _, holder := range holders {
+		r.row("fenced " + holder)
+		if err := r.object(&api.FenceHostResponse{}, map[string]any{"holder": holder}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // identify describes which host a holder belongs to and when it was last heard from, because one ID

@@ -28,9 +28,8 @@ func (w *Detector) Liveness(holder uint32) (api.Liveness, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.clock.Monotonic()
-	maps.DeleteFunc(w.questions, func(_ uint32, q question) bool { return now-q.last > questionLife })
 	q, repeated := w.questions[holder]
-	if !repeated {
+	if !repeated || now-q.last > questionLife {
 		q.first = now
 	}
 	delete(w.questions, holder)
@@ -45,4 +44,9 @@ func (w *Detector) Liveness(holder uint32) (api.Liveness, error) {
 	q.last = now
 	w.questions[holder] = q
 	return api.Liveness_LIVENESS_UNSPECIFIED, nil
+}
+
+// forgetOldQuestions must be called with the lock held.
+func (w *Detector) forgetOldQuestions(now time.Duration) {
+	maps.DeleteFunc(w.questions, func(_ uint32, q question) bool { return now-q.last > questionLife })
 }

@@ -227,5 +227,6 @@ func (w *Detector) review(all []schema.Watched, machines map[uint32]string) (tru
 	w.lastChecked = now
 	w.machines = machines
 	w.forgetOldProblems(now)
+	w.forgetOldQuestions(now)
 	return trusted
 }

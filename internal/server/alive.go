@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -43,6 +45,42 @@ func (l *Local) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.
 		return nil, view.Err()
 	}
 	return l.Shard.FenceHost(ctx, req)
+}
+
+// FenceHosts is FenceHost for many holders.
+func (l *Local) FenceHosts(ctx context.Context, req *api.FenceHostsRequest) (*api.FenceHostsResponse, error) {
+	return l.Shard.FenceHosts(ctx, req, func(holders []ids.Holder) error {
+		if req.EvenIfAlive {
+			return nil
+		}
+		return l.requireAllSilent(holders)
+	})
+}
+
+// requireAllSilent asks about every holder in each try, so that the waits for their heartbeats run side by side.
+func (l *Local) requireAllSilent(holders []ids.Holder) error {
+	const mostNamed = 5
+	var alive []string
+	var undecided error
+	view := l.Arbiter.Committed()
+	secret := []byte(view.State().Secret)
+	for _, holder := range holders {
+		liveness, err := l.Detector.Liveness(holder.Number)
+		if err != nil {
+			return err
+		}
+		if liveness == api.Liveness_LIVENESS_ALIVE && len(alive) < mostNamed {
+			alive = append(alive, fmt.Sprintf("%v of %.60q", holder, view.SignedHolder(secret, holder.Number).Host))
+		}
+		if undecided == nil {
+			undecided = requireSilent(liveness)
+		}
+	}
+	if len(alive) > 0 {
+		return api.Errorf(api.HolderAlive, "none was fenced, because some still send heartbeats, such as %s; "+
+			"stop those hosts first, or leave them out, or pass --even-if-alive", strings.Join(alive, ", "))
+	}
+	return undecided
 }
 
 // Release refuses to end a hold for another holder that still sends heartbeats. If shard 0 does not answer, the

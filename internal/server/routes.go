@@ -76,6 +76,10 @@ func (c calls) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.F
 	return via((*Local).FenceHost, (*peer).FenceHost).on(ctx, c, 0, req)
 }
 
+func (c calls) FenceHosts(ctx context.Context, req *api.FenceHostsRequest) (*api.FenceHostsResponse, error) {
+	return via((*Local).FenceHosts, (*peer).FenceHosts).on(ctx, c, 0, req)
+}
+
 func (c calls) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
 	return via((*Local).Pin, (*peer).Pin).routed(ctx, c, req)
 }

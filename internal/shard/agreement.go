@@ -74,10 +74,15 @@ func (s *Shard) RepeatRequests(ctx context.Context, req *api.RepeatRequestsReque
 	if len(keys) == requestsPerPage {
 		reply.Next = slices.Clone(keys[len(keys)-1]).Tag(0)
 	}
-	errs := make([]error, len(keys))
-	var calls []func()
+	var fenced []uint32
+	errs := make([]error, len(keys)+1)
+	calls := []func(){func() { errs[len(keys)] = s.repeatFences(ctx, fenced, to) }}
 	for i, k := range keys {
-		calls = append(calls, func() { errs[i] = s.repeatRequest(ctx, k, to) })
+		if k[0] == schema.TableFenced {
+			fenced = append(fenced, k.HolderAt(1))
+		} else {
+			calls = append(calls, func() { errs[i] = s.repeatRequest(ctx, k, to) })
+		}
 	}
 	s.SideBySide.Run(calls)
 	if lost, found := errors.AsType[lostRequest](errors.Join(errs...)); found {
@@ -102,13 +107,10 @@ func keysOfRequests(view catalog.Committed, to ids.Shard, from schema.Key) (keys
 
 func (s *Shard) repeatRequest(ctx context.Context, k schema.Key, to ids.Shard) error {
 	serialAt := len(schema.Table(k[0]).Shard(to))
-	switch k[0] {
-	case schema.TableLinkTo:
+	if k[0] == schema.TableLinkTo {
 		return s.repeatLink(ctx, ids.Layer{Shard: to, Serial: k.SerialAt(serialAt)})
-	case schema.TableNamed:
-		return s.repeatName(ctx, k, ids.Snapshot{Shard: to, Serial: k.SerialAt(serialAt)})
 	}
-	return s.repeatFence(ctx, k.HolderAt(1), to)
+	return s.repeatName(ctx, k, ids.Snapshot{Shard: to, Serial: k.SerialAt(serialAt)})
 }
 
 // repeatLink gets a lost hold again, unless its token has expired or its parent is gone.
@@ -142,17 +144,23 @@ func (s *Shard) repeatName(ctx context.Context, k schema.Key, id ids.Snapshot) e
 	return lostRequest(fmt.Sprintf("the named snapshot %v", id))
 }
 
-func (s *Shard) repeatFence(ctx context.Context, holder uint32, to ids.Shard) error {
-	if s.ID == 0 {
-		_, err := s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(to), Holder: holder})
-		return err
+// repeatFences sends the fences of shard 0 again. Any other shard only checks that shard 0 has its fences.
+func (s *Shard) repeatFences(ctx context.Context, holders []uint32, to ids.Shard) error {
+	for s.ID == 0 && len(holders) > 0 {
+		applied, err := s.sendFences(ctx, to, holders)
+		if err != nil {
+			return err
+		}
+		holders = holders[applied:]
 	}
-	if to != 0 {
+	if to != 0 || len(holders) == 0 {
 		return nil
 	}
-	read, err := s.Peers.ReadHolders(ctx, &api.ReadHoldersRequest{Numbers: []uint32{holder}})
-	if h := read.GetHolders()[holder]; h != nil && !h.Fenced {
-		return lostRequest("the fence of " + h.Id)
+	read, err := s.Peers.ReadHolders(ctx, &api.ReadHoldersRequest{Numbers: holders})
+	for _, holder := range holders {
+		if h := read.GetHolders()[holder]; h != nil && !h.Fenced {
+			return lostRequest("the fence of " + h.Id)
+		}
 	}
 	return err
 }

@@ -171,6 +171,9 @@ func FuzzRequests(f *testing.F) {
 		try(t, data, s.DeleteSnapshot)
 		try(t, data, s.RegisterHost)
 		try(t, data, s.FenceHost)
+		try(t, data, func(ctx context.Context, req *api.FenceHostsRequest) (*api.FenceHostsResponse, error) {
+			return s.FenceHosts(ctx, req, func([]ids.Holder) error { return nil })
+		})
 		try(t, data, s.ListHolders)
 		try(t, data, s.ListShardHolds)
 		try(t, data, s.ListShardSnapshots)

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -156,63 +155,6 @@ func (s *Shard) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.
 	})
 }
 
-// FenceHost records a fence on shard 0, and replies once every shard refuses
-// the holder (I9).
-func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
-	f := newForm("fence")
-	holder := field(f, "holder", req.Holder, ids.ParseHolder)
-	reason := f.text("reason", req.Reason, 0, maxText)
-	if f.err != nil {
-		return nil, f.err
-	}
-	shards, err := decide(ctx, s, func(tx *catalog.Tx) (int, error) {
-		tx.Actor = actorOf(req.Caller)
-		if driving, err := tx.Fence(holder, reason); !driving {
-			return 0, err
-		}
-		return tx.State.Shards, nil
-	})
-	if err == nil && shards > 0 {
-		err = s.deliverFence(ctx, holder.Number, shards, map[int]error{})
-	}
-	return &api.FenceHostResponse{}, err
-}
-
-// deliverFence delivers a fence to each shard that was on the list when the fence was recorded, or
-// later. A shard that is down does not stop delivery to the others. It is recorded in down, so that
-// the next fence need not wait for it.
-func (s *Shard) deliverFence(ctx context.Context, holder uint32, shards int, down map[int]error) error {
-	errs := make([]error, shards)
-	var calls []func()
-	for shard := 1; shard < shards; shard++ {
-		if down[shard] == nil {
-			calls = append(calls, func() {
-				_, errs[shard] = s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(shard), Holder: holder})
-			})
-		}
-	}
-	s.SideBySide.Run(calls)
-	var failed error
-	for shard := 1; shard < shards; shard++ {
-		down[shard] = cmp.Or(down[shard], errs[shard])
-		if down[shard] != nil {
-			failed = fmt.Errorf("the fence is recorded, and has yet to reach shard %d: %v", shard, down[shard])
-		}
-	}
-	if failed != nil {
-		return failed
-	}
-	return s.do(ctx, func(tx *catalog.Tx) {
-		tx.AllowEarly() // If this is lost, the fence is only delivered again.
-		tx.FenceDriven(holder)
-	})
-}
-
-// RefuseHolder applies a fence on this shard.
-func (s *Shard) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
-	return &api.RefuseHolderResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.Refuse(req.Holder) })
-}
-
 // Tasks returns the background tasks that finish fences, whoever started them, and that exchange
 // loads with the other shards. Each step handles up to batch items.
 func (s *Shard) Tasks(batch int) []task.Task {
@@ -235,29 +177,4 @@ func (s *Shard) Tasks(batch int) []task.Task {
 		{Name: "expire intents", Step: s.expireIntents},
 		{Name: "forget names' previous values", Step: s.forgetPrevious},
 	}
-}
-
-func (s *Shard) deliverAllFences(ctx context.Context) (time.Duration, error) {
-	view := s.Arbiter.Committed()
-	// The list is read after the fences, so it has every shard that they need.
-	holders := view.Driving(maxPage)
-	shards := view.State().Shards
-	if view.Err() != nil {
-		return 0, view.Err()
-	}
-	if len(holders) == 0 {
-		return time.Second, nil
-	}
-	// Like an answer, a fence leaves the shard only once old disks cannot lack it unnoticed (I15).
-	if err := s.do(ctx, func(*catalog.Tx) {}); err != nil {
-		return 0, err
-	}
-	var failed error
-	down := map[int]error{}
-	for _, holder := range holders {
-		if err := s.deliverFence(ctx, holder, shards, down); err != nil {
-			failed = err
-		}
-	}
-	return time.Second, failed
 }

@@ -88,6 +88,8 @@ type Shard struct {
 	knownSigner atomic.Pointer[ticket.Signer]
 	// rollCall is what shard 0 has last said about this shard's doubt.
 	rollCall atomic.Pointer[api.ReportDoubtResponse]
+	// fences is used only on shard 0.
+	fences fenceDelivery
 
 	recent recentChains
 	// recentParents has the serials of layers that were lately given a child.

@@ -47,6 +47,8 @@ func Check(model, changed string) Result {
 		return explore(link{parent: sealed, head: true}, linkNext, linkClean)
 	case "join":
 		return explore(join{}, joinNext, joinClean)
+	case "fences":
+		return explore(fences{listed: 1}, fencesNext, fencesClean)
 	case "name":
 		return explore(name{}, nameNext, nameClean)
 	case "horizon":

@@ -83,6 +83,26 @@ func (w *world) fence(h *holder) clientCall {
 	}}
 }
 
+func (w *world) fenceRack(rack ...*holder) clientCall {
+	req := &api.FenceHostsRequest{}
+	oldest := rack[0].born
+	for _, h := range rack {
+		w.oracle.fenceAsked(h)
+		req.Holders = append(req.Holders, h.name)
+		oldest = min(oldest, h.born)
+	}
+	return clientCall{0, saying("FenceHosts %v", req.Holders), func(n *node, _ moment) error {
+		_, err := n.FenceHosts(context.Background(), req, func([]ids.Holder) error { return nil })
+		err = w.unlessStale(err, oldest)
+		if w.expect("FenceHosts", err) {
+			for _, h := range rack {
+				w.note(&h.fenced)
+			}
+		}
+		return err
+	}}
+}
+
 // end returns the call that releases a hold or deletes a snapshot.
 func (w *world) end(r *ref) clientCall {
 	w.oracle.endAsked(r)

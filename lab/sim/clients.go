@@ -316,12 +316,17 @@ func (w *world) releaseLinkHold() {
 	}
 }
 
-// fenceOne fences a holder. The host registers again as a new holder, while the fenced one goes on
+// fenceOne fences a holder, sometimes along with another. The host registers again as a new holder, while the fenced one goes on
 // sending requests.
 func (w *world) fenceOne() {
 	h := oneOf(w, w.oracle.holders...)
 	w.client(0, w.registerNew)
-	w.try(w.fence(h))
+	if w.chance(0.3) {
+		w.client(0, w.registerNew)
+		w.try(w.fenceRack(oneOf(w, w.oracle.holders...), h))
+	} else {
+		w.try(w.fence(h))
+	}
 	for _, wait := range []time.Duration{w.hop(), w.upTo(w.mix.Span / 2)} {
 		w.sleep(wait)
 		newest := w.shards[len(w.shards)-1].id

@@ -22,7 +22,7 @@ const (
 	// holders and their boots, the fences, the epochs that have written an ownership record, the ranges of IDs
 	// that were issued or skipped, and the roll calls. Usage rows stay too, for holders and abandoned
 	// uploads, and a recount must explain all of them.
-	lastingTables = "$&*moifOIuv"
+	lastingTables = "$&*=moifOIuv"
 )
 
 // eventually waits until problemNow returns "", and reports its last answer as a violation if that

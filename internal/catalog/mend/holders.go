@@ -88,8 +88,9 @@ func (m *mender) spreadFences() {
 		for _, tx := range m.shards {
 			tx.Refuse(k.HolderAt(1))
 		}
-		first.FenceDriven(k.HolderAt(1))
 	}
+	clearTable(first, schema.TableDriving)
+	clearTable(first, schema.TableFenceLog)
 }
 
 // recallHolders gives a row to each holder that is known only by its holds, so that it can be listed and fenced.

@@ -15,6 +15,7 @@ var steps = pass{
 	// A step that visits a large table stops the shard for that long, and belongs below if at all possible.
 	beforeServing: []step{
 		{finish: storeTrail},
+		{table: schema.TableDriving, visit: logFence},
 	},
 
 	// These run beside the shard's calls, so a visit may also find a row of the present format.
@@ -35,6 +36,9 @@ var steps = pass{
 func drop(table byte) step {
 	return step{table: table, visit: func(tx *catalog.Tx, k schema.Key, _ []byte) { tx.DeleteRow(k) }}
 }
+
+// logFence gives a position to a fence that has yet to reach every shard.
+func logFence(tx *catalog.Tx, k schema.Key, _ []byte) { tx.LogFence(k.HolderAt(1)) }
 
 // expectTicket replaces the row that said that a holder has an agent.
 func expectTicket(tx *catalog.Tx, k schema.Key, _ []byte) {

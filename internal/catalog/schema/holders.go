@@ -68,9 +68,6 @@ func (v *View) SignedHolder(secret []byte, number uint32) Holder {
 // Draining reports whether a fenced holder may still have holds here.
 func (v *View) Draining() bool { return v.Count(Table(TableDraining), 1) > 0 }
 
-// Driving lists fences that may not have reached every shard.
-func (v *View) Driving(limit int) []uint32 { return v.HoldersIn(TableDriving, 0, limit) }
-
 // Fenced lists the holders that this shard refuses.
 func (v *View) Fenced(after uint32, limit int) []uint32 {
 	return v.HoldersIn(TableFenced, after, limit)

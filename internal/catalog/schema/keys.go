@@ -69,7 +69,7 @@ const (
 	// Only on shard 0.
 	TableHolder  = 'o' // holder → Holder
 	TableBoot    = 'i' // host, 0, boot ID → holder
-	TableDriving = 'F' // fenced holder that some shard may not yet refuse
+	TableDriving = 'F' // fenced holder that some shard may not yet refuse → its position in TableFenceLog
 	TableWatched = 'W' // holder → Watched
 	TableAgent   = 'j' // holder that has an agent; only until the migration to format 11
 	TableName    = 'N' // name, 0 → Name
@@ -78,6 +78,7 @@ const (
 
 	TablePrevious = '#' // name, 0 → Previous
 	TableRoll     = '&' // tickets and roll calls; see TicketsKey
+	TableFenceLog = '=' // position → holder; the table's letter alone → the last position
 )
 
 // A Key is built by appending fields to a table.

@@ -174,6 +174,8 @@ func setCaller(request any, who *certs.Identity) {
 		req.Caller = callerOf(who)
 	case *api.FenceHostRequest:
 		req.Caller = callerOf(who)
+	case *api.FenceHostsRequest:
+		req.Caller = callerOf(who)
 	default:
 		setSandboxCaller(request, who)
 	}

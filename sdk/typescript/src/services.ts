@@ -96,6 +96,10 @@ export class RepositoryService {
     return decode(schema, "FenceHostResponse", await this.transport.call("/tidemark.v1.RepositoryService/FenceHost", request, options));
   }
 
+  async fenceHosts(request: Init<messages.FenceHostsRequest>, options?: CallOptions): Promise<messages.FenceHostsResponse> {
+    return decode(schema, "FenceHostsResponse", await this.transport.call("/tidemark.v1.RepositoryService/FenceHosts", request, options));
+  }
+
   async pin(request: Init<messages.PinRequest>, options?: CallOptions): Promise<messages.PinResponse> {
     return decode(schema, "PinResponse", await this.transport.call("/tidemark.v1.RepositoryService/Pin", request, options));
   }
@@ -476,6 +480,14 @@ const schema: Schema = {
     evenIfAlive: { type: "boolean" },
   },
   FenceHostResponse: {
+  },
+  FenceHostsRequest: {
+    holders: { type: "string", shape: "list" },
+    reason: { type: "string" },
+    evenIfAlive: { type: "boolean" },
+    caller: { type: "Caller", shape: "optional" },
+  },
+  FenceHostsResponse: {
   },
   Firecracker: {
     socket: { type: "string" },

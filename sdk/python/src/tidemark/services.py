@@ -79,6 +79,9 @@ class RepositoryService:
     def fence_host(self, request: messages.FenceHostRequest, *, timeout: float | None = None) -> messages.FenceHostResponse:
         return self._transport.call("/tidemark.v1.RepositoryService/FenceHost", request, messages.FenceHostResponse, timeout)
 
+    def fence_hosts(self, request: messages.FenceHostsRequest, *, timeout: float | None = None) -> messages.FenceHostsResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/FenceHosts", request, messages.FenceHostsResponse, timeout)
+
     def pin(self, request: messages.PinRequest, *, timeout: float | None = None) -> messages.PinResponse:
         return self._transport.call("/tidemark.v1.RepositoryService/Pin", request, messages.PinResponse, timeout)
 

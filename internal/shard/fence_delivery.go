@@ -1,0 +1,189 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Shard 0 sends its log of fences to the other shards in rounds, one round at a time. A round sends each shard all that it
+// lacks, so fences that come together share their calls. Any caller that waits may run the next round.
+// The model "fences" checks this, and journal/a-log-of-fences.md has the reasons.
+
+const (
+	// fencesPerCall bounds how long another shard's grants wait behind fences.
+	fencesPerCall = 2048
+	// deliveryTimeout bounds how long a shard that hangs keeps the next round from the others.
+	deliveryTimeout = 10 * time.Second
+)
+
+// A fenceDelivery is what shard 0's leader knows of the other shards' positions. A new leader knows
+// nothing, and sends the whole log again. So no stored position can outlive the log to which it refers.
+type fenceDelivery struct {
+	mu        sync.Mutex
+	delivered uint64      // every shard has the fences up to this position
+	round     *fenceRound // the one that is under way, or nil
+
+	// confirmed has each shard's position. Only the round that is under way uses it.
+	confirmed []uint64
+}
+
+// A fenceRound's results are set when it ends, under the lock of its fenceDelivery.
+type fenceRound struct {
+	ended chan struct{}
+	upTo  uint64
+	err   error
+}
+
+// awaitDelivery returns nil once every shard has the fences up to a position.
+func (s *Shard) awaitDelivery(ctx context.Context, position uint64) error {
+	var last *fenceRound
+	for {
+		if known, err := s.fences.outcome(position, last); known {
+			return err
+		}
+		round, isOurs := s.fences.join()
+		if isOurs {
+			return s.runRound(ctx, round)
+		}
+		if err := s.await(ctx, round.ended); err != nil {
+			return fmt.Errorf("the fence is recorded, and has yet to reach every shard: %w", err)
+		}
+		last = round
+	}
+}
+
+// await waits for a channel to be closed, in a way that the simulation can schedule.
+func (s *Shard) await(ctx context.Context, closed <-chan struct{}) error {
+	if s.Owner != nil {
+		return s.Owner.Await(ctx, closed)
+	}
+	<-closed
+	return nil
+}
+
+// outcome reports whether a position has been delivered, or a round has just failed to deliver it. The round may be nil.
+func (d *fenceDelivery) outcome(position uint64, round *fenceRound) (known bool, _ error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if position <= d.delivered {
+		return true, nil
+	}
+	if round != nil && position <= round.upTo {
+		return true, round.err
+	}
+	return false, nil
+}
+
+// join returns the round that is under way, or else a new one, which the caller must run.
+func (d *fenceDelivery) join() (_ *fenceRound, isNew bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	isNew = d.round == nil
+	if isNew {
+		d.round = &fenceRound{ended: make(chan struct{})}
+	}
+	return d.round, isNew
+}
+
+func (d *fenceDelivery) endRound() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	close(d.round.ended)
+	d.round = nil
+}
+
+// runRound delivers every fence that was recorded before it began.
+func (s *Shard) runRound(ctx context.Context, round *fenceRound) error {
+	d := &s.fences
+	defer d.endRound()
+	upTo, err := s.sendLogToAll(ctx)
+	if err != nil && ctx.Err() != nil { // This caller has given up, which is no cause for the others to fail.
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	round.upTo, round.err = upTo, err
+	if err == nil {
+		d.delivered = upTo
+	}
+	return err
+}
+
+func (s *Shard) sendLogToAll(ctx context.Context) (upTo uint64, _ error) {
+	type goal struct {
+		position uint64
+		shards   int
+	}
+	// This waits until those fences are shipped (W1). A shard that is listed later copies them as it joins.
+	g, err := decide(ctx, s, func(tx *catalog.Tx) (goal, error) { return goal{tx.LastFence(), tx.State.Shards}, nil })
+	if err != nil {
+		return 0, err
+	}
+	for len(s.fences.confirmed) < g.shards {
+		s.fences.confirmed = append(s.fences.confirmed, 0)
+	}
+	errs := make([]error, g.shards)
+	var calls []func()
+	for to := ids.Shard(1); int(to) < g.shards; to++ {
+		calls = append(calls, func() { errs[to] = s.sendLog(ctx, to, g.position) })
+	}
+	s.SideBySide.Run(calls)
+	if err := cmp.Or(errs...); err != nil {
+		return g.position, err
+	}
+	return g.position, s.do(ctx, func(tx *catalog.Tx) {
+		tx.AllowEarly() // If this is lost, the fences are only delivered again.
+		tx.TrimFences(g.position, fencesPerCall)
+	})
+}
+
+// sendLog brings one shard up to a position.
+func (s *Shard) sendLog(ctx context.Context, to ids.Shard, upTo uint64) error {
+	confirmed := &s.fences.confirmed[to]
+	for limit := fencesPerCall; *confirmed < upTo; {
+		view := s.Arbiter.Committed()
+		page := view.LoggedFences(*confirmed, upTo, limit)
+		if len(page) == 0 || view.Err() != nil {
+			return view.Err()
+		}
+		holders := make([]uint32, len(page))
+		for i, fence := range page {
+			holders[i] = fence.Holder
+		}
+		applied, err := s.sendFences(ctx, to, holders)
+		if err != nil {
+			return fmt.Errorf("the fence is recorded, and has yet to reach shard %d: %v", to, err)
+		}
+		*confirmed = page[applied-1].Position
+		limit = min(2*applied, fencesPerCall)
+	}
+	return nil
+}
+
+// sendFences returns how many of the fences a shard has applied. A node of the last release applies only the first.
+func (s *Shard) sendFences(ctx context.Context, to ids.Shard, holders []uint32) (applied int, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
+	defer cancel()
+	reply, err := s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(to), Holder: holders[0], More: holders[1:]})
+	return min(1+int(reply.GetMore()), len(holders)), err
+}
+
+// deliverAllFences finishes the fences whose callers have gone, and trims what their rounds have left in the log.
+func (s *Shard) deliverAllFences(ctx context.Context) (time.Duration, error) {
+	view := s.Arbiter.Committed()
+	if len(view.LoggedFences(0, view.LastFence(), 1)) == 0 {
+		return time.Second, view.Err()
+	}
+	round, isOurs := s.fences.join()
+	if !isOurs {
+		return time.Second, nil
+	}
+	return time.Second, s.runRound(ctx, round)
+}

@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// fencesPerDecision bounds how long the grants of shard 0 wait behind a rack's fences.
+const fencesPerDecision = 500
+
+// FenceHost records a fence on shard 0, and replies once every shard refuses the holder (I9).
+func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
+	f := newForm("fence")
+	holder := field(f, "holder", req.Holder, ids.ParseHolder)
+	reason := f.text("reason", req.Reason, 0, maxText)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return &api.FenceHostResponse{}, s.fence(ctx, []ids.Holder{holder}, reason, req.Caller)
+}
+
+// FenceHosts is FenceHost for many holders. It fences none if one is unknown, or if mayFence refuses them.
+func (s *Shard) FenceHosts(ctx context.Context, req *api.FenceHostsRequest, mayFence func([]ids.Holder) error) (*api.FenceHostsResponse, error) {
+	f := newForm("fence")
+	if len(req.Holders) == 0 || len(req.Holders) > api.MaxFenced {
+		f.reject("holders", "give from 1 to %d", api.MaxFenced)
+	}
+	var holders []ids.Holder
+	for _, text := range req.Holders {
+		holders = append(holders, field(f, "holders", text, ids.ParseHolder))
+	}
+	reason := f.text("reason", req.Reason, 0, maxText)
+	if f.err != nil {
+		return nil, f.err
+	}
+	if err := s.requireKnown(ctx, holders); err != nil {
+		return nil, err
+	}
+	if err := mayFence(holders); err != nil {
+		return nil, err
+	}
+	return &api.FenceHostsResponse{}, s.fence(ctx, holders, reason, req.Caller)
+}
+
+// requireKnown waits for the bucket only before a refusal, so that fences are recorded even in an outage.
+func (s *Shard) requireKnown(ctx context.Context, holders []ids.Holder) error {
+	view := s.Arbiter.Committed()
+	secret := []byte(view.State().Secret)
+	for _, holder := range holders {
+		if view.KnowsAs(secret, holder) {
+			continue
+		}
+		known, err := decide(ctx, s, func(tx *catalog.Tx) (bool, error) { return tx.KnowsAs([]byte(tx.State.Secret), holder), nil })
+		if err != nil {
+			return err
+		}
+		if !known {
+			return fmt.Errorf("%v: %w", holder, schema.UnknownHolder)
+		}
+	}
+	return view.Err()
+}
+
+func (s *Shard) fence(ctx context.Context, holders []ids.Holder, reason string, caller *api.Caller) error {
+	var awaited uint64
+	for some := range slices.Chunk(holders, fencesPerDecision) {
+		last, err := decide(ctx, s, func(tx *catalog.Tx) (last uint64, _ error) {
+			tx.Actor = actorOf(caller)
+			for _, holder := range some {
+				position, err := tx.Fence(holder, reason)
+				if err != nil {
+					return 0, err
+				}
+				last = max(last, position)
+			}
+			return last, nil
+		})
+		if err != nil {
+			return err
+		}
+		awaited = max(awaited, last)
+	}
+	return s.awaitDelivery(ctx, awaited)
+}
+
+// RefuseHolder applies fences on this shard.
+func (s *Shard) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
+	more := req.More[:min(len(req.More), fencesPerCall)]
+	return &api.RefuseHolderResponse{More: uint32(len(more))}, s.do(ctx, func(tx *catalog.Tx) {
+		tx.Refuse(req.Holder)
+		for _, holder := range more {
+			tx.Refuse(holder)
+		}
+	})
+}
