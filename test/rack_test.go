@@ -56,7 +56,7 @@ func BenchmarkFencingAFleet(b *testing.B) {
 	const hosts = 2000
 	ctx := b.Context()
 	cluster := localtest.Start(b, local.Options{Nodes: 3, Shards: 180})
-	sdk, err := client.New(client.Config{Nodes: cluster.URLs()})
+	sdk, err := client.New(client.Config{Nodes: cluster.File().URLs()})
 	if err != nil {
 		b.Fatal(err)
 	}
