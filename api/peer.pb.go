@@ -1132,6 +1132,7 @@ type RefuseHolderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Holder        uint32                 `protobuf:"varint,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	More          []uint32               `protobuf:"varint,5,rep,packed,name=more,proto3" json:"more,omitempty"` // further holders
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,8 +1181,16 @@ func (x *RefuseHolderRequest) GetHolder() uint32 {
 	return 0
 }
 
+func (x *RefuseHolderRequest) GetMore() []uint32 {
+	if x != nil {
+		return x.More
+	}
+	return nil
+}
+
 type RefuseHolderResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	More          uint32                 `protobuf:"varint,1,opt,name=more,proto3" json:"more,omitempty"` // how many of those, from the first on, are refused too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1214,6 +1223,13 @@ func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RefuseHolderResponse.ProtoReflect.Descriptor instead.
 func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RefuseHolderResponse) GetMore() uint32 {
+	if x != nil {
+		return x.More
+	}
+	return 0
 }
 
 // The host of each holder, in the order of their numbers. Shard 0 answers.
@@ -4618,11 +4634,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x06fenced\x18\x04 \x03(\rR\x06fenced\x12(\n" +
 	"\x10horizon_trail_ms\x18\a \x01(\x03R\x0ehorizonTrailMs\x12'\n" +
 	"\x0foperators_pause\x18\b \x01(\tR\x0eoperatorsPause\x12\x1a\n" +
-	"\brestored\x18\t \x01(\bR\brestoredJ\x04\b\x05\x10\x06\"O\n" +
+	"\brestored\x18\t \x01(\bR\brestoredJ\x04\b\x05\x10\x06\"c\n" +
 	"\x13RefuseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\rR\x06holderJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x16\n" +
-	"\x14RefuseHolderResponse\"u\n" +
+	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x12\n" +
+	"\x04more\x18\x05 \x03(\rR\x04moreJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"*\n" +
+	"\x14RefuseHolderResponse\x12\x12\n" +
+	"\x04more\x18\x01 \x01(\rR\x04more\"u\n" +
 	"\x10ListHostsRequest\x12!\n" +
 	"\fafter_holder\x18\x01 \x01(\rR\vafterHolder\x12\x1b\n" +
 	"\tfrom_copy\x18\x02 \x01(\bR\bfromCopy\x12!\n" +

@@ -446,6 +446,21 @@ export interface FenceHostRequest {
 export interface FenceHostResponse {
 }
 
+/** This is FenceHost for many holders, such as those of a rack. Only an admin may call it. If one
+ * of them is unknown or still sends heartbeats, the call fences none, and its error names that holder.
+ * After `unavailable`, some may be fenced; repeat the call. */
+export interface FenceHostsRequest {
+  /** at most 4,000 */
+  holders: string[];
+  reason: string;
+  evenIfAlive: boolean;
+  /** set by nodes */
+  caller?: Caller;
+}
+
+export interface FenceHostsResponse {
+}
+
 /** A running Firecracker, of version 1.15.0 or later, with `track_dirty_pages` on. */
 export interface Firecracker {
   /** the absolute path of its API socket */

@@ -459,6 +459,24 @@ class FenceHostResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class FenceHostsRequest:
+    """This is FenceHost for many holders, such as those of a rack. Only an admin may call it. If one
+    of them is unknown or still sends heartbeats, the call fences none, and its error names that holder.
+    After `unavailable`, some may be fenced; repeat the call."""
+    holders: list[str] = field(default_factory=list)
+    """at most 4,000"""
+    reason: str = ""
+    even_if_alive: bool = False
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class FenceHostsResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
 class Firecracker:
     """A running Firecracker, of version 1.15.0 or later, with `track_dirty_pages` on."""
     socket: str = ""
