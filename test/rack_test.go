@@ -27,7 +27,7 @@ func aRackIsFencedWholeOrNotAtAll(w *world) {
 	fence := func(code int, args ...string) string {
 		return w.cli(code, append([]string{"fence", "--reason", "no power", "--yes"}, args...)...)
 	}
-	w.wantText(fence(3, "--hosts", "rack-2", "rack-3"), `no host is called "rack-3"`)
+	w.wantText(fence(1, "--hosts", "rack-2", "rack-3"), `no host is called "rack-3"`)
 	w.wantText(fence(4, "--hosts", "rack-1", "rack-2"), "holder_alive", running.ID(), `"rack-1"`)
 	for _, host := range rack {
 		w.expect(len(w.holds(host)) == len(roots), "a refused command to end holds")

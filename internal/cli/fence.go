@@ -106,7 +106,7 @@ func (f *fencing) fenceHosts(ctx context.Context, r *remote, hosts []string) err
 	}
 	for _, host := range hosts {
 		if !found[host] {
-			return api.Errorf(api.NotFound, "no host is called %q, so none was fenced; see tidemark holders", host)
+			return fmt.Errorf("no host is called %q, so none was fenced; see tidemark holders", host)
 		}
 	}
 	return f.fenceMany(ctx, r, unfenced, fenced)
@@ -126,7 +126,7 @@ func namesOfHost(sorted []string, host string) (names []string) {
 // fences, which an interrupted command may have left on their way to the shards.
 func (f *fencing) fenceMany(ctx context.Context, r *remote, holders, earlier []string) error {
 	if len(holders) > api.MaxFenced {
-		return api.Errorf(api.InvalidArgument, "these are %d holders; fence at most %d at a time", len(holders), api.MaxFenced)
+		return fmt.Errorf("these are %d holders; fence at most %d at a time", len(holders), api.MaxFenced)
 	}
 	plan := fmt.Sprintf("This fences %s for good and ends all their holds. If one still runs VMs, their layers can be deleted under them.", english.Plural(len(holders), "holder", ""))
 	return r.confirmed(f.cmd, plan, func(ctx context.Context) error {
