@@ -41,12 +41,12 @@ func TestAnUpgradeEndsReservesOnceEveryShardHasABase(t *testing.T) {
 	garbage := w.publish("", 1)
 	w.delete(garbage)
 	w.waitUntilGone(garbage.layers...)
-	original := w.pushText("", "data")
-	layer := w.chain(original.Id)[0]
+	original := w.run(w.command(previous, "push", "--namespace", w.namespace(), "disk="+w.file([]byte("data"))), 0)
+	layer := w.chain(original)[0]
 	w.run(w.command(previous, "backup", "take"), 0)
-	squashed := w.run(w.command(previous, "squash", original.Id), 0)
+	squashed := w.run(w.command(previous, "squash", original), 0)
 
-	own := shardOf(original.Id)
+	own := shardOf(original)
 	baseless.Store(&[]string{"/log/1/", "/log/0/"}[own])
 	node := w.cluster.Nodes()[0]
 	node.Stop()

@@ -62,7 +62,7 @@ func TestUnsavedWritesOutliveAnUpgrade(t *testing.T) {
 	present := h.Command[0]
 	previous := localtest.LastRelease(t)
 	content := noise(mib)
-	snapshot := w.push(files{"disk": content})
+	snapshot := w.pushWith(previous, files{"disk": content})
 	path := h.Path("vm", "disk")
 	for round, program := range []string{previous, present, previous, present, present} {
 		h.KillAll()

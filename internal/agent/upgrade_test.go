@@ -23,7 +23,7 @@ func TestTheLastReleaseIsUpgradedUnderARunningVM(t *testing.T) {
 	h.Command[0] = program
 	h.start()
 	content := files{"memory": noise(mib), "disk": noise(mib)}
-	open := &api.OpenVolumeRequest{Name: "vm", Snapshot: w.push(content), Token: "open"}
+	open := &api.OpenVolumeRequest{Name: "vm", Snapshot: w.pushWith(previous, content), Token: "open"}
 	_, err := h.OpenVolume(w.ctx, open)
 	w.check(err)
 	memory := w.mapMemory(h.Path("vm", "memory"))

@@ -206,7 +206,11 @@ func noise(size int) []byte {
 
 // tidemark runs a command against the cluster, and returns its output.
 func (w *world) tidemark(args ...string) (string, error) {
-	cmd := exec.CommandContext(w.ctx, localtest.BinaryFor(w, args), args...)
+	return w.runProgram(localtest.BinaryFor(w, args), args)
+}
+
+func (w *world) runProgram(program string, args []string) (string, error) {
+	cmd := exec.CommandContext(w.ctx, program, args...)
 	cmd.Env = append(os.Environ(), "TIDEMARK_CLUSTER="+w.cluster.Path(), "TIDEMARK_STATE="+w.TempDir(), "TIDEMARK_CREDENTIAL="+w.cluster.Admin())
 	output, err := cmd.CombinedOutput()
 	return strings.TrimSpace(string(output)), err
@@ -224,13 +228,27 @@ func (w *world) run(args ...string) string {
 // push makes a snapshot with no agent's help, so that no agent has its bytes.
 func (w *world) push(content files) string {
 	w.Helper()
+	return w.run(w.pushArgs(content)...)
+}
+
+// pushWith is push by another release, which can then read the snapshot.
+func (w *world) pushWith(program string, content files) string {
+	w.Helper()
+	output, err := w.runProgram(program, w.pushArgs(content))
+	if err != nil {
+		w.Fatalf("%s push: %v\n%s", program, err, output)
+	}
+	return output
+}
+
+func (w *world) pushArgs(content files) []string {
 	dir := w.TempDir()
 	args := []string{"push"}
 	for name, data := range content {
 		w.check(os.WriteFile(dir+"/"+name, data, 0o600))
 		args = append(args, name+"="+dir+"/"+name)
 	}
-	return w.run(args...)
+	return args
 }
 
 // wantSnapshot restores a snapshot with no agent's help, and compares it.
