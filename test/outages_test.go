@@ -3,8 +3,10 @@ package test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -328,6 +330,14 @@ func TestAnIdleHostIsServedAfterAllNodesRestartWithoutShardZero(t *testing.T) {
 	busy := w.register(token(), "boot")
 	_, err := busy.Pin(w.ctx, base.Id)
 	w.check(err)
+	holder, err := ids.ParseHolder(idle.ID())
+	w.check(err)
+	for _, node := range w.cluster.Nodes() { // Each asks for new holders twice a second.
+		eventually(w, node.Name+" has noted the idle holder", func() bool {
+			list, _ := os.ReadFile(filepath.Join(node.Dir, "hosts"))
+			return strings.Contains(string(list), fmt.Sprintf(`"number":%d,`, holder.Number))
+		})
+	}
 	survivors := w.stopOnlyShardZero()
 	for _, node := range survivors {
 		node.Kill()

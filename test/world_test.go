@@ -251,12 +251,26 @@ func (w *world) stored(l *api.Layer) bool {
 
 func (w *world) waitUntilGone(layers ...*api.Layer) {
 	w.Helper()
+	areGone := false
+	defer func() {
+		if !areGone {
+			w.logWhyKept(layers)
+		}
+	}()
 	eventually(w, "the objects are gone", func() bool { return !slices.ContainsFunc(layers, w.stored) })
+	areGone = true
 	for _, l := range layers {
 		eventually(w, l.Id+" is deleted in the catalog", func() bool {
 			resp, err := w.sdk.Raw().GetLayer(w.ctx, &api.GetLayerRequest{Layer: l.Id})
 			return errors.Is(err, api.NotFound) || resp.GetLayer().GetState() == api.LayerState_LAYER_STATE_DELETED
 		})
+	}
+}
+
+func (w *world) logWhyKept(layers []*api.Layer) {
+	for _, args := range [][]string{{"why", layers[len(layers)-1].Id}, {"status"}, {"gc", "status"}} {
+		output, err := w.command(localtest.Binary(w), args...).CombinedOutput()
+		w.Logf("tidemark %v: %v\n%s", args, err, output)
 	}
 }
 
