@@ -45,6 +45,9 @@ The gain shows under load. On a 32-core machine whose host was busy, the standar
 | Before (d294233b) | 3 to 23% | | | |
 | Batches and the poller (db12a691) | all | 16 to 24 | 41 to 120 | 413 |
 
+With the nodes on eight of its cores, a6c4da2c held 17,000 to 24,400 a second, where 1eaaa134 held 5,000. A reference took 290 to 400 µs, and a pin's p99 at 12,000 a second was 7.5 to 14 ms.
+Of 48,000 offered, it served 24,000 to 38,000, and then recovered.
+
 ## What stands between this and 180 µs
 
 Of those 413 µs, 142 were the calls with their sockets, 51 decisions with their tickets, 34 applying them, 28 shipping the log and 20 signing. Nothing else had 20.
