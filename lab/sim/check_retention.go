@@ -21,6 +21,8 @@ type retentionChecker struct {
 	all          []*saved // those that a reply or a listing has shown
 	byHead, byID map[string]*saved
 	reporters    map[*node]*tenants.Reporter // nil while a report is in flight
+	decisions    int                         // how many the reporters have asked for
+	lastDecision map[*node]int               // the number of the last that has run
 }
 
 // files is the content of a snapshot and of its copies.

@@ -208,10 +208,10 @@ func (c *salvageChecker) removeNames() (problem string) {
 	for _, name := range c.presentNames() {
 		problem = "no progress: " + name.Name + " cannot be removed"
 		req := &api.SetNameRequest{Token: c.w.newToken().String(), Name: name.Name, Expected: new(name.Snapshot.String())}
-		c.w.once(clientCall{0, saying("the removal of %s", name.Name), func(n *node, _ moment) error {
+		c.w.once(settingSlowClocks(clientCall{0, saying("the removal of %s", name.Name), func(n *node, _ moment) error {
 			_, err := n.SetName(context.Background(), req)
 			return err
-		}})
+		}}))
 	}
 	return problem
 }

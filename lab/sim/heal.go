@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -99,6 +100,21 @@ func (w *world) setClocks() {
 	for _, c := range w.histories {
 		c.skew = 0
 	}
+}
+
+// settingSlowClocks adds an operator who sets a node's clock once the node has refused the call's token as from the future.
+// A history that starts after the faults have ended can still have a slow clock. A call that keeps its token
+// outwaits that, but one with a new token for each try is rightly refused for ever.
+func settingSlowClocks(call clientCall) clientCall {
+	serve := call.serve
+	call.serve = func(n *node, asked moment) error {
+		err := serve(n, asked)
+		if errors.Is(err, schema.ErrFutureToken) {
+			n.shardHistory.skew = 0
+		}
+		return err
+	}
+	return call
 }
 
 // heal ends the faults, except that the keys whose DELETEs keep failing stay that way. Once every

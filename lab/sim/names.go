@@ -222,7 +222,7 @@ func (w *world) removeNames() {
 			w.retryUntilAnswered(w.getSnapshot(w.oracle.refNames[n.Snapshot]))
 			w.retryUntilAnswered(w.getName(n.Name))
 			// A token may expire on its way, so each try has a new one.
-			w.once(w.setName(w.newNaming(n.Name, nil)))
+			w.once(settingSlowClocks(w.setName(w.newNaming(n.Name, nil))))
 		}
 		if len(listed) > 0 {
 			return "no progress: " + listed[0].Name + " cannot be removed"

@@ -20,7 +20,10 @@ var Retention = Family{script: (*world).retention}
 
 // retention is the script of the family Retention.
 func (w *world) retention() {
-	c := &retentionChecker{w: w, keepLast: oneOf(w, 1, 1, 2, 3), byHead: map[string]*saved{}, byID: map[string]*saved{}, reporters: map[*node]*tenants.Reporter{}}
+	c := &retentionChecker{
+		w: w, keepLast: oneOf(w, 1, 1, 2, 3), byHead: map[string]*saved{}, byID: map[string]*saved{},
+		reporters: map[*node]*tenants.Reporter{}, lastDecision: map[*node]int{},
+	}
 	w.ageChecker = newAgeChecker(w)
 	w.mix.Shards = oneOf(w, 1, 2, 3)
 	w.mix.Hosts = 3
@@ -178,12 +181,12 @@ func (c *retentionChecker) reportUsage(n *node) (swept bool) {
 		return false
 	}
 	c.reporters[n] = nil
-	defer func() { c.reporters[n] = reporter }()
-	ctx := context.Background()
+	next := reporter // A decision that has timed out may still run, and must then have the old Reporter.
+	defer func() { c.reporters[n] = next }()
 	decide := func(decision func(*catalog.Tx)) error {
-		err := n.Do(ctx, arbiter.Background, decision)
+		err := c.decideInOrder(n, decision)
 		if err != nil { // The Reporter may have taken a failed read for an empty table.
-			reporter = tenants.NewReporter(tenants.ReportPage)
+			next = tenants.NewReporter(tenants.ReportPage)
 		}
 		return err
 	}
@@ -201,6 +204,19 @@ func (c *retentionChecker) reportUsage(n *node) (swept bool) {
 		swept = err == nil && round.BeginsSweep && !accepted.More
 	})
 	return swept && err == nil
+}
+
+// decideInOrder never runs a decision after a later one. Arbiter.Do promises that, and a Reporter
+// relies on it, but node.Do can delay a decision that has timed out for longer.
+func (c *retentionChecker) decideInOrder(n *node, decision func(*catalog.Tx)) error {
+	c.decisions++
+	number := c.decisions
+	return n.Do(context.Background(), arbiter.Background, func(tx *catalog.Tx) {
+		if number > c.lastDecision[n] {
+			c.lastDecision[n] = number
+			decision(tx)
+		}
+	})
 }
 
 // rulePeers carries the calls of a pass, and shows them to the checker.
