@@ -199,3 +199,11 @@ Seed 2612 of `TestCopies` failed with "shard 1 takes its bucket for a copy". The
 That write was delayed. The shard wrote a newer record, somebody deleted it, and the delayed write then landed. The bucket now had an older record than one that it had confirmed.
 The shard stopped and asked for a takeover, which is what I15 demands. The simulation's check was wrong to assume that only a copy of a bucket can look like that.
 Seed 7167 was the same, except that the first record had really been deleted. The check now excuses exactly the records that land in this way, and its operator takes over from a stale record, as `tidemark force-start` does.
+
+## Three failures that shifted schedules have met
+
+| Seed | What it said | Cause | Fix |
+|---|---|---|---|
+| 19, retention | A snapshot is kept beside two descendants. | The product's. A pin ignored a failed read of its snapshot's row, and answered with no marks. So nothing that its caller published could displace that snapshot. The first guess, a lost report of usage, was wrong. | The pin fails, and its retry gets the marks. |
+| 16, retention | `Reporter.Accept` panics. | The simulation's. A decision that had timed out ran later, on the Reporter that had replaced its own. | It keeps its Reporter, as the accountant's does. It also never runs after a later decision, which `Arbiter.Do` promises. |
+| 498, salvages | A name cannot be removed, because each token is from the future. | The simulation's. A history that started after the faults had ended got a clock that was 8 min 50 s slow, and nobody set it. | While names are removed, an operator sets a clock that has caused that refusal. Setting every clock would have taken the fault from the other schedules too. |

@@ -103,7 +103,10 @@ func (s *Shard) pinReply(ctx context.Context, req *api.PinRequest, hold schema.H
 	if err != nil {
 		return nil, err
 	}
-	reply.Marks = s.pinnedMarks(hold)
+	reply.Marks, err = s.pinnedMarks(hold)
+	if err != nil {
+		return nil, err
+	}
 	receipt, err := s.settle(reply.Hold, schema.Receipt{Hold: hold}, req)
 	if err != nil {
 		return nil, err

@@ -41,15 +41,16 @@ func inheritsMarks(req *api.PublishRequest) bool {
 }
 
 // pinnedMarks returns the marks of the snapshot that a hold has pinned, if any. Its tombstone has them too.
-func (s *Shard) pinnedMarks(hold schema.Hold) []*api.Mark {
+func (s *Shard) pinnedMarks(hold schema.Hold) ([]*api.Mark, error) {
 	if hold.Snapshot == 0 {
-		return nil
+		return nil, nil
 	}
-	snapshot, err := s.Arbiter.Committed().Snapshot(ids.Snapshot{Shard: s.ID, Serial: hold.Snapshot})
+	view := s.Arbiter.Committed()
+	snapshot, err := view.Snapshot(ids.Snapshot{Shard: s.ID, Serial: hold.Snapshot})
 	if err == schema.UnknownSnapshot {
-		return nil
+		return nil, view.Err()
 	}
-	return marksReply(policy.MarksOf(snapshot))
+	return marksReply(policy.MarksOf(snapshot)), view.Err()
 }
 
 // isFinishedPush reports whether a later push may displace a snapshot. A caller that has

@@ -12,7 +12,7 @@ Each links to its file in the journal, which tells how it showed, what caused it
 | Crashes and hangs | 23 | 23 | 0 |
 | Leaks | 5 | 5 | 0 |
 | Slight | 26 | 25 | 1 |
-| Found since | 267 | 264 | 3 |
+| Found since | 268 | 265 | 3 |
 
 Where a second engineer broke a fix and mended it, that is told in the same journal file, under "Review", and has no row of its own.
 
@@ -20,6 +20,7 @@ Where a second engineer broke a fix and mended it, that is told in the same jour
 
 | ID | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
+|  | After a failed read, a pin answered with no marks, so a rule kept too much. | Fixed | `TestAPinFailsIfItsMarksCannotBeRead` in `internal/shard` | None. | [Journal](../../journal/simulation.md) |
 | restored-links-leak | An upgrade between a restore and its `gc resume` leaves holds that no link has. | Open | `TestALinkThatAnEarlierRestoreHasLostLeavesNoHold` in `internal/shard` |  | [Journal](../../journal/loose-ends.md) |
 |  | After a salvage, deletion did not wait for a broken volume. | Fixed | `TestABrokenVolumeGetsItsHoldBackAfterASalvage` in `internal/agent/volume` | A volume with no readable record holds up that resume. | [Journal](../../journal/loose-ends.md) |
 |  | A mistaken resume after an upgrade on old disks let snapshots' parents go. | Fixed | `TestAMistakenResumeAfterAnUpgradeLosesNothingThatOtherShardsRelyOn` in `internal/shard` | That resume takes a call for each link, name and fence. | [Journal](../../journal/loose-ends.md) |
