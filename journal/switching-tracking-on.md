@@ -26,6 +26,6 @@ Our Firecrackers use glibc, and the released filters are for musl. So each relea
 
 ## The scenario that had timed out
 
-[`devices.sh`](real-vmms.md#a-failure-that-is-not-explained) keeps its workload and its limit. Its last snapshot is now compared with the process, byte for byte, and a timeout prints whether the VM's threads still make progress. It has passed in each run since.
+[`devices.sh`](real-vmms.md#a-failure-that-is-not-explained) keeps its workload and its limit. Its last snapshot is now compared with the process, byte for byte, and a timeout prints whether the VM's threads still make progress. It has run once on each release since, and passed.
 
 Its time depends steeply on the load, we think because the guest's timers and its busy disk come first. Its first cold check took 76 s with three cores to itself, and **271 s** beside one other emulated host, where the limit is 300. The failed run had three hosts and other tests on three cores. So slowness explains it, though nothing can now prove what that one run did.
