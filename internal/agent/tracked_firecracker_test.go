@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -12,16 +13,21 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/vmm"
 )
 
 // A standInProcess is a standIn, as its owner sees it.
 type standInProcess struct {
 	h     host
 	where *api.Firecracker
+	pid   int
 }
 
 func (h host) launchStandIn() standInProcess {
@@ -40,7 +46,7 @@ func (h host) launchStandIn() standInProcess {
 		conn, err := net.Dial("unix", socket)
 		return err == nil && conn.Close() == nil
 	})
-	return standInProcess{h, &api.Firecracker{Socket: socket}}
+	return standInProcess{h, &api.Firecracker{Socket: socket}, cmd.Process.Pid}
 }
 
 // runStandIn starts an attached VM on a new volume "vm", whose memory file has noise.
@@ -219,4 +225,55 @@ func TestAttachingAFirecracker(t *testing.T) {
 	byHand.call("PUT", "/snapshot/load", loadRequest{Backend: map[string]string{"backend_path": h.Path("plain", "memory")}})
 	byHand.order(order{Write: [2]int{10, 10}})
 	w.wantMemoryOfItsState(h.volume("checkpoint", "plain", "--firecracker", byHand.where.Socket))
+}
+
+// A server that died just after it had resumed the VM leaves an attachment to be repeated. Registering
+// the VM's memory needs Firecracker's lock on its mappings, which a fault may hold by then.
+func TestAServerIsReplacedWhileItAttachesAFirecrackerThatWaitsForTheStore(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startTrackingHost()
+	f := h.runStandIn(false)
+	notes, err := filepath.Glob(h.State + "/firecracker/*.attached")
+	w.check(err)
+	note, err := os.ReadFile(notes[0])
+	w.check(err)
+	var attachment struct{ Regions []vmm.Region }
+	w.check(json.Unmarshal(note, &attachment))
+	w.refusing.Store(true)
+	h.KillServer()
+	w.check(os.RemoveAll(h.State + "/cache"))
+	h.KillServer()
+
+	// The stand-in may need that lock to answer. The server reads its note after the last answer, so a pipe stops it there.
+	w.check(errors.Join(os.Remove(notes[0]), unix.Mkfifo(notes[0], 0o600)))
+	caller, leave := context.WithCancel(w.ctx)
+	defer leave()
+	go func() {
+		_, _ = h.AttachFirecracker(caller, &api.AttachFirecrackerRequest{Name: "vm", Firecracker: f.where})
+	}()
+	var pipe *os.File
+	w.eventually("the server reads its note", func() bool {
+		pipe, err = os.OpenFile(notes[0], os.O_WRONLY|unix.O_NONBLOCK, 0)
+		return err == nil
+	})
+	region := attachment.Regions[0]
+	reader := h.holdMappings(f.pid, region.Address+region.Size/2, 0)
+	note = bytes.Replace(note, []byte(`"IsLoaded":true`), []byte(`"IsLoaded":false`), 1)
+	_, err = pipe.Write(note)
+	w.check(errors.Join(err, os.Remove(notes[0]), os.WriteFile(notes[0], note, 0o600), pipe.Close()))
+	w.eventually("the server waits for that lock", func() bool {
+		stacks, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stack", h.Status().ServerPid))
+		w.check(err)
+		return slices.ContainsFunc(stacks, func(path string) bool {
+			stack, _ := os.ReadFile(path) // the thread may have ended
+			return bytes.Contains(stack, []byte("userfaultfd_"))
+		})
+	})
+	leave()
+	h.KillServer()
+	w.refusing.Store(false)
+	w.check(reader.Wait())
+	_, err = f.attach("vm", "")
+	w.check(err)
+	f.wantCopied(0)
 }

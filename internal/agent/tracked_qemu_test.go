@@ -81,6 +81,29 @@ func TestATrackedQEMUCostsWhatHasChanged(t *testing.T) {
 	h.startDrivenQEMU("vm", "cache=writeback").wantCopied(h, 0)
 }
 
+// holdMappings starts a read of a VMM's page, which waits for the refusing store with the VMM's lock on its mappings.
+// The page must lie beyond the offset coldFrom of the memory file.
+func (h host) holdMappings(pid int, address, coldFrom int64) (reader *exec.Cmd) {
+	w := h.w
+	memory, err := os.Open(h.Path("vm", "memory"))
+	w.check(err)
+	w.check(errors.Join(unix.Fadvise(int(memory.Fd()), coldFrom, 0, unix.FADV_DONTNEED), memory.Close()))
+	// The kernel keeps the lock throughout a read of this kind.
+	reader = exec.Command("dd", fmt.Sprintf("if=/proc/%d/mem", pid), "bs=4096", "count=1", fmt.Sprint("skip=", address/page))
+	w.check(reader.Start())
+	w.Cleanup(func() {
+		w.refusing.Store(false)
+		if w.Failed() {
+			_ = unix.Unmount(h.Mount, unix.MNT_FORCE) // the VMM cannot even be killed before that
+		}
+	})
+	w.eventually("the read waits for the store", func() bool {
+		stack, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stack", reader.Process.Pid))
+		return strings.Contains(string(stack), "access_remote_vm")
+	})
+	return reader
+}
+
 // A fault can wait for the store while it holds QEMU's lock on its mappings. Closing a userfaultfd needs that lock.
 func TestAServerIsReplacedWhileItsTrackedQEMUWaitsForTheStore(t *testing.T) {
 	w := newWorld(t, 1)
@@ -99,22 +122,7 @@ func TestAServerIsReplacedWhileItsTrackedQEMUWaitsForTheStore(t *testing.T) {
 	q.awaitRunning()
 
 	const last = qemuMemory - page
-	memory, err := os.Open(h.Path("vm", "memory"))
-	w.check(err)
-	w.check(errors.Join(unix.Fadvise(int(memory.Fd()), qemuMemory/2, 0, unix.FADV_DONTNEED), memory.Close()))
-	// The kernel keeps the lock throughout a read of this kind.
-	reader := exec.Command("dd", fmt.Sprintf("if=/proc/%d/mem", q.cmd.Process.Pid), "bs=4096", "count=1", fmt.Sprint("skip=", (q.address+last)/page))
-	w.check(reader.Start())
-	defer w.refusing.Store(false)
-	w.eventually("the read waits for the store", func() bool {
-		stack, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stack", reader.Process.Pid))
-		return strings.Contains(string(stack), "access_remote_vm")
-	})
-	t.Cleanup(func() {
-		if t.Failed() {
-			_ = unix.Unmount(h.Mount, unix.MNT_FORCE) // QEMU cannot even be killed before that
-		}
-	})
+	reader := h.holdMappings(q.cmd.Process.Pid, q.address+last, qemuMemory/2)
 	leave()
 	h.KillServer()
 	w.refusing.Store(false)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/agent/isolated"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
@@ -43,9 +44,13 @@ func RegisterFromStart(pid, theirs int, regions []Region) error {
 	if err != nil {
 		return err
 	}
-	defer userfaultfd.Close()
+	owner, err := isolated.Own(userfaultfd.fd) // for the reason given at Tracker.owner
+	if err != nil {
+		return err
+	}
+	defer owner.Close()
 	for _, r := range regions {
-		if err := userfaultfd.register(r); err != nil {
+		if err := owner.Do(func() error { return userfaultfd.register(r) }); err != nil {
 			return err
 		}
 	}
