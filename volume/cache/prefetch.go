@@ -28,6 +28,10 @@ func (c *Chain) Prefetch(ctx context.Context, name string, ranges []layer.Extent
 	return c.prefetch(ctx, wants, priority)
 }
 
+// mostWidened bounds the megabytes that one PrefetchAround fetches whole. In the page cache of a
+// database, each page may point to another one.
+const mostWidened = 32
+
 // PrefetchAround is a Prefetch with priority Soon that fetches whole aligned megabytes of the layers. A range of a VM's
 // memory points to small pieces of many files in its disk image, and the next ranges point to their neighbours.
 func (c *Chain) PrefetchAround(ctx context.Context, name string, r layer.Extent) error {
@@ -35,8 +39,15 @@ func (c *Chain) PrefetchAround(ctx context.Context, name string, r layer.Extent)
 	if err != nil {
 		return err
 	}
+	widened := map[pageID]bool{} // by their first pages
 	for i, w := range wants {
-		wants[i].around = w.widened(requestSize, w.object.size)
+		around := w.widened(requestSize, w.object.size)
+		first := pageID{w.object.id, around.firstPage()}
+		hasRoom := widened[first] || len(widened) < mostWidened
+		if hasRoom && slices.ContainsFunc(c.cache.disk.read(w.object.id, w.span, nil), isMissing) {
+			widened[first] = true
+			wants[i].around = around
+		}
 	}
 	return c.prefetch(ctx, wants, Soon)
 }
