@@ -24,8 +24,8 @@ func openHedged(ctx context.Context, source layer.Source, o layer.OpenOptions) (
 
 // ReadRange implements layer.Source.
 func (s *hedgedSource) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
-	repeated, err := hedge.Transfer(ctx, &s.reads, int64(len(p)), func(ctx context.Context, try *hedge.Try) ([]byte, error) {
-		if !try.IsRepeat {
+	repeated, err := hedge.Transfer(ctx, &s.reads, int64(len(p)), func(ctx context.Context, _ *hedge.Try) ([]byte, error) {
+		if !hedge.IsRepeat(ctx) {
 			return nil, s.Source.ReadRange(ctx, i, p, offset)
 		}
 		own := make([]byte, len(p))

@@ -24,6 +24,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/hedge"
 	"github.com/tidemark/tidemark/internal/store/parts"
 	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/volume/cache"
@@ -212,6 +213,10 @@ func everyRequestFailsOnce(w *world) {
 	var seen sync.Map
 	var sent, fetched atomic.Int64
 	w.through(func(r *http.Request) (*http.Response, error) {
+		if hedge.IsRepeat(r.Context()) { // Those depend on the machine's load, and would hide a retry that is missing.
+			<-r.Context().Done()
+			return nil, r.Context().Err()
+		}
 		_, end, _ := strings.Cut(r.Header.Get("Range"), "-")
 		_, repeated := seen.LoadOrStore(r.Method+r.URL.Path+end, true)
 		resp, err := http.DefaultTransport.RoundTrip(r)

@@ -17,14 +17,14 @@ const repeatPatience = time.Second
 // effect, and to everybody else they are one write. As with any write, an error leaves open whether it has (I15).
 func (l *Layers) replaceRecord(ctx context.Context, i int, key string, data []byte, version string) (string, error) {
 	var repeats atomic.Int32 // that have not failed
-	return hedge.Transfer(ctx, &l.guards[i].records, int64(len(data)), func(ctx context.Context, try *hedge.Try) (string, error) {
-		if try.IsRepeat {
+	return hedge.Transfer(ctx, &l.guards[i].records, int64(len(data)), func(ctx context.Context, _ *hedge.Try) (string, error) {
+		if hedge.IsRepeat(ctx) {
 			repeats.Add(1)
 		}
 		newVersion, err := l.buckets[i].Replace(ctx, key, data, version)
 		switch {
 		case err == nil:
-		case try.IsRepeat:
+		case hedge.IsRepeat(ctx):
 			repeats.Add(-1)
 		case repeats.Load() > 0:
 			clock.Sleep(ctx, repeatPatience) // the repeat's success ends ctx

@@ -34,11 +34,13 @@ func (t *Transfers) takeRepeat() bool {
 	return true
 }
 
+type repeatKey struct{}
+
+// IsRepeat reports whether a context is that of a transfer's second or later try.
+func IsRepeat(ctx context.Context) bool { return ctx.Value(repeatKey{}) == true }
+
 // A Try is one request for a transfer.
 type Try struct {
-	// IsRepeat is false for the first.
-	IsRepeat bool
-
 	mu       sync.Mutex
 	progress time.Time     // when it last made some
 	longest  time.Duration // the longest time without any
@@ -77,8 +79,8 @@ func Transfer[T any](ctx context.Context, t *Transfers, size int64, request func
 
 	h := t.For(size)
 	first := make(chan outcome, 1)
-	run := func(try *Try) {
-		if try.IsRepeat {
+	run := func(ctx context.Context, try *Try) {
+		if IsRepeat(ctx) {
 			defer t.repeats.Add(-1)
 		}
 		var o outcome
@@ -87,7 +89,7 @@ func Transfer[T any](ctx context.Context, t *Transfers, size int64, request func
 			try.Advance()
 			_, longest := try.silences()
 			h.Note(longest)
-		} else if try.IsRepeat {
+		} else if IsRepeat(ctx) {
 			return // it may have failed only because the original is under way
 		}
 		select {
@@ -102,9 +104,10 @@ func Transfer[T any](ctx context.Context, t *Transfers, size int64, request func
 			isDue = t.takeRepeat()
 		}
 		if isDue {
-			try := &Try{IsRepeat: len(tries) > 0, progress: time.Now()}
+			trying := context.WithValue(ctx, repeatKey{}, len(tries) > 0)
+			try := &Try{progress: time.Now()}
 			tries = append(tries, try)
-			running.Go(func() { run(try) })
+			running.Go(func() { run(trying, try) })
 		}
 		// Look again soon, because other transfers' replies may shorten the delay, or make room for a repeat.
 		pause := untilLate(h, tries)

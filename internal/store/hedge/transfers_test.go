@@ -29,7 +29,7 @@ func TestAStalledTransferCostsLittle(t *testing.T) {
 		began := time.Now()
 		abandoned := false
 		repeated, err := Transfer(t.Context(), transfers, 1<<20, func(ctx context.Context, try *Try) (bool, error) {
-			if try.IsRepeat {
+			if IsRepeat(ctx) {
 				return clock.Sleep(ctx, usualTime), nil
 			}
 			abandoned = !clock.Sleep(ctx, time.Minute)
@@ -43,8 +43,8 @@ func TestAStalledTransferCostsLittle(t *testing.T) {
 
 func TestASlowTransferThatAdvancesIsNotRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, _ = Transfer(t.Context(), experienced(t.Context()), 1<<20, func(_ context.Context, try *Try) (bool, error) {
-			if try.IsRepeat {
+		_, _ = Transfer(t.Context(), experienced(t.Context()), 1<<20, func(ctx context.Context, try *Try) (bool, error) {
+			if IsRepeat(ctx) {
 				t.Error("it was repeated")
 			}
 			for range 1000 {
@@ -59,7 +59,7 @@ func TestASlowTransferThatAdvancesIsNotRepeated(t *testing.T) {
 func TestARepeatThatFailsLeavesTheOriginalAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		finished, err := Transfer(t.Context(), experienced(t.Context()), 1<<20, func(ctx context.Context, try *Try) (bool, error) {
-			if try.IsRepeat {
+			if IsRepeat(ctx) {
 				return false, errors.New("conflict")
 			}
 			return clock.Sleep(ctx, time.Minute), nil
