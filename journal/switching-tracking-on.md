@@ -1,6 +1,6 @@
 # Switching the tracked capture on
 
-[The attempt to break it](breaking-the-tracked-capture.md#before-it-is-switched-on) left four conditions, two ways to a wrong snapshot, and one run that had timed out. The model that settled them had written neither the capture nor that entry. Nobody else has yet tried to break what it changed.
+[The attempt to break it](breaking-the-tracked-capture.md#before-it-is-switched-on) left four conditions, two ways to a wrong snapshot, and one run that had timed out. The model that settled them had written neither the capture nor that entry. A third has since [tried to break what it changed](breaking-the-data-path.md).
 
 ## Two wrong snapshots
 

@@ -2,7 +2,10 @@ package agent_test
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"testing"
+
+	"github.com/tidemark/tidemark/api"
 )
 
 // These are the numbers of a balloon's queues.
@@ -78,4 +81,35 @@ func TestQEMUsBalloonReturnsMemoryToTheHost(t *testing.T) {
 	q.wantFreed(qemuMemory-3*mib/2, mib)
 	q.wantCopied(h, 0)
 	w.wantBytes("the pages that the guest has reported", q.memory()[dataAt:], make([]byte, qemuMemory-dataAt))
+}
+
+// The guest gives pages up, reads them and writes them again while checkpoints are copying ahead.
+func TestABalloonThatRacesWithCheckpointsLosesNoPage(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startTrackingHost()
+	h.open("vm", w.pushQEMUFiles())
+	q := h.startBalloonedQEMU("", inflatingQueue)
+	random := rand.New(rand.NewPCG(*seed, 0))
+	somewhere := func() (address, length int) {
+		const longest = 64
+		return freeAt + page*random.IntN((qemuMemory-freeAt)/page-longest), page * (1 + random.IntN(longest))
+	}
+	for _, fault := range inRandomOrder(captureFaults, random) {
+		t.Log("a checkpoint with", fault)
+		raced := make(chan error, 1)
+		go func() {
+			_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+			raced <- err
+		}()
+		for len(raced) == 0 {
+			address, length := somewhere()
+			q.ask("memset %d %d %d", address, length, random.IntN(256))
+			address, length = somewhere()
+			q.inflate(address, length)
+			q.ask("readb %d", address+random.IntN(length))
+		}
+		w.check(<-raced)
+		q.wantMemoryIn(h.checkpointDespite(fault, &api.CheckpointVolumeRequest{Name: "vm"}, random))
+		q.awaitRunning()
+	}
 }
