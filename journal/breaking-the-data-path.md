@@ -12,6 +12,8 @@ Our first test of it never reached the call under the race detector, probably be
 
 **Hedging made `TestParts/EveryRequestFailsOnce` depend on the machine's load.** With each reply 1.2 s late, it counted the bytes as sent 2.51 times where it allows 2.1. Its store now never answers a hedged repeat, and its limits are unchanged.
 
+**`TestAFillTakesFewLargeRequestsAndHoldsUpNoFault` failed by chance.** It wanted five first requests, and the order of goroutines gives four large ones and up to two small ones. It now requires their 32 MiB.
+
 ## What held
 
 | How | What |

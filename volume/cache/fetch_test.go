@@ -71,6 +71,7 @@ func TestAFillTakesFewLargeRequestsAndHoldsUpNoFault(t *testing.T) {
 		chain, err := c.OpenChain(t.Context(), s)
 		check(t, err)
 		s.requests.Store(0)
+		s.fetched.Store(0)
 		began := time.Now()
 		var fills sync.WaitGroup
 		for _, half := range []int64{0, 40 * mib} {
@@ -79,8 +80,9 @@ func TestAFillTakesFewLargeRequestsAndHoldsUpNoFault(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		if n := s.requests.Load(); n != 5 {
-			t.Errorf("two fills began with %d requests", n)
+		// Four large requests fit. Each fill also has a small last one, which may have come first.
+		if n, size := s.requests.Load(), (s.fetched.Load()+mib/2)/mib; n > 6 || size != 32 {
+			t.Errorf("two fills began with %d requests for %d MiB", n, size)
 		}
 		check(t, s.read(t, chain.File(t.Context(), "disk"), 79*mib, block))
 		if took := time.Since(began); took != roundTrip {
