@@ -33,6 +33,20 @@ With [tracking](tracking-writes.md) the pause met its targets, but the time unti
 - **QMP's commands have no IDs,** but for the first, since QEMU reads a byte at a time. Checking the VM fell from 10.5 to 8 ms. In the pause, the gain was lost in the noise.
 - **Sets of pages work on 64 bits at once.** That was lost in the noise too.
 
+## Firecracker, and what the guest pays
+
+These are medians of three from `make bench-firecracker` on 1.18.0, with the quicker building of layers. The machine's load was above 150, and the guest's two spinning processors shared the three cores with the agent and the cluster. The targets are for an agent with four cores of its own, so they must be measured again.
+
+| | Firecracker's own pause, ms | Our pause, ms | Until durable, s | Agent's CPU, s | The guest's change, ms: own; ours |
+|---|--:|--:|--:|--:|--:|
+| 10 MiB after 2 GiB | 23 | 16 | 0.40, where the must is 0.35 | 0.30 | 26; 38 |
+| 10 MiB after a boot | 20 | 7.5 | 0.27 | 0.16 | 27; 28 |
+| 1 GiB | 4,072 | 9.7 | 5.6, where the must is 3.5 | 6.6 | 1,392; 1,721 |
+
+With a balloon, the worse of two pauses was 11 ms, against 30 for Firecracker's own diff and 10,500 for the agent of 1eaaa134.
+
+The emulated guest under QEMU makes each change twice, and only the first meets protected pages. That took 162 against 115 ms for 10 MiB, and 840 against 444 ms in one run for a GiB. So a large change pays about 1.5 µs a page there, and 1.3 under this KVM. What hardware KVM pays is still unknown.
+
 ## What was not built
 
 | Option | Why not |
