@@ -1,6 +1,6 @@
 # Trying to break pointers, balloons, holes and hedges
 
-Layer format 3, the tracked capture, holes and the host's window came within an hour. A model that had written none of them read them, and tested its suspicions. **No snapshot or guest got a wrong byte.** The runs used QEMU without KVM and the stand-in for Firecracker, on a machine without swap space.
+Layer format 3, the tracked capture, holes and the host's window came within an hour. A model that had written none of them read them, and tested its suspicions. **No snapshot or guest got a wrong byte.** Most runs used QEMU without KVM or the stand-in for Firecracker, on a machine without swap space.
 
 ## What broke
 
@@ -22,7 +22,8 @@ Our first test of it never reached the call under the race detector, probably be
 | 88 snapshots, compared with QEMU's process | A balloon, writes and reads raced with the copying ahead, and a fault of the agent or the store followed. 80 had QEMU 10. |
 | By hand | `cp`, `tar -S` and `qemu-img convert` after writes, direct writes, holes, truncations and a checkpoint. `push --diff` of a descriptor. A `stat` of 8 TiB took 14 ms. |
 | By hand | The program of 1eaaa134 refuses at once to restore, squash or build on a new layer. It reads a spread layer's bytes, and the new agent builds on its layers. |
-| Only read | Swap, real Firecracker, a push onto a full chain, rescues, keys, libzstd's frames, hostile pointers, hedged reads' buffers, and `agent warm` with a used grant. |
+| Firecracker 1.18.0, after the fixes | The two tests of tracking in `lab/realvm`. |
+| Only read | Swap, full disks, a push onto a full chain, rescues, keys, libzstd's frames, hostile pointers, hedged reads' buffers, and `agent warm` with a used grant. |
 
 We wrongly expected a copy of zeros past a file's ragged end to loop for ever. It needs no block from below.
 
