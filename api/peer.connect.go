@@ -73,6 +73,11 @@ const (
 	// PeerServiceRefuseHolderProcedure is the fully-qualified name of the PeerService's RefuseHolder
 	// RPC.
 	PeerServiceRefuseHolderProcedure = "/tidemark.v1.PeerService/RefuseHolder"
+	// PeerServiceCopyNamesProcedure is the fully-qualified name of the PeerService's CopyNames RPC.
+	PeerServiceCopyNamesProcedure = "/tidemark.v1.PeerService/CopyNames"
+	// PeerServiceReadNameCopyProcedure is the fully-qualified name of the PeerService's ReadNameCopy
+	// RPC.
+	PeerServiceReadNameCopyProcedure = "/tidemark.v1.PeerService/ReadNameCopy"
 	// PeerServiceListHostsProcedure is the fully-qualified name of the PeerService's ListHosts RPC.
 	PeerServiceListHostsProcedure = "/tidemark.v1.PeerService/ListHosts"
 	// PeerServiceReadLivenessProcedure is the fully-qualified name of the PeerService's ReadLiveness
@@ -192,6 +197,8 @@ type PeerServiceClient interface {
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
+	CopyNames(context.Context, *CopyNamesRequest) (*CopyNamesResponse, error)
+	ReadNameCopy(context.Context, *ReadNameCopyRequest) (*ReadNameCopyResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	ReadLiveness(context.Context, *ReadLivenessRequest) (*ReadLivenessResponse, error)
 	ReportDoubt(context.Context, *ReportDoubtRequest) (*ReportDoubtResponse, error)
@@ -332,6 +339,18 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceRefuseHolderProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("RefuseHolder")),
+			connect.WithClientOptions(opts...),
+		),
+		copyNames: connect.NewClient[CopyNamesRequest, CopyNamesResponse](
+			httpClient,
+			baseURL+PeerServiceCopyNamesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("CopyNames")),
+			connect.WithClientOptions(opts...),
+		),
+		readNameCopy: connect.NewClient[ReadNameCopyRequest, ReadNameCopyResponse](
+			httpClient,
+			baseURL+PeerServiceReadNameCopyProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ReadNameCopy")),
 			connect.WithClientOptions(opts...),
 		),
 		listHosts: connect.NewClient[ListHostsRequest, ListHostsResponse](
@@ -588,6 +607,8 @@ type peerServiceClient struct {
 	compareLoads          *connect.Client[ShardLoad, CompareLoadsResponse]
 	joinShard             *connect.Client[JoinShardRequest, JoinShardResponse]
 	refuseHolder          *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
+	copyNames             *connect.Client[CopyNamesRequest, CopyNamesResponse]
+	readNameCopy          *connect.Client[ReadNameCopyRequest, ReadNameCopyResponse]
 	listHosts             *connect.Client[ListHostsRequest, ListHostsResponse]
 	readLiveness          *connect.Client[ReadLivenessRequest, ReadLivenessResponse]
 	reportDoubt           *connect.Client[ReportDoubtRequest, ReportDoubtResponse]
@@ -758,6 +779,24 @@ func (c *peerServiceClient) JoinShard(ctx context.Context, req *JoinShardRequest
 // RefuseHolder calls tidemark.v1.PeerService.RefuseHolder.
 func (c *peerServiceClient) RefuseHolder(ctx context.Context, req *RefuseHolderRequest) (*RefuseHolderResponse, error) {
 	response, err := c.refuseHolder.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CopyNames calls tidemark.v1.PeerService.CopyNames.
+func (c *peerServiceClient) CopyNames(ctx context.Context, req *CopyNamesRequest) (*CopyNamesResponse, error) {
+	response, err := c.copyNames.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadNameCopy calls tidemark.v1.PeerService.ReadNameCopy.
+func (c *peerServiceClient) ReadNameCopy(ctx context.Context, req *ReadNameCopyRequest) (*ReadNameCopyResponse, error) {
+	response, err := c.readNameCopy.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1132,6 +1171,8 @@ type PeerServiceHandler interface {
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
+	CopyNames(context.Context, *CopyNamesRequest) (*CopyNamesResponse, error)
+	ReadNameCopy(context.Context, *ReadNameCopyRequest) (*ReadNameCopyResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	ReadLiveness(context.Context, *ReadLivenessRequest) (*ReadLivenessResponse, error)
 	ReportDoubt(context.Context, *ReportDoubtRequest) (*ReportDoubtResponse, error)
@@ -1268,6 +1309,18 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceRefuseHolderProcedure,
 		svc.RefuseHolder,
 		connect.WithSchema(peerServiceMethods.ByName("RefuseHolder")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceCopyNamesHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceCopyNamesProcedure,
+		svc.CopyNames,
+		connect.WithSchema(peerServiceMethods.ByName("CopyNames")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceReadNameCopyHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceReadNameCopyProcedure,
+		svc.ReadNameCopy,
+		connect.WithSchema(peerServiceMethods.ByName("ReadNameCopy")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceListHostsHandler := connect.NewUnaryHandlerSimple(
@@ -1536,6 +1589,10 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceJoinShardHandler.ServeHTTP(w, r)
 		case PeerServiceRefuseHolderProcedure:
 			peerServiceRefuseHolderHandler.ServeHTTP(w, r)
+		case PeerServiceCopyNamesProcedure:
+			peerServiceCopyNamesHandler.ServeHTTP(w, r)
+		case PeerServiceReadNameCopyProcedure:
+			peerServiceReadNameCopyHandler.ServeHTTP(w, r)
 		case PeerServiceListHostsProcedure:
 			peerServiceListHostsHandler.ServeHTTP(w, r)
 		case PeerServiceReadLivenessProcedure:
@@ -1681,6 +1738,14 @@ func (UnimplementedPeerServiceHandler) JoinShard(context.Context, *JoinShardRequ
 
 func (UnimplementedPeerServiceHandler) RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.RefuseHolder is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) CopyNames(context.Context, *CopyNamesRequest) (*CopyNamesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.CopyNames is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ReadNameCopy(context.Context, *ReadNameCopyRequest) (*ReadNameCopyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReadNameCopy is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error) {

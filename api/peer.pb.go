@@ -1128,6 +1128,215 @@ func (x *JoinShardResponse) GetRestored() bool {
 	return false
 }
 
+// Shard 0 sends copies of names to a shard that keeps them. A name with no snapshot withdraws its copies up to this version.
+type CopyNamesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Names         []*Name                `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyNamesRequest) Reset() {
+	*x = CopyNamesRequest{}
+	mi := &file_peer_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyNamesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyNamesRequest) ProtoMessage() {}
+
+func (x *CopyNamesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyNamesRequest.ProtoReflect.Descriptor instead.
+func (*CopyNamesRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CopyNamesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *CopyNamesRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CopyNamesRequest) GetNames() []*Name {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type CopyNamesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fresh         bool                   `protobuf:"varint,1,opt,name=fresh,proto3" json:"fresh,omitempty"` // no withdrawal has had so high a version, so the copies are stored
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyNamesResponse) Reset() {
+	*x = CopyNamesResponse{}
+	mi := &file_peer_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyNamesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyNamesResponse) ProtoMessage() {}
+
+func (x *CopyNamesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyNamesResponse.ProtoReflect.Descriptor instead.
+func (*CopyNamesResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CopyNamesResponse) GetFresh() bool {
+	if x != nil {
+		return x.Fresh
+	}
+	return false
+}
+
+type ReadNameCopyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadNameCopyRequest) Reset() {
+	*x = ReadNameCopyRequest{}
+	mi := &file_peer_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadNameCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadNameCopyRequest) ProtoMessage() {}
+
+func (x *ReadNameCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadNameCopyRequest.ProtoReflect.Descriptor instead.
+func (*ReadNameCopyRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ReadNameCopyRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReadNameCopyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type ReadNameCopyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // 0 if there is no copy
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadNameCopyResponse) Reset() {
+	*x = ReadNameCopyResponse{}
+	mi := &file_peer_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadNameCopyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadNameCopyResponse) ProtoMessage() {}
+
+func (x *ReadNameCopyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadNameCopyResponse.ProtoReflect.Descriptor instead.
+func (*ReadNameCopyResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ReadNameCopyResponse) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *ReadNameCopyResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type RefuseHolderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1139,7 +1348,7 @@ type RefuseHolderRequest struct {
 
 func (x *RefuseHolderRequest) Reset() {
 	*x = RefuseHolderRequest{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1360,7 @@ func (x *RefuseHolderRequest) String() string {
 func (*RefuseHolderRequest) ProtoMessage() {}
 
 func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1373,7 @@ func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderRequest.ProtoReflect.Descriptor instead.
 func (*RefuseHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RefuseHolderRequest) GetShard() uint32 {
@@ -1197,7 +1406,7 @@ type RefuseHolderResponse struct {
 
 func (x *RefuseHolderResponse) Reset() {
 	*x = RefuseHolderResponse{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1418,7 @@ func (x *RefuseHolderResponse) String() string {
 func (*RefuseHolderResponse) ProtoMessage() {}
 
 func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1431,7 @@ func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderResponse.ProtoReflect.Descriptor instead.
 func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RefuseHolderResponse) GetMore() uint32 {
@@ -1245,7 +1454,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1466,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1479,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListHostsRequest) GetAfterHolder() uint32 {
@@ -1305,7 +1514,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1526,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1539,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListHostsResponse) GetForeignNumber() bool {
@@ -1366,7 +1575,7 @@ type DropDependentsRequest struct {
 
 func (x *DropDependentsRequest) Reset() {
 	*x = DropDependentsRequest{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1587,7 @@ func (x *DropDependentsRequest) String() string {
 func (*DropDependentsRequest) ProtoMessage() {}
 
 func (x *DropDependentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1600,7 @@ func (x *DropDependentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropDependentsRequest.ProtoReflect.Descriptor instead.
 func (*DropDependentsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DropDependentsRequest) GetShard() uint32 {
@@ -1425,7 +1634,7 @@ type DropDependentsResponse struct {
 
 func (x *DropDependentsResponse) Reset() {
 	*x = DropDependentsResponse{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1646,7 @@ func (x *DropDependentsResponse) String() string {
 func (*DropDependentsResponse) ProtoMessage() {}
 
 func (x *DropDependentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1659,7 @@ func (x *DropDependentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropDependentsResponse.ProtoReflect.Descriptor instead.
 func (*DropDependentsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DropDependentsResponse) GetUnlinked() []string {
@@ -1477,7 +1686,7 @@ type CountLossesRequest struct {
 
 func (x *CountLossesRequest) Reset() {
 	*x = CountLossesRequest{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1698,7 @@ func (x *CountLossesRequest) String() string {
 func (*CountLossesRequest) ProtoMessage() {}
 
 func (x *CountLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1711,7 @@ func (x *CountLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountLossesRequest.ProtoReflect.Descriptor instead.
 func (*CountLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CountLossesRequest) GetShard() uint32 {
@@ -1524,7 +1733,7 @@ type CountLossesResponse struct {
 
 func (x *CountLossesResponse) Reset() {
 	*x = CountLossesResponse{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1745,7 @@ func (x *CountLossesResponse) String() string {
 func (*CountLossesResponse) ProtoMessage() {}
 
 func (x *CountLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1758,7 @@ func (x *CountLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountLossesResponse.ProtoReflect.Descriptor instead.
 func (*CountLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CountLossesResponse) GetMissing() int64 {
@@ -1592,7 +1801,7 @@ type RepeatRequestsRequest struct {
 
 func (x *RepeatRequestsRequest) Reset() {
 	*x = RepeatRequestsRequest{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1813,7 @@ func (x *RepeatRequestsRequest) String() string {
 func (*RepeatRequestsRequest) ProtoMessage() {}
 
 func (x *RepeatRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1826,7 @@ func (x *RepeatRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepeatRequestsRequest.ProtoReflect.Descriptor instead.
 func (*RepeatRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RepeatRequestsRequest) GetShard() uint32 {
@@ -1651,7 +1860,7 @@ type RepeatRequestsResponse struct {
 
 func (x *RepeatRequestsResponse) Reset() {
 	*x = RepeatRequestsResponse{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1872,7 @@ func (x *RepeatRequestsResponse) String() string {
 func (*RepeatRequestsResponse) ProtoMessage() {}
 
 func (x *RepeatRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1885,7 @@ func (x *RepeatRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepeatRequestsResponse.ProtoReflect.Descriptor instead.
 func (*RepeatRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RepeatRequestsResponse) GetNext() []byte {
@@ -1703,7 +1912,7 @@ type RecallHolderRequest struct {
 
 func (x *RecallHolderRequest) Reset() {
 	*x = RecallHolderRequest{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1924,7 @@ func (x *RecallHolderRequest) String() string {
 func (*RecallHolderRequest) ProtoMessage() {}
 
 func (x *RecallHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1937,7 @@ func (x *RecallHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallHolderRequest.ProtoReflect.Descriptor instead.
 func (*RecallHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecallHolderRequest) GetHolder() string {
@@ -1746,7 +1955,7 @@ type RecallHolderResponse struct {
 
 func (x *RecallHolderResponse) Reset() {
 	*x = RecallHolderResponse{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1967,7 @@ func (x *RecallHolderResponse) String() string {
 func (*RecallHolderResponse) ProtoMessage() {}
 
 func (x *RecallHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1980,7 @@ func (x *RecallHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallHolderResponse.ProtoReflect.Descriptor instead.
 func (*RecallHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 // The node that gets this call answers for itself.
@@ -1783,7 +1992,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +2004,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +2017,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 // The caller has created a probe in each of its buckets. The node that gets this call overwrites it
@@ -1822,7 +2031,7 @@ type AnswerProbeRequest struct {
 
 func (x *AnswerProbeRequest) Reset() {
 	*x = AnswerProbeRequest{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +2043,7 @@ func (x *AnswerProbeRequest) String() string {
 func (*AnswerProbeRequest) ProtoMessage() {}
 
 func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +2056,7 @@ func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeRequest.ProtoReflect.Descriptor instead.
 func (*AnswerProbeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AnswerProbeRequest) GetProbe() string {
@@ -1871,7 +2080,7 @@ type AnswerProbeResponse struct {
 
 func (x *AnswerProbeResponse) Reset() {
 	*x = AnswerProbeResponse{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2092,7 @@ func (x *AnswerProbeResponse) String() string {
 func (*AnswerProbeResponse) ProtoMessage() {}
 
 func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2105,7 @@ func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeResponse.ProtoReflect.Descriptor instead.
 func (*AnswerProbeResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AnswerProbeResponse) GetValue() string {
@@ -1935,7 +2144,7 @@ type WitnessRequest struct {
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2156,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2169,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WitnessRequest) GetKeys() []string {
@@ -1993,7 +2202,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2214,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2227,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{34}
+	return file_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WitnessResponse) GetFound() bool {
@@ -2040,7 +2249,7 @@ type ReadReferencesRequest struct {
 
 func (x *ReadReferencesRequest) Reset() {
 	*x = ReadReferencesRequest{}
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2261,7 @@ func (x *ReadReferencesRequest) String() string {
 func (*ReadReferencesRequest) ProtoMessage() {}
 
 func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2274,7 @@ func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ReadReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{35}
+	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReadReferencesRequest) GetShard() uint32 {
@@ -2091,7 +2300,7 @@ type ReadReferencesResponse struct {
 
 func (x *ReadReferencesResponse) Reset() {
 	*x = ReadReferencesResponse{}
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2312,7 @@ func (x *ReadReferencesResponse) String() string {
 func (*ReadReferencesResponse) ProtoMessage() {}
 
 func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2325,7 @@ func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ReadReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{36}
+	return file_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReadReferencesResponse) GetReferences() []*References {
@@ -2138,7 +2347,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2359,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2372,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{37}
+	return file_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *References) GetRelative() *Relative {
@@ -2204,7 +2413,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2425,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2438,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{38}
+	return file_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -2255,7 +2464,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2476,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2489,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{39}
+	return file_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -2300,7 +2509,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2521,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2534,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{40}
+	return file_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -2352,7 +2561,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2573,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2586,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{41}
+	return file_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -2406,7 +2615,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2627,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2640,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{42}
+	return file_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -2461,7 +2670,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2682,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2695,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{43}
+	return file_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Intent) GetSnapshot() string {
@@ -2518,7 +2727,7 @@ type IntentResponse struct {
 
 func (x *IntentResponse) Reset() {
 	*x = IntentResponse{}
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2739,7 @@ func (x *IntentResponse) String() string {
 func (*IntentResponse) ProtoMessage() {}
 
 func (x *IntentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2752,7 @@ func (x *IntentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentResponse.ProtoReflect.Descriptor instead.
 func (*IntentResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{44}
+	return file_peer_proto_rawDescGZIP(), []int{48}
 }
 
 // Asks shard 0 whether a holder still sends heartbeats. Repeat it until the answer is specified.
@@ -2556,7 +2765,7 @@ type ReadLivenessRequest struct {
 
 func (x *ReadLivenessRequest) Reset() {
 	*x = ReadLivenessRequest{}
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2777,7 @@ func (x *ReadLivenessRequest) String() string {
 func (*ReadLivenessRequest) ProtoMessage() {}
 
 func (x *ReadLivenessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2790,7 @@ func (x *ReadLivenessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLivenessRequest.ProtoReflect.Descriptor instead.
 func (*ReadLivenessRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{45}
+	return file_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReadLivenessRequest) GetHolder() uint32 {
@@ -2600,7 +2809,7 @@ type ReadLivenessResponse struct {
 
 func (x *ReadLivenessResponse) Reset() {
 	*x = ReadLivenessResponse{}
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2821,7 @@ func (x *ReadLivenessResponse) String() string {
 func (*ReadLivenessResponse) ProtoMessage() {}
 
 func (x *ReadLivenessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2834,7 @@ func (x *ReadLivenessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLivenessResponse.ProtoReflect.Descriptor instead.
 func (*ReadLivenessResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{46}
+	return file_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReadLivenessResponse) GetLiveness() Liveness {
@@ -2646,7 +2855,7 @@ type DeleteUnnamedSnapshotRequest struct {
 
 func (x *DeleteUnnamedSnapshotRequest) Reset() {
 	*x = DeleteUnnamedSnapshotRequest{}
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2867,7 @@ func (x *DeleteUnnamedSnapshotRequest) String() string {
 func (*DeleteUnnamedSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteUnnamedSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2880,7 @@ func (x *DeleteUnnamedSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteUnnamedSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteUnnamedSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{47}
+	return file_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DeleteUnnamedSnapshotRequest) GetRequest() *DeleteSnapshotRequest {
@@ -2700,7 +2909,7 @@ type MakeRoomRequest struct {
 
 func (x *MakeRoomRequest) Reset() {
 	*x = MakeRoomRequest{}
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2921,7 @@ func (x *MakeRoomRequest) String() string {
 func (*MakeRoomRequest) ProtoMessage() {}
 
 func (x *MakeRoomRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2934,7 @@ func (x *MakeRoomRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeRoomRequest.ProtoReflect.Descriptor instead.
 func (*MakeRoomRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{48}
+	return file_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *MakeRoomRequest) GetShard() uint32 {
@@ -2758,7 +2967,7 @@ type MakeRoomResponse struct {
 
 func (x *MakeRoomResponse) Reset() {
 	*x = MakeRoomResponse{}
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2979,7 @@ func (x *MakeRoomResponse) String() string {
 func (*MakeRoomResponse) ProtoMessage() {}
 
 func (x *MakeRoomResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2992,7 @@ func (x *MakeRoomResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeRoomResponse.ProtoReflect.Descriptor instead.
 func (*MakeRoomResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{49}
+	return file_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MakeRoomResponse) GetRoomMayCome() bool {
@@ -2809,7 +3018,7 @@ type UsageReport struct {
 
 func (x *UsageReport) Reset() {
 	*x = UsageReport{}
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +3030,7 @@ func (x *UsageReport) String() string {
 func (*UsageReport) ProtoMessage() {}
 
 func (x *UsageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +3043,7 @@ func (x *UsageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
 func (*UsageReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{50}
+	return file_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *UsageReport) GetShard() uint32 {
@@ -2890,7 +3099,7 @@ type AccountReport struct {
 
 func (x *AccountReport) Reset() {
 	*x = AccountReport{}
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3111,7 @@ func (x *AccountReport) String() string {
 func (*AccountReport) ProtoMessage() {}
 
 func (x *AccountReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3124,7 @@ func (x *AccountReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReport.ProtoReflect.Descriptor instead.
 func (*AccountReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{51}
+	return file_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AccountReport) GetAccount() string {
@@ -2949,7 +3158,7 @@ type UsageWant struct {
 
 func (x *UsageWant) Reset() {
 	*x = UsageWant{}
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3170,7 @@ func (x *UsageWant) String() string {
 func (*UsageWant) ProtoMessage() {}
 
 func (x *UsageWant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3183,7 @@ func (x *UsageWant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageWant.ProtoReflect.Descriptor instead.
 func (*UsageWant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{52}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UsageWant) GetAmounts() []int64 {
@@ -3006,7 +3215,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3227,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3240,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *UsageReply) GetColdStart() uint64 {
@@ -3087,7 +3296,7 @@ type AccountReply struct {
 
 func (x *AccountReply) Reset() {
 	*x = AccountReply{}
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3308,7 @@ func (x *AccountReply) String() string {
 func (*AccountReply) ProtoMessage() {}
 
 func (x *AccountReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3321,7 @@ func (x *AccountReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
 func (*AccountReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AccountReply) GetCounted() []int64 {
@@ -3147,7 +3356,7 @@ type WantAnswer struct {
 
 func (x *WantAnswer) Reset() {
 	*x = WantAnswer{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3368,7 @@ func (x *WantAnswer) String() string {
 func (*WantAnswer) ProtoMessage() {}
 
 func (x *WantAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3381,7 @@ func (x *WantAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantAnswer.ProtoReflect.Descriptor instead.
 func (*WantAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *WantAnswer) GetGranted() bool {
@@ -3210,7 +3419,7 @@ type AccountPolicy struct {
 
 func (x *AccountPolicy) Reset() {
 	*x = AccountPolicy{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3431,7 @@ func (x *AccountPolicy) String() string {
 func (*AccountPolicy) ProtoMessage() {}
 
 func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3444,7 @@ func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPolicy.ProtoReflect.Descriptor instead.
 func (*AccountPolicy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AccountPolicy) GetAccount() string {
@@ -3290,7 +3499,7 @@ type SyncUsageRequest struct {
 
 func (x *SyncUsageRequest) Reset() {
 	*x = SyncUsageRequest{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3511,7 @@ func (x *SyncUsageRequest) String() string {
 func (*SyncUsageRequest) ProtoMessage() {}
 
 func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3524,7 @@ func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageRequest.ProtoReflect.Descriptor instead.
 func (*SyncUsageRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SyncUsageRequest) GetShard() uint32 {
@@ -3333,7 +3542,7 @@ type SyncUsageResponse struct {
 
 func (x *SyncUsageResponse) Reset() {
 	*x = SyncUsageResponse{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3554,7 @@ func (x *SyncUsageResponse) String() string {
 func (*SyncUsageResponse) ProtoMessage() {}
 
 func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3567,7 @@ func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageResponse.ProtoReflect.Descriptor instead.
 func (*SyncUsageResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 type ReadRetentionRequest struct {
@@ -3371,7 +3580,7 @@ type ReadRetentionRequest struct {
 
 func (x *ReadRetentionRequest) Reset() {
 	*x = ReadRetentionRequest{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3592,7 @@ func (x *ReadRetentionRequest) String() string {
 func (*ReadRetentionRequest) ProtoMessage() {}
 
 func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3605,7 @@ func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ReadRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReadRetentionRequest) GetNamespace() string {
@@ -3428,7 +3637,7 @@ type ReadRetentionResponse struct {
 
 func (x *ReadRetentionResponse) Reset() {
 	*x = ReadRetentionResponse{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3649,7 @@ func (x *ReadRetentionResponse) String() string {
 func (*ReadRetentionResponse) ProtoMessage() {}
 
 func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3662,7 @@ func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ReadRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReadRetentionResponse) GetNamespace() string {
@@ -3514,7 +3723,7 @@ type ReadClockRequest struct {
 
 func (x *ReadClockRequest) Reset() {
 	*x = ReadClockRequest{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +3735,7 @@ func (x *ReadClockRequest) String() string {
 func (*ReadClockRequest) ProtoMessage() {}
 
 func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3539,7 +3748,7 @@ func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
 func (*ReadClockRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 type ReadClockResponse struct {
@@ -3551,7 +3760,7 @@ type ReadClockResponse struct {
 
 func (x *ReadClockResponse) Reset() {
 	*x = ReadClockResponse{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3772,7 @@ func (x *ReadClockResponse) String() string {
 func (*ReadClockResponse) ProtoMessage() {}
 
 func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3785,7 @@ func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockResponse.ProtoReflect.Descriptor instead.
 func (*ReadClockResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReadClockResponse) GetNowUnixMs() int64 {
@@ -3602,7 +3811,7 @@ type CheckKeptRequest struct {
 
 func (x *CheckKeptRequest) Reset() {
 	*x = CheckKeptRequest{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3823,7 @@ func (x *CheckKeptRequest) String() string {
 func (*CheckKeptRequest) ProtoMessage() {}
 
 func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3836,7 @@ func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *CheckKeptRequest) GetShard() uint32 {
@@ -3669,7 +3878,7 @@ type CheckKeptResponse struct {
 
 func (x *CheckKeptResponse) Reset() {
 	*x = CheckKeptResponse{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3890,7 @@ func (x *CheckKeptResponse) String() string {
 func (*CheckKeptResponse) ProtoMessage() {}
 
 func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3903,7 @@ func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptResponse.ProtoReflect.Descriptor instead.
 func (*CheckKeptResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *CheckKeptResponse) GetKept() []string {
@@ -3730,7 +3939,7 @@ type ReportLossesRequest struct {
 
 func (x *ReportLossesRequest) Reset() {
 	*x = ReportLossesRequest{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3951,7 @@ func (x *ReportLossesRequest) String() string {
 func (*ReportLossesRequest) ProtoMessage() {}
 
 func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3964,7 @@ func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesRequest.ProtoReflect.Descriptor instead.
 func (*ReportLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReportLossesRequest) GetShard() uint32 {
@@ -3787,7 +3996,7 @@ type ReportLossesResponse struct {
 
 func (x *ReportLossesResponse) Reset() {
 	*x = ReportLossesResponse{}
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +4008,7 @@ func (x *ReportLossesResponse) String() string {
 func (*ReportLossesResponse) ProtoMessage() {}
 
 func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +4021,7 @@ func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesResponse.ProtoReflect.Descriptor instead.
 func (*ReportLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{66}
+	return file_peer_proto_rawDescGZIP(), []int{70}
 }
 
 // Asks which of a shard's own layers are still missing or damaged.
@@ -3826,7 +4035,7 @@ type ConfirmLossesRequest struct {
 
 func (x *ConfirmLossesRequest) Reset() {
 	*x = ConfirmLossesRequest{}
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3838,7 +4047,7 @@ func (x *ConfirmLossesRequest) String() string {
 func (*ConfirmLossesRequest) ProtoMessage() {}
 
 func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,7 +4060,7 @@ func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{67}
+	return file_peer_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ConfirmLossesRequest) GetShard() uint32 {
@@ -3877,7 +4086,7 @@ type ConfirmLossesResponse struct {
 
 func (x *ConfirmLossesResponse) Reset() {
 	*x = ConfirmLossesResponse{}
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +4098,7 @@ func (x *ConfirmLossesResponse) String() string {
 func (*ConfirmLossesResponse) ProtoMessage() {}
 
 func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +4111,7 @@ func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{68}
+	return file_peer_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ConfirmLossesResponse) GetLayers() []string {
@@ -3923,7 +4132,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3935,7 +4144,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3948,7 +4157,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{69}
+	return file_peer_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -3975,7 +4184,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +4196,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4209,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{70}
+	return file_peer_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -4033,7 +4242,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4045,7 +4254,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4058,7 +4267,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{71}
+	return file_peer_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -4121,7 +4330,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4133,7 +4342,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4146,7 +4355,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{72}
+	return file_peer_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -4172,7 +4381,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4393,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +4406,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{73}
+	return file_peer_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4216,7 +4425,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4437,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4450,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{74}
+	return file_peer_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -4261,7 +4470,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4273,7 +4482,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4286,7 +4495,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{75}
+	return file_peer_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -4314,7 +4523,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4326,7 +4535,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4339,7 +4548,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{76}
+	return file_peer_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -4368,7 +4577,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +4589,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +4602,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{77}
+	return file_peer_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -4431,7 +4640,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4443,7 +4652,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4456,7 +4665,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{78}
+	return file_peer_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -4500,7 +4709,7 @@ type SnapshotChoice struct {
 
 func (x *SnapshotChoice) Reset() {
 	*x = SnapshotChoice{}
-	mi := &file_peer_proto_msgTypes[79]
+	mi := &file_peer_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4512,7 +4721,7 @@ func (x *SnapshotChoice) String() string {
 func (*SnapshotChoice) ProtoMessage() {}
 
 func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[79]
+	mi := &file_peer_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4525,7 +4734,7 @@ func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChoice.ProtoReflect.Descriptor instead.
 func (*SnapshotChoice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{79}
+	return file_peer_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *SnapshotChoice) GetLabel() string {
@@ -4634,7 +4843,19 @@ const file_peer_proto_rawDesc = "" +
 	"\x06fenced\x18\x04 \x03(\rR\x06fenced\x12(\n" +
 	"\x10horizon_trail_ms\x18\a \x01(\x03R\x0ehorizonTrailMs\x12'\n" +
 	"\x0foperators_pause\x18\b \x01(\tR\x0eoperatorsPause\x12\x1a\n" +
-	"\brestored\x18\t \x01(\bR\brestoredJ\x04\b\x05\x10\x06\"c\n" +
+	"\brestored\x18\t \x01(\bR\brestoredJ\x04\b\x05\x10\x06\"k\n" +
+	"\x10CopyNamesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
+	"\x05names\x18\x03 \x03(\v2\x11.tidemark.v1.NameR\x05names\")\n" +
+	"\x11CopyNamesResponse\x12\x14\n" +
+	"\x05fresh\x18\x01 \x01(\bR\x05fresh\"?\n" +
+	"\x13ReadNameCopyRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"L\n" +
+	"\x14ReadNameCopyResponse\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"c\n" +
 	"\x13RefuseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x12\n" +
@@ -4862,7 +5083,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
-	"\x0fLIVENESS_SILENT\x10\x022\xd5\"\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\xf6#\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -4880,6 +5101,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fCompareLoads\x12\x16.tidemark.v1.ShardLoad\x1a!.tidemark.v1.CompareLoadsResponse\x12J\n" +
 	"\tJoinShard\x12\x1d.tidemark.v1.JoinShardRequest\x1a\x1e.tidemark.v1.JoinShardResponse\x12S\n" +
 	"\fRefuseHolder\x12 .tidemark.v1.RefuseHolderRequest\x1a!.tidemark.v1.RefuseHolderResponse\x12J\n" +
+	"\tCopyNames\x12\x1d.tidemark.v1.CopyNamesRequest\x1a\x1e.tidemark.v1.CopyNamesResponse\x12S\n" +
+	"\fReadNameCopy\x12 .tidemark.v1.ReadNameCopyRequest\x1a!.tidemark.v1.ReadNameCopyResponse\x12J\n" +
 	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12S\n" +
 	"\fReadLiveness\x12 .tidemark.v1.ReadLivenessRequest\x1a!.tidemark.v1.ReadLivenessResponse\x12P\n" +
 	"\vReportDoubt\x12\x1f.tidemark.v1.ReportDoubtRequest\x1a .tidemark.v1.ReportDoubtResponse\x12J\n" +
@@ -4934,7 +5157,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -4955,252 +5178,262 @@ var file_peer_proto_goTypes = []any{
 	(*CompareLoadsResponse)(nil),         // 16: tidemark.v1.CompareLoadsResponse
 	(*JoinShardRequest)(nil),             // 17: tidemark.v1.JoinShardRequest
 	(*JoinShardResponse)(nil),            // 18: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),          // 19: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),         // 20: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),             // 21: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),            // 22: tidemark.v1.ListHostsResponse
-	(*DropDependentsRequest)(nil),        // 23: tidemark.v1.DropDependentsRequest
-	(*DropDependentsResponse)(nil),       // 24: tidemark.v1.DropDependentsResponse
-	(*CountLossesRequest)(nil),           // 25: tidemark.v1.CountLossesRequest
-	(*CountLossesResponse)(nil),          // 26: tidemark.v1.CountLossesResponse
-	(*RepeatRequestsRequest)(nil),        // 27: tidemark.v1.RepeatRequestsRequest
-	(*RepeatRequestsResponse)(nil),       // 28: tidemark.v1.RepeatRequestsResponse
-	(*RecallHolderRequest)(nil),          // 29: tidemark.v1.RecallHolderRequest
-	(*RecallHolderResponse)(nil),         // 30: tidemark.v1.RecallHolderResponse
-	(*DescribeNodeRequest)(nil),          // 31: tidemark.v1.DescribeNodeRequest
-	(*AnswerProbeRequest)(nil),           // 32: tidemark.v1.AnswerProbeRequest
-	(*AnswerProbeResponse)(nil),          // 33: tidemark.v1.AnswerProbeResponse
-	(*WitnessRequest)(nil),               // 34: tidemark.v1.WitnessRequest
-	(*WitnessResponse)(nil),              // 35: tidemark.v1.WitnessResponse
-	(*ReadReferencesRequest)(nil),        // 36: tidemark.v1.ReadReferencesRequest
-	(*ReadReferencesResponse)(nil),       // 37: tidemark.v1.ReadReferencesResponse
-	(*References)(nil),                   // 38: tidemark.v1.References
-	(*FindHoldsRequest)(nil),             // 39: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),            // 40: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),           // 41: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),          // 42: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),          // 43: tidemark.v1.WeighHoldersRequest
-	(*Intent)(nil),                       // 44: tidemark.v1.Intent
-	(*IntentResponse)(nil),               // 45: tidemark.v1.IntentResponse
-	(*ReadLivenessRequest)(nil),          // 46: tidemark.v1.ReadLivenessRequest
-	(*ReadLivenessResponse)(nil),         // 47: tidemark.v1.ReadLivenessResponse
-	(*DeleteUnnamedSnapshotRequest)(nil), // 48: tidemark.v1.DeleteUnnamedSnapshotRequest
-	(*MakeRoomRequest)(nil),              // 49: tidemark.v1.MakeRoomRequest
-	(*MakeRoomResponse)(nil),             // 50: tidemark.v1.MakeRoomResponse
-	(*UsageReport)(nil),                  // 51: tidemark.v1.UsageReport
-	(*AccountReport)(nil),                // 52: tidemark.v1.AccountReport
-	(*UsageWant)(nil),                    // 53: tidemark.v1.UsageWant
-	(*UsageReply)(nil),                   // 54: tidemark.v1.UsageReply
-	(*AccountReply)(nil),                 // 55: tidemark.v1.AccountReply
-	(*WantAnswer)(nil),                   // 56: tidemark.v1.WantAnswer
-	(*AccountPolicy)(nil),                // 57: tidemark.v1.AccountPolicy
-	(*SyncUsageRequest)(nil),             // 58: tidemark.v1.SyncUsageRequest
-	(*SyncUsageResponse)(nil),            // 59: tidemark.v1.SyncUsageResponse
-	(*ReadRetentionRequest)(nil),         // 60: tidemark.v1.ReadRetentionRequest
-	(*ReadRetentionResponse)(nil),        // 61: tidemark.v1.ReadRetentionResponse
-	(*ReadClockRequest)(nil),             // 62: tidemark.v1.ReadClockRequest
-	(*ReadClockResponse)(nil),            // 63: tidemark.v1.ReadClockResponse
-	(*CheckKeptRequest)(nil),             // 64: tidemark.v1.CheckKeptRequest
-	(*CheckKeptResponse)(nil),            // 65: tidemark.v1.CheckKeptResponse
-	(*ReportLossesRequest)(nil),          // 66: tidemark.v1.ReportLossesRequest
-	(*ReportLossesResponse)(nil),         // 67: tidemark.v1.ReportLossesResponse
-	(*ConfirmLossesRequest)(nil),         // 68: tidemark.v1.ConfirmLossesRequest
-	(*ConfirmLossesResponse)(nil),        // 69: tidemark.v1.ConfirmLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),     // 70: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),    // 71: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),             // 72: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                   // 73: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),            // 74: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),        // 75: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),       // 76: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),        // 77: tidemark.v1.ListShardHoldsRequest
-	(*ListShardNamespacesRequest)(nil),   // 78: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),    // 79: tidemark.v1.ListShardSnapshotsRequest
-	(*SnapshotChoice)(nil),               // 80: tidemark.v1.SnapshotChoice
-	nil,                                  // 81: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),             // 82: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 83: tidemark.v1.Terms
-	(*Dropped)(nil),                      // 84: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 85: tidemark.v1.Relative
-	(*Hold)(nil),                         // 86: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 87: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 88: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 89: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 90: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 91: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),        // 92: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 93: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 94: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 95: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 96: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 97: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 98: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 99: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 100: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 101: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 102: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 103: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 104: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 105: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 106: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 107: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 108: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 109: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 110: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 111: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 112: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 113: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 114: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 115: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 116: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 117: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 118: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 119: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 120: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 121: tidemark.v1.ListNamespacesResponse
+	(*CopyNamesRequest)(nil),             // 19: tidemark.v1.CopyNamesRequest
+	(*CopyNamesResponse)(nil),            // 20: tidemark.v1.CopyNamesResponse
+	(*ReadNameCopyRequest)(nil),          // 21: tidemark.v1.ReadNameCopyRequest
+	(*ReadNameCopyResponse)(nil),         // 22: tidemark.v1.ReadNameCopyResponse
+	(*RefuseHolderRequest)(nil),          // 23: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),         // 24: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),             // 25: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),            // 26: tidemark.v1.ListHostsResponse
+	(*DropDependentsRequest)(nil),        // 27: tidemark.v1.DropDependentsRequest
+	(*DropDependentsResponse)(nil),       // 28: tidemark.v1.DropDependentsResponse
+	(*CountLossesRequest)(nil),           // 29: tidemark.v1.CountLossesRequest
+	(*CountLossesResponse)(nil),          // 30: tidemark.v1.CountLossesResponse
+	(*RepeatRequestsRequest)(nil),        // 31: tidemark.v1.RepeatRequestsRequest
+	(*RepeatRequestsResponse)(nil),       // 32: tidemark.v1.RepeatRequestsResponse
+	(*RecallHolderRequest)(nil),          // 33: tidemark.v1.RecallHolderRequest
+	(*RecallHolderResponse)(nil),         // 34: tidemark.v1.RecallHolderResponse
+	(*DescribeNodeRequest)(nil),          // 35: tidemark.v1.DescribeNodeRequest
+	(*AnswerProbeRequest)(nil),           // 36: tidemark.v1.AnswerProbeRequest
+	(*AnswerProbeResponse)(nil),          // 37: tidemark.v1.AnswerProbeResponse
+	(*WitnessRequest)(nil),               // 38: tidemark.v1.WitnessRequest
+	(*WitnessResponse)(nil),              // 39: tidemark.v1.WitnessResponse
+	(*ReadReferencesRequest)(nil),        // 40: tidemark.v1.ReadReferencesRequest
+	(*ReadReferencesResponse)(nil),       // 41: tidemark.v1.ReadReferencesResponse
+	(*References)(nil),                   // 42: tidemark.v1.References
+	(*FindHoldsRequest)(nil),             // 43: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),            // 44: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),           // 45: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),          // 46: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),          // 47: tidemark.v1.WeighHoldersRequest
+	(*Intent)(nil),                       // 48: tidemark.v1.Intent
+	(*IntentResponse)(nil),               // 49: tidemark.v1.IntentResponse
+	(*ReadLivenessRequest)(nil),          // 50: tidemark.v1.ReadLivenessRequest
+	(*ReadLivenessResponse)(nil),         // 51: tidemark.v1.ReadLivenessResponse
+	(*DeleteUnnamedSnapshotRequest)(nil), // 52: tidemark.v1.DeleteUnnamedSnapshotRequest
+	(*MakeRoomRequest)(nil),              // 53: tidemark.v1.MakeRoomRequest
+	(*MakeRoomResponse)(nil),             // 54: tidemark.v1.MakeRoomResponse
+	(*UsageReport)(nil),                  // 55: tidemark.v1.UsageReport
+	(*AccountReport)(nil),                // 56: tidemark.v1.AccountReport
+	(*UsageWant)(nil),                    // 57: tidemark.v1.UsageWant
+	(*UsageReply)(nil),                   // 58: tidemark.v1.UsageReply
+	(*AccountReply)(nil),                 // 59: tidemark.v1.AccountReply
+	(*WantAnswer)(nil),                   // 60: tidemark.v1.WantAnswer
+	(*AccountPolicy)(nil),                // 61: tidemark.v1.AccountPolicy
+	(*SyncUsageRequest)(nil),             // 62: tidemark.v1.SyncUsageRequest
+	(*SyncUsageResponse)(nil),            // 63: tidemark.v1.SyncUsageResponse
+	(*ReadRetentionRequest)(nil),         // 64: tidemark.v1.ReadRetentionRequest
+	(*ReadRetentionResponse)(nil),        // 65: tidemark.v1.ReadRetentionResponse
+	(*ReadClockRequest)(nil),             // 66: tidemark.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),            // 67: tidemark.v1.ReadClockResponse
+	(*CheckKeptRequest)(nil),             // 68: tidemark.v1.CheckKeptRequest
+	(*CheckKeptResponse)(nil),            // 69: tidemark.v1.CheckKeptResponse
+	(*ReportLossesRequest)(nil),          // 70: tidemark.v1.ReportLossesRequest
+	(*ReportLossesResponse)(nil),         // 71: tidemark.v1.ReportLossesResponse
+	(*ConfirmLossesRequest)(nil),         // 72: tidemark.v1.ConfirmLossesRequest
+	(*ConfirmLossesResponse)(nil),        // 73: tidemark.v1.ConfirmLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),     // 74: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),    // 75: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),             // 76: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                   // 77: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),            // 78: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),        // 79: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),       // 80: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),        // 81: tidemark.v1.ListShardHoldsRequest
+	(*ListShardNamespacesRequest)(nil),   // 82: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),    // 83: tidemark.v1.ListShardSnapshotsRequest
+	(*SnapshotChoice)(nil),               // 84: tidemark.v1.SnapshotChoice
+	nil,                                  // 85: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),             // 86: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 87: tidemark.v1.Terms
+	(*Name)(nil),                         // 88: tidemark.v1.Name
+	(*Dropped)(nil),                      // 89: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 90: tidemark.v1.Relative
+	(*Hold)(nil),                         // 91: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 92: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 93: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 94: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 95: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 96: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),        // 97: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 98: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 99: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 100: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 101: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 102: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 103: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 104: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 105: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 106: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 107: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 108: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 109: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 110: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 111: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 112: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 113: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 114: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 115: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 116: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 117: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 118: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 119: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 120: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 121: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 122: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 123: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 124: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 125: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 126: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	82,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	83,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	83,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	86,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	87,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	87,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	15,  // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	84,  // 4: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
-	38,  // 5: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	85,  // 6: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	86,  // 7: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	81,  // 8: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	0,   // 9: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	87,  // 10: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
-	52,  // 11: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	53,  // 12: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	55,  // 13: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	57,  // 14: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	56,  // 15: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	57,  // 16: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	88,  // 17: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	89,  // 18: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	73,  // 19: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	90,  // 20: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	73,  // 21: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	44,  // 22: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	91,  // 23: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	92,  // 24: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	93,  // 25: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	80,  // 26: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
-	94,  // 27: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	1,   // 28: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	6,   // 29: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 30: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 31: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	95,  // 32: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	96,  // 33: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	97,  // 34: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	98,  // 35: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	99,  // 36: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	100, // 37: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	101, // 38: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 39: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 40: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	17,  // 41: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	19,  // 42: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	21,  // 43: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	46,  // 44: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	102, // 45: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	103, // 46: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 47: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 48: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	23,  // 49: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
-	25,  // 50: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	27,  // 51: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	29,  // 52: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	32,  // 53: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	34,  // 54: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	31,  // 55: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	36,  // 56: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	39,  // 57: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	41,  // 58: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	43,  // 59: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 60: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 61: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 62: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	44,  // 63: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	44,  // 64: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	87,  // 65: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	48,  // 66: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	104, // 67: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	49,  // 68: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	51,  // 69: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	58,  // 70: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	60,  // 71: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	62,  // 72: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	64,  // 73: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	70,  // 74: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	66,  // 75: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	68,  // 76: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	72,  // 77: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	75,  // 78: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	77,  // 79: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	79,  // 80: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	78,  // 81: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	105, // 82: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 83: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	106, // 84: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	107, // 85: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 86: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	108, // 87: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	108, // 88: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	109, // 89: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	110, // 90: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	111, // 91: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	106, // 92: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 93: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	16,  // 94: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	18,  // 95: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	20,  // 96: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	22,  // 97: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	47,  // 98: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	112, // 99: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	113, // 100: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	114, // 101: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 102: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	24,  // 103: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	26,  // 104: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	28,  // 105: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	30,  // 106: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	33,  // 107: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	35,  // 108: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	115, // 109: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	37,  // 110: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	40,  // 111: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	42,  // 112: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	116, // 113: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	90,  // 114: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	90,  // 115: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 116: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	45,  // 117: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	45,  // 118: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	117, // 119: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	117, // 120: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	118, // 121: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	50,  // 122: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	54,  // 123: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	59,  // 124: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	61,  // 125: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	63,  // 126: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	65,  // 127: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	71,  // 128: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	67,  // 129: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	69,  // 130: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	74,  // 131: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	76,  // 132: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	119, // 133: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	120, // 134: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	121, // 135: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	82,  // [82:136] is the sub-list for method output_type
-	28,  // [28:82] is the sub-list for method input_type
-	28,  // [28:28] is the sub-list for extension type_name
-	28,  // [28:28] is the sub-list for extension extendee
-	0,   // [0:28] is the sub-list for field type_name
+	88,  // 4: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
+	89,  // 5: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	42,  // 6: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	90,  // 7: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	91,  // 8: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	85,  // 9: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	0,   // 10: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
+	92,  // 11: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	56,  // 12: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	57,  // 13: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	59,  // 14: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	61,  // 15: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	60,  // 16: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	61,  // 17: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	93,  // 18: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	94,  // 19: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	77,  // 20: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	95,  // 21: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	77,  // 22: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	48,  // 23: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	96,  // 24: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	97,  // 25: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	98,  // 26: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	84,  // 27: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	99,  // 28: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	1,   // 29: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	6,   // 30: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 31: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 32: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	100, // 33: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	101, // 34: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	102, // 35: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	103, // 36: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	104, // 37: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	105, // 38: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	106, // 39: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 40: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 41: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	17,  // 42: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	23,  // 43: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	19,  // 44: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
+	21,  // 45: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
+	25,  // 46: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	50,  // 47: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	107, // 48: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	108, // 49: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 50: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 51: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	27,  // 52: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	29,  // 53: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	31,  // 54: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	33,  // 55: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	36,  // 56: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	38,  // 57: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	35,  // 58: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	40,  // 59: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	43,  // 60: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	45,  // 61: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	47,  // 62: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 63: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 64: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 65: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	48,  // 66: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	48,  // 67: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	92,  // 68: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	52,  // 69: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	109, // 70: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	53,  // 71: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	55,  // 72: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	62,  // 73: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	64,  // 74: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	66,  // 75: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	68,  // 76: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	74,  // 77: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	70,  // 78: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	72,  // 79: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	76,  // 80: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	79,  // 81: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	81,  // 82: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	83,  // 83: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	82,  // 84: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	110, // 85: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 86: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	111, // 87: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	112, // 88: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 89: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	113, // 90: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	113, // 91: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	114, // 92: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	115, // 93: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	116, // 94: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	111, // 95: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 96: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	16,  // 97: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	18,  // 98: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	24,  // 99: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	20,  // 100: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	22,  // 101: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	26,  // 102: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	51,  // 103: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	117, // 104: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	118, // 105: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	119, // 106: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 107: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	28,  // 108: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	30,  // 109: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	32,  // 110: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	34,  // 111: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	37,  // 112: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	39,  // 113: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	120, // 114: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	41,  // 115: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	44,  // 116: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	46,  // 117: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	121, // 118: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	95,  // 119: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	95,  // 120: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 121: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	49,  // 122: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	49,  // 123: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	122, // 124: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	122, // 125: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	123, // 126: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	54,  // 127: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	58,  // 128: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	63,  // 129: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	65,  // 130: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	67,  // 131: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	69,  // 132: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	75,  // 133: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	71,  // 134: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	73,  // 135: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	78,  // 136: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	80,  // 137: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	124, // 138: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	125, // 139: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	126, // 140: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	85,  // [85:141] is the sub-list for method output_type
+	29,  // [29:85] is the sub-list for method input_type
+	29,  // [29:29] is the sub-list for extension type_name
+	29,  // [29:29] is the sub-list for extension extendee
+	0,   // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5215,14 +5448,14 @@ func file_peer_proto_init() {
 	file_sandbox_peer_proto_init()
 	file_tenants_proto_init()
 	file_ticket_peer_proto_init()
-	file_peer_proto_msgTypes[50].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   81,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

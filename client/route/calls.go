@@ -145,7 +145,7 @@ func (r *Router) SetName(ctx context.Context, req *api.SetNameRequest) (*api.Set
 }
 
 func (r *Router) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
-	return call(ctx, r, firstShard, (*mux.Client).GetName, req)
+	return call(ctx, r, firstShard.in(nameReads), (*mux.Client).GetName, req)
 }
 
 func (r *Router) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.ListNamesResponse, error) {

@@ -24,6 +24,7 @@ const (
 	fences          // they wait for every shard, and must get through an overload
 	heartbeats      // a host whose heartbeats wait may be fenced
 	renewals        // they are answered even while the other calls wait for their shard
+	nameReads       // so are these, from the copies on other shards
 	releases        // the other calls may be refused until one of these has arrived
 
 	// Nobody waits for the calls in these two; see Abandoned.

@@ -116,10 +116,6 @@ func (c calls) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetNa
 	return via((*Local).SetName, (*peer).SetName).on(ctx, c, 0, req)
 }
 
-func (c calls) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
-	return via((*Local).GetName, (*peer).GetName).routed(ctx, c, req)
-}
-
 func (c calls) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.ListNamesResponse, error) {
 	return via((*Local).ListNames, (*peer).ListNames).on(ctx, c, 0, req)
 }

@@ -174,7 +174,7 @@ func (s *Shard) DropDependents(ctx context.Context, req *api.DropDependentsReque
 	if err := cmp.Or(err, f.err); err != nil {
 		return nil, err
 	}
-	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.DropDependentsResponse, error) {
+	return changeNames(ctx, s, func(tx *catalog.Tx) (*api.DropDependentsResponse, error) {
 		reply := &api.DropDependentsResponse{}
 		for _, parent := range parents {
 			if stays := recovery.DropLink(tx, parent); !stays {

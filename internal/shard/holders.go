@@ -175,6 +175,7 @@ func (s *Shard) Tasks(batch int) []task.Task {
 		{Name: "drive deletions", Step: s.driveUnnamings()},
 		{Name: "drive fences", Step: s.deliverAllFences},
 		{Name: "expire intents", Step: s.expireIntents},
+		{Name: "copy names", Step: (&nameCopier{Shard: s}).step},
 		{Name: "forget names' previous values", Step: s.forgetPrevious},
 	}
 }

@@ -62,9 +62,9 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 // trySetName runs the decision, and again if the name's last move had yet to be shipped.
 func (s *Shard) trySetName(ctx context.Context, naming names.Request, prepared names.Prepared) (ids.Snapshot, error) {
 	set := func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Set(tx, naming, prepared) }
-	previous, err := decide(ctx, s, set)
+	previous, err := changeNames(ctx, s, set)
 	for errors.Is(err, names.ErrMoving) { // That answer has waited for the other move to be shipped.
-		previous, err = decide(ctx, s, set)
+		previous, err = changeNames(ctx, s, set)
 	}
 	return previous, err
 }

@@ -40,7 +40,7 @@ func (s *Shard) DeleteNamedSnapshot(ctx context.Context, req *api.DeleteSnapshot
 	if err := cmp.Or(f.err, err); err != nil {
 		return nil, err
 	}
-	begun, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Unnaming, error) {
+	begun, err := changeNames(ctx, s, func(tx *catalog.Tx) (schema.Unnaming, error) {
 		return names.BeginUnnaming(tx, id, allowed, string(encoded))
 	})
 	if err != nil {

@@ -49,6 +49,8 @@ func Check(model, changed string) Result {
 		return explore(join{}, joinNext, joinClean)
 	case "fences":
 		return explore(fences{listed: 1}, fencesNext, fencesClean)
+	case "copies":
+		return explore(copies{}, copiesNext, copiesClean)
 	case "name":
 		return explore(name{}, nameNext, nameClean)
 	case "horizon":

@@ -278,7 +278,8 @@ func (w *world) leftovers() string {
 	for _, c := range w.shards {
 		for _, key := range c.ledger.rows.Keys() {
 			countsAnchors := key == string(schema.Table(schema.TableAnchor))
-			if !strings.Contains(lastingTables, key[:1]) && !countsAnchors {
+			isFloor := key == string(schema.Table(schema.TableNameCopy))
+			if !strings.Contains(lastingTables, key[:1]) && !countsAnchors && !isFloor {
 				return fmt.Sprintf("leak: shard %d still has the row %c %x", c.id, key[0], key[1:])
 			}
 		}

@@ -189,7 +189,7 @@ func (o *oracle) listed(told []*api.Name, asked moment) {
 // getName checks the answer, and that the name does not point to a deleted snapshot (I11).
 func (w *world) getName(name string) clientCall {
 	return clientCall{0, saying("GetName %s", name), func(n *node, asked moment) error {
-		reply, err := n.GetName(context.Background(), &api.GetNameRequest{Name: name})
+		reply, err := n.resolve(name)
 		if reasonOf(err) == api.NotFound {
 			w.oracle.named(name, "", asked, nil)
 		} else if w.expect("GetName", err) {

@@ -51,6 +51,7 @@ func TestRecoveries(t *testing.T)        { try(t, Recoveries) }
 func TestAnOldClusterWakes(t *testing.T) { try(t, Wakings) }
 func TestSalvages(t *testing.T)          { tryFewer(t, Salvages, 2) }
 func TestUpgrades(t *testing.T)          { tryFewer(t, Upgrades, 8) }
+func TestNameCopies(t *testing.T)        { tryFewer(t, NameCopies, 8) }
 
 func try(t *testing.T, f Family) { tryFewer(t, f, 1) }
 

@@ -12,6 +12,7 @@ func (m *mender) mendNames() {
 	clearTable(first, schema.TableIntent) // A snapshot's shard may have forgotten one. Cancelling is always safe.
 	clearTable(first, schema.TablePrevious)
 	intent := first.NewSerial()
+	m.withdrawCopies(intent)
 	for k := range keysUnder(&first.View, schema.Table(schema.TableName)) {
 		name, _ := names.Get(&first.View, k.TextAt(1))
 		heir, found := m.heirOf(name.Snapshot)
@@ -24,6 +25,22 @@ func (m *mender) mendNames() {
 			names.Repoint(first, name, heir)
 		}
 		first.Fail(names.Prepare(m.shards[heir.Shard], heir, intent))
+	}
+}
+
+// withdrawCopies drops the copies of all names, which may be from another time, and has them made again.
+// The version is above any that they have had.
+func (m *mender) withdrawCopies(version uint64) {
+	first := m.shards[0]
+	for _, keeper := range names.Keepers {
+		if tx, exists := m.shard(keeper); exists {
+			clearTable(tx, schema.TableNameCopy)
+			tx.PutRow(schema.Table(schema.TableNameCopy), &schema.Pointer{To: version})
+		}
+	}
+	for k := range keysUnder(&first.View, schema.Table(schema.TableName)) {
+		names.NoteWithdrawn(first, names.Copies{Version: version, Names: []schema.Name{{Name: k.TextAt(1)}}})
+		names.Queue(first, k.TextAt(1))
 	}
 }
 

@@ -3,6 +3,7 @@ package migrate
 import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/doubt"
+	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -29,6 +30,7 @@ var steps = pass{
 		{table: schema.TableAgent, visit: expectTicket},
 		drop('D'), // had the agents' reports of volumes at risk
 		{table: schema.TableLayer, visit: dropCopies},
+		{table: schema.TableName, visit: queueName},
 	},
 }
 
@@ -39,6 +41,9 @@ func drop(table byte) step {
 
 // logFence gives a position to a fence that has yet to reach every shard.
 func logFence(tx *catalog.Tx, k schema.Key, _ []byte) { tx.LogFence(k.HolderAt(1)) }
+
+// queueName has a name copied to other shards.
+func queueName(tx *catalog.Tx, k schema.Key, _ []byte) { names.Queue(tx, k.TextAt(1)) }
 
 // expectTicket replaces the row that said that a holder has an agent.
 func expectTicket(tx *catalog.Tx, k schema.Key, _ []byte) {

@@ -19,6 +19,7 @@ func Strip(tx *catalog.Tx, dropped ids.Snapshot) (removed []schema.Name, _ error
 			return nil, ErrMoving
 		}
 	}
+	requireUnmarked(tx, removed...)
 	for _, n := range removed {
 		keepPrevious(tx, n.Name, dropped)
 		Remove(tx, n)

@@ -98,6 +98,7 @@ func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error
 func put(tx *catalog.Tx, name string, to ids.Snapshot) {
 	tx.PutRow(schema.NameKey(name), &schema.Name{Snapshot: to})
 	tx.PutKey(schema.NamedKey(to).Text(name))
+	Queue(tx, name)
 	tx.Tenants().Charge(tenants.OwnerOfName(name), policy.OneName)
 }
 
@@ -107,8 +108,14 @@ func Repoint(tx *catalog.Tx, n schema.Name, to ids.Snapshot) {
 	put(tx, n.Name, to)
 }
 
-// Remove removes a name that this decision has just read.
+// Remove removes a name that this decision has just read. If the name may have copies, the decision is undone with NeedWithdrawal.
 func Remove(tx *catalog.Tx, n schema.Name) {
+	requireUnmarked(tx, n)
+	if HasKeepers(tx.State.Shards) {
+		Queue(tx, n.Name)
+	} else {
+		tx.DeleteRow(schema.UncopiedKey(n.Name))
+	}
 	tx.DeleteRow(schema.NameKey(n.Name))
 	tx.DeleteRow(schema.NamedKey(n.Snapshot).Text(n.Name))
 	tx.Tenants().Charge(tenants.OwnerOfName(n.Name), policy.OneName.Negated())

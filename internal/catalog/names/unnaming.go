@@ -42,6 +42,7 @@ func BeginUnnaming(tx *catalog.Tx, id ids.Snapshot, allowed []string, request st
 	if slices.ContainsFunc(present, func(n schema.Name) bool { return !slices.Contains(allowed, n.Name) }) {
 		return schema.Unnaming{}, schema.SnapshotNamed
 	}
+	requireUnmarked(tx, present...)
 	u := schema.Unnaming{Snapshot: id, Serial: tx.NewSerial(), Request: request}
 	for _, n := range present {
 		keepPrevious(tx, n.Name, id)

@@ -79,6 +79,10 @@ const (
 	TablePrevious = '#' // name, 0 → Previous
 	TableRoll     = '&' // tickets and roll calls; see TicketsKey
 	TableFenceLog = '=' // position → holder; the table's letter alone → the last position
+	TableUncopied = '>' // name, 0 → Uncopied
+
+	// Only on the shards that keep copies of the names.
+	TableNameCopy = '<' // name, 0 → Name; the table's letter alone → the highest version that was withdrawn
 )
 
 // A Key is built by appending fields to a table.

@@ -6,9 +6,33 @@ import "github.com/tidemark/tidemark/internal/ids"
 type Name struct {
 	Name     string
 	Snapshot ids.Snapshot
+	// Copy is the version of the copies that other shards may have, or 0.
+	Copy uint64
 }
 
-func (n *Name) fields(c *codec) { snapshotID(&n.Snapshot, c) }
+func (n *Name) fields(c *codec) {
+	snapshotID(&n.Snapshot, c)
+	if c.optional(n.Copy != 0) {
+		number(c, &n.Copy)
+	}
+}
+
+// An Uncopied is a name whose copies must be brought up to date.
+type Uncopied struct {
+	Stamp uint64 // of the decision that queued it
+	Due   int64  // Unix milliseconds, or 0 for at once
+}
+
+func (u *Uncopied) fields(c *codec) {
+	number(c, &u.Stamp)
+	number(c, &u.Due)
+}
+
+// UncopiedKey returns the key of a name's Uncopied.
+func UncopiedKey(name string) Key { return Table(TableUncopied).Text(name) }
+
+// NameCopyKey returns the key of a name's copy.
+func NameCopyKey(name string) Key { return Table(TableNameCopy).Text(name) }
 
 // Previous is what a name pointed to before its last move, which is zero if the name is new.
 // The row is dropped some time after that move is shipped.

@@ -1,0 +1,56 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+// copiesDelay is how long a read of a name waits for the leader of shard 0 before it also asks for the name's copies.
+const copiesDelay = 250 * time.Millisecond
+
+// GetName takes the answer of shard 0 or of the name's copies, whichever comes first.
+func (c calls) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
+	fromShard0 := via((*Local).GetName, (*peer).GetName)
+	if c.relayed(ctx) || !names.HasKeepers(c.engine.Shards()) {
+		return fromShard0.routed(ctx, c, req)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fromCopies := sync.OnceValues(func() (*api.GetNameResponse, error) {
+		return shard.ResolveFromCopies(ctx, c.Peers(), task.SideBySide, req.Name)
+	})
+	delay := copiesDelay
+	if c.engine.Leader(0) == "" {
+		delay = 0
+	}
+	timer := time.AfterFunc(delay, func() {
+		if _, err := fromCopies(); err == nil {
+			cancel()
+		}
+	})
+	reply, err := fromShard0.routed(ctx, c, req)
+	askedCopies := !timer.Stop()
+	if api.ReasonOf(err) == api.Unavailable {
+		if copied, failure := fromCopies(); failure == nil {
+			return copied, nil
+		}
+	} else if askedCopies {
+		cancel()
+		_, _ = fromCopies() // Its calls write to this call's origin, so they must end first.
+	}
+	return reply, err
+}
+
+func (c calls) CopyNames(ctx context.Context, req *api.CopyNamesRequest) (*api.CopyNamesResponse, error) {
+	return via((*Local).CopyNames, (*peer).CopyNames).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) ReadNameCopy(ctx context.Context, req *api.ReadNameCopyRequest) (*api.ReadNameCopyResponse, error) {
+	return via((*Local).ReadNameCopy, (*peer).ReadNameCopy).on(ctx, c, req.Shard, req)
+}
