@@ -25,6 +25,8 @@ type chain struct {
 	// isNext is set while the chain is a volume's next one. Its Publish may have been sent, so the
 	// journal must keep its draft's entry, which has the only copy of that request.
 	isNext atomic.Bool
+	// pinned is the hold from which this process made the chain, if it did. Unlike a replacement, it knows its snapshot.
+	pinned *client.Hold
 
 	// inherited is closed once draft and hold say what became of the chain's hold.
 	inherited chan struct{}

@@ -61,3 +61,14 @@ func (m *Manager) LoseReleaseOf(ctx context.Context, grant string) error {
 	}
 	return err
 }
+
+// WaitLongForPins makes opens wait for the pin before theirs, however slow the machine is.
+func (m *Manager) WaitLongForPins() { m.holds.pins.spacing = time.Hour }
+
+// OpensOfLatestPin returns how many opens share the last of a snapshot's pins, of which one must be under way.
+func (m *Manager) OpensOfLatestPin(snapshot string) int {
+	pins := &m.holds.pins
+	pins.mu.Lock()
+	defer pins.mu.Unlock()
+	return pins.latest[pinTarget{snapshot: snapshot}].opens
+}

@@ -35,6 +35,7 @@ type holds struct {
 	isWriting   func(client.SandboxWriter) bool             // Manager.isWriting
 	check       func(context.Context) error                 // Manager.checkHolds
 
+	pins     sharedPins
 	released releasedHolds
 	rescue   task.Notifier // wakes Manager.rescueImages
 	unheld   task.Notifier // wakes Manager.keepChainsHeld
@@ -56,6 +57,7 @@ func newHolds(o Options, tasks *tasks, log *slog.Logger) *holds {
 		cache: o.Cache, tasks: tasks, log: log,
 		confirmHost:   o.ConfirmHost,
 		dir:           o.Dir,
+		pins:          sharedPins{spacing: pinSpacing, latest: map[pinTarget]*sharedPin{}},
 		released:      releasedHolds{dir: o.Dir, boot: o.BootID},
 		rescue:        task.NewNotifier(),
 		unheld:        task.NewNotifier(),
@@ -302,6 +304,7 @@ type opener func(*chain, context.Context) (*cache.Chain, error)
 // openHeld opens the chain of a new hold, and releases the hold if that fails.
 func (h *holds) openHeld(ctx context.Context, open opener, owner string, hold *client.Hold) (*chain, error) {
 	c := h.newChain(chainRecord{Owner: owner, Layers: withoutURLs(hold.Chain()), Key: hold.EncryptionKey(), Sizes: map[string]int64{}})
+	c.pinned = hold
 	c.inherit(client.Kept{Hold: hold})
 	opened, err := open(c, ctx)
 	if err != nil {

@@ -186,13 +186,13 @@ func (m *Manager) open(ctx context.Context, name, snapshot string, o OpenOptions
 			return nil, err
 		}
 		defer base.Release()
-		id := base.hold.Load().Snapshot()
-		writer.Marks = base.hold.Load().Marks()
+		id := base.pinned.Snapshot()
+		writer.Marks = base.pinned.Marks()
 		if err := checkFiles(base.Sizes()); err != nil {
 			return nil, fmt.Errorf("%w: snapshot %s can be restored, but cannot be a volume: %w", api.InvalidArgument, id, err)
 		}
-		record := volumeRecord{Name: name, Origin: cmp.Or(snapshot, id), Snapshot: id, Terms: base.terms(), Borrowed: o.ForkOf != nil, Writer: writer}
-		record.Sandbox = base.hold.Load().Writer()
+		record := volumeRecord{Name: name, Origin: cmp.Or(snapshot, id), Snapshot: id, Terms: base.pinned.Terms(), Borrowed: o.ForkOf != nil, Writer: writer}
+		record.Sandbox = base.pinned.Writer()
 		record.AdmittedIndexes = base.opened.Load().Layers().PoolCost()
 		v, err := m.newVolume(record, base, nil, o)
 		if err != nil {

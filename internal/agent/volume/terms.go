@@ -245,7 +245,13 @@ func (h *holds) pin(ctx context.Context, snapshot string, o OpenOptions) (*chain
 	if o.Grant != "" {
 		return h.pinOnGrant(ctx, snapshot, o.Grant)
 	}
-	return h.holdChain(ctx, (*chain).admit, func(host *client.Host) (*client.Hold, error) { return host.Citing(cited...).Pin(ctx, snapshot) })
+	pin := func() (*chain, error) {
+		return h.holdChain(ctx, (*chain).admit, func(host *client.Host) (*client.Hold, error) { return host.Citing(cited...).Pin(ctx, snapshot) })
+	}
+	if o.ForkOf != nil { // Its hold inherits the terms of its original.
+		return pin()
+	}
+	return h.pins.get(ctx, pinTarget{snapshot, o.Memory}, pin)
 }
 
 // pinOnGrant opens the chain of a grant's snapshot. If the caller names a snapshot too, it must be the same.

@@ -35,6 +35,8 @@ func TestVolumes(t *testing.T) {
 		"OnlyWhatEqualsTheParentIsLeftOut":            onlyWhatEqualsTheParentIsLeftOut,
 		"ASmallCheckpointMakesOneRequest":             aSmallCheckpointMakesOneRequest,
 		"AForkOnTheSameHostFetchesNothing":            aForkOnTheSameHostFetchesNothing,
+		"ABurstOfOpensSharesOneHold":                  aBurstOfOpensSharesOneHold,
+		"NoOpenSharesThePinOfADeletedSnapshot":        noOpenSharesThePinOfADeletedSnapshot,
 		"FailedCheckpointsDoNotFillTheDisk":           failedCheckpointsDoNotFillTheDisk,
 		"ATokenHasOneSnapshotThroughADeath":           aTokenHasOneSnapshotThroughADeath,
 		"WritesStayOutOfAnUnfinishedCheckpoint":       writesStayOutOfAnUnfinishedCheckpoint,
