@@ -26,7 +26,7 @@ import (
 // A crowd is many shards with no bucket. It counts the calls between them.
 type crowd struct {
 	api.PeerServiceClient
-	t      *testing.T
+	t      testing.TB
 	shards []*shard.Shard
 	calls  atomic.Int64
 	// intercept, if set, sees each delivery of fences first, and may change or fail it.
@@ -50,7 +50,7 @@ func (a *inTurn) Do(_ context.Context, _ arbiter.Priority, decide func(*catalog.
 	return result
 }
 
-func newCrowd(t *testing.T, shards int) *crowd {
+func newCrowd(t testing.TB, shards int) *crowd {
 	c := &crowd{t: t}
 	for id := range ids.Shard(shards) {
 		settings := arbiter.Settings{Shard: id, Clock: &clock.System{}, TokenWindow: time.Hour}

@@ -111,11 +111,11 @@ func (o Options) validate() error {
 	return nil
 }
 
-// isLean reports whether the run uses the lean client, which knows nothing of TLS, names or sandboxes, and renews no URL.
+// isLean reports whether the run uses the lean client, which knows nothing of TLS or sandboxes, and renews no URL.
 func (o Options) isLean() bool {
 	w := o.Workload
 	switch {
-	case o.SDK, w.Grants, w.HotByName, w.Sandboxes > 0, o.Warmup+o.Duration > s3.TransferLife*2/3:
+	case o.SDK, w.Grants, w.Sandboxes > 0, o.Warmup+o.Duration > s3.TransferLife*2/3:
 		return false
 	}
 	return o.hasMemoryStores()

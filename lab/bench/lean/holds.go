@@ -81,8 +81,15 @@ type Hold struct {
 	urls            *api.PackedURLs
 }
 
-// Pin pins a snapshot by its ID.
+// Pin pins a snapshot by its ID or its name, which must not move.
 func (h *Host) Pin(ctx context.Context, snapshot string) (*Hold, error) {
+	if ids.IsName(snapshot) {
+		named, err := send(ctx, h.Client, getName, "", &api.GetNameRequest{Name: snapshot}, (*route.Router).GetName)
+		if err != nil {
+			return nil, err
+		}
+		snapshot = named.Snapshot
+	}
 	hold := &Hold{held: held{host: h}, token: ids.NewToken().String(), snapshot: snapshot}
 	req := hold.Request()
 	req.Packed = true

@@ -72,7 +72,7 @@ func (c *Cluster) Connect(ctx context.Context, sdk *route.Router) (*Client, erro
 	return client, nil
 }
 
-// send makes a call on the leader of the shard that an ID names.
+// send makes a call on the leader of the shard that an ID names, or of shard 0 if the ID is empty.
 func send[Req, Reply any](
 	ctx context.Context, c *Client, method byte, id string, req *Req, bySDK func(*route.Router, context.Context, *Req) (*Reply, error),
 ) (*Reply, error) {

@@ -33,6 +33,7 @@ const (
 	addLayers      byte = 4
 	publish        byte = 5
 	deleteSnapshot byte = 6
+	getName        byte = 14
 )
 
 var be = binary.BigEndian
