@@ -137,6 +137,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [The token journal](token-journal.md)
 - [Heartbeats, suspects and the fence agent](heartbeats.md)
 - [A log of fences](a-log-of-fences.md)
+- [A hot snapshot](a-hot-snapshot.md)
 - [Reading without the shard](renewing-urls.md)
 - [Retries, failover and abandoned requests in the SDK](sdk-retries.md)
 - [SDKs for Python and TypeScript](three-sdks.md)
