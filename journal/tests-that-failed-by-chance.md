@@ -49,6 +49,8 @@ It also ships before each event, which G11 needs and it had only hoped for. And 
 | `TestACopyOfACatalogThatDoesNotWaitDeletesNothing` | `gc resume` read the pause's version before the shard had noticed its unclean stop. | The SDK reads it only after a first try. |
 | `TestAHostRenewsOnProofUnlessItIsRevoked` | Nodes now keep their list of hosts, so the node sometimes knew what the test means it not to know. | The test deletes that list. |
 | `TestSavingLostStoresUndoesNoZeroing` | It killed the server until a kill happened to lose a writeback. Only 4 of 18 kills made one fail, and it once ran out of time. | The kernel now kills the server inside its next write. In the eight tests that need such a loss, 11 of 11 kills made one. |
+| `TestAnIdleHostIsServedAfterAllNodesRestartWithoutShardZero` | Shard 0 could be stopped before the next leader of shard 1 had asked for new holders. That was found by reading. | The test waits until each node has noted the holder. |
+| `TestAnUpgradedClusterSurvivesTheLossOfAllItsDisks` | An upload's hold was released just before the loss, by a holder with no ticket. The recovery brought it back, and its layer stayed. | That release is durable. |
 
 Starvation caused most of the earlier timeouts. An idle cluster of three nodes takes 1.4 cores under the race detector, mostly in wake-ups, and `GOMAXPROCS=2` saves only a fifth of that.
 So a test now starts its cluster only once a quarter of the cores are idle. In the first whole run with that rule, no test timed out, although other work shared the machine.

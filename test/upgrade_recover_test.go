@@ -38,7 +38,13 @@ func TestAnUpgradedClusterSurvivesTheLossOfAllItsDisks(t *testing.T) {
 
 			enrolled := u.register("enrolled", "first")
 			u.check(enrolled.TakeTicket(u.ctx))
-			last := u.publish("", 1)
+			draft := u.add("", randomLayers(1)...)
+			snapshot, err := draft.Publish(u.ctx, u.namespace(), nil)
+			u.check(err)
+			// Its holder has no ticket, and so would not repeat an early release that is lost.
+			ask(u.world, u.sdk.Raw().Release, &api.ReleaseRequest{Hold: draft.ID(), Durable: true})
+			u.check(draft.Release(u.ctx))
+			last := saved{snapshot, draft.Layers()}
 			early, err := enrolled.Pin(u.ctx, last.Id)
 			u.check(err)
 			held, holds = append(held, last), append(holds, early)
