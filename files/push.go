@@ -87,7 +87,9 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 	started := cmp.Or(o.Started, time.Now())
 	j := &job{host: host, encrypt: !o.NoEncryption, tempDir: o.TempDir, partSize: o.PartSize, progress: o.Progress, onHold: o.OnHold, cache: o.Cache}
 	defer j.close()
-	o.Files = withVolumesWhole(o.Files)
+	if o.Files, err = withVolumesWhole(o.Files); err != nil {
+		return nil, err
+	}
 	inputs, err := j.openAll(o.Files)
 	if err != nil {
 		return nil, err

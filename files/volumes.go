@@ -6,26 +6,37 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/api"
 )
 
+// fuseMagic is how statfs names every FUSE file system.
+const fuseMagic = 0x65735546
+
 // isInVolume reports whether an agent serves the file. Its holes are then zeros, and never mean "as in the parent".
-func isInVolume(path string) bool {
+func isInVolume(path string) (inVolume, known bool) {
 	var stat unix.Stat_t
-	if unix.Stat(path, &stat) != nil {
-		return false // opening it reports the error
+	var system unix.Statfs_t
+	if unix.Stat(path, &stat) != nil || unix.Statfs(path, &system) != nil || system.Type != fuseMagic {
+		return false, true // opening it reports any error
 	}
 	device := fmt.Sprintf("%d:%d", unix.Major(uint64(stat.Dev)), unix.Minor(uint64(stat.Dev)))
-	mounts, _ := procfs.GetMounts() // no agent runs without /proc
-	return slices.ContainsFunc(mounts, func(m *procfs.MountInfo) bool { return m.MajorMinorVer == device && m.FSType == "fuse.tidemark" })
+	mounts, _ := procfs.GetMounts()
+	i := slices.IndexFunc(mounts, func(m *procfs.MountInfo) bool { return m.MajorMinorVer == device })
+	return i >= 0 && mounts[i].FSType == "fuse.tidemark", i >= 0
 }
 
 // withVolumesWhole marks the files that lie in volumes as whole.
-func withVolumesWhole(files []File) []File {
+func withVolumesWhole(files []File) ([]File, error) {
 	files = slices.Clone(files)
 	for i, f := range files {
-		if !f.Whole && isInVolume(f.Path) {
+		inVolume, known := isInVolume(f.Path)
+		if f.Diff && !known {
+			return nil, fmt.Errorf("%w: cannot tell what the holes of %s mean, because /proc/self/mountinfo lacks its FUSE mount", api.InvalidArgument, f.Path)
+		}
+		if inVolume && !f.Whole {
 			files[i].Diff, files[i].Whole = false, true
 		}
 	}
-	return files
+	return files, nil
 }
