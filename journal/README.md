@@ -83,6 +83,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Rows in packed pages, and not in typed records](packed-pages.md)
 - [Rules that cost microseconds](lean-rules.md)
 - [A recount before every deletion](recount.md)
+- [Trying to break the new core](breaking-the-new-core.md)
 - [A committee of witnesses, and batches of seals](witness-committee.md)
 - [A cheaper publish](lean-publish.md)
 - [The disk, on one machine](log-sync.md)
