@@ -26,7 +26,7 @@ A batched call had already skipped one check, which was in a method of `server.L
 | Test the source of each method against a list of known extra steps | The list is a second copy of the code. |
 | Have the unbatched path ask `Local.NewCall` too | Chosen. A check in the wrong place is now skipped on both paths, so its own first test fails. |
 
-Only the route's method is left outside that, and a test of its source checks that it is one line. Heartbeats, roll calls and `GetTopology` call the same method on both paths.
+Only the route's method is left outside that, and a test of its source checks that it is one line. `GetName` is exempt, since its route may also ask the name's copies. Heartbeats, roll calls and `GetTopology` call the same method on both paths.
 
 ## Suspicions that were wrong
 

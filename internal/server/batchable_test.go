@@ -39,6 +39,7 @@ func TestTheRouteOfABatchableCallAddsNoStep(t *testing.T) {
 	if !unseen["Pin"] {
 		t.Fatalf("only these are batched: %v", unseen)
 	}
+	delete(unseen, "GetName")         // Its route adds no check. It only asks the name's copies if shard 0 does not answer.
 	paths, _ := filepath.Glob("*.go") // The pattern is valid.
 	for _, path := range paths {
 		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
