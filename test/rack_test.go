@@ -87,6 +87,7 @@ func BenchmarkFencingAFleet(b *testing.B) {
 			}
 		})
 	}
+	measure("OnlyOneOfThem", func() error { return sdk.Fence(ctx, holders[0], "a benchmark") })
 	measure("OneCall", func() error { return sdk.FenceAll(ctx, holders, "a benchmark") })
 	measure("ACallForEach", func() error {
 		return forEachHost(func(i int) error { return sdk.Fence(ctx, holders[i], "a benchmark") })

@@ -222,3 +222,20 @@ func TestABadListFencesNobody(t *testing.T) {
 	}
 	c.wantFenced(0, c.shards...)
 }
+
+func TestAShardThatAnswersEarlySendsNoUnshippedFence(t *testing.T) {
+	p := newPair(t)
+	p.do(0, func(tx *catalog.Tx) { must(tx.Fence(must(ids.ParseHolder(p.holder)), "")) })
+	s := p.shards[0]
+	others := &listener{}
+	s.Peers = others
+	s.Owner.Await = func(context.Context, <-chan struct{}) error { return errNoRecord }
+	for _, c := range s.Tasks(10) {
+		if c.Name == "drive fences" {
+			_, _ = c.Step(t.Context())
+		}
+	}
+	if others.heard != 0 {
+		t.Errorf("%d messages were sent with no record", others.heard)
+	}
+}
