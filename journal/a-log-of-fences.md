@@ -34,6 +34,20 @@ A node of 1eaaa134 ignores all but the first fence of a call. The reply says how
 
 Every shard still keeps a key of five bytes for each fenced holder, for ever. A bitmap would be smaller, but a year of monthly reboots of 20,000 hosts is only about 2 MB a shard.
 
+## Times
+
+`BenchmarkFencingAFleet` in `test` ran three nodes, their store and the client on three cores of a busy machine. Each time is the mean of two or three fleets of 2,000 hosts. The aim is 5 s with 180 shards.
+
+| Shards | One host | 2,000 in one call | 2,000 calls |
+|--:|--:|--:|--:|
+| 72 | | 0.31 s | 1.0 s |
+| 180, first run | | The cluster did not start in two minutes. | |
+| 180, second run | | 10.9 s | Not done when the run's 100 s were over |
+| 180, third run | 0.81 s | 1.6 s | Not run |
+
+With 180 shards all three cores were busy, and even one fence took 0.8 s. The second run began right after the founding, and the third a little later.
+That may explain the difference, but it was not shown. The aim needs a run on more cores.
+
 ## A rack with a live host
 
 `FenceHosts` could fence the silent holders and report the rest. It fences none instead. A heartbeat shows that the list is wrong,
