@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/store/hedge"
 )
 
-// A trickle reads a request's body for a long time, and then hangs.
 // A trickle reads the first body very slowly, and never answers.
 type trickle struct {
 	read    int
@@ -45,6 +44,33 @@ func TestAStalledTransferIsTriedAgain(t *testing.T) {
 		}
 		if store.read != 9 {
 			t.Errorf("an upload that was moving was ended after %d bytes", store.read)
+		}
+	})
+}
+
+// A promptStore counts its requests, and answers each after a millisecond.
+type promptStore struct{ requests atomic.Int64 }
+
+func (s *promptStore) RoundTrip(r *http.Request) (*http.Response, error) {
+	s.requests.Add(1)
+	_, err := io.Copy(io.Discard, r.Body)
+	time.Sleep(time.Millisecond)
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, err
+}
+
+// The volumes' tests count objects, and so would not notice if each were sent twice.
+func TestAnUploadThatIsNotLateIsSentOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const uploads = 200
+		store := &promptStore{}
+		u := upload{&hedge.Transfers{}, strings.NewReader("fast link"), extent{size: 9}}
+		for range uploads {
+			if err := u.try(t.Context(), &http.Client{Transport: store}, &api.Transfer{Url: "http://store"}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if n := store.requests.Load(); n != uploads {
+			t.Errorf("%d uploads took %d requests", uploads, n)
 		}
 	})
 }

@@ -127,7 +127,8 @@ func TestOnlyTheRulesWriteRows(t *testing.T) {
 		"DeleteToken":             {"catalog"},
 		"ForgetLayer":             {"catalog", "expiry"},
 		"ForgetSnapshot":          {"expiry"},
-		// These write and remove references.
+		// These name, write and remove references. Whoever has a Reference can make its key.
+		"Reference":        {"catalog", "schema", "inspect", "recovery", "migrate"},
 		"PutReference":     {"catalog"},
 		"PutReferenceWith": {"catalog"},
 		"DeleteReference":  {"catalog", "recovery", "migrate"},

@@ -49,7 +49,8 @@ class Operator:
                 for replica in node.get("replicas", []):
                     if replica.get("ready"):
                         ready.setdefault(replica.get("shard", 0), []).append(self.world.node_at(node["url"]))
-            self.run.note("Ready", t0, shards=list(ready.items()))
+            empty = [self.world.node_at(n["url"]) for n in status.get("nodes", []) if not n.get("error") and not n.get("replicas")]
+            self.run.note("Ready", t0, shards=list(ready.items()), empty=empty)
             paused = [i for i, shard in enumerate(status.get("shards", [])) if shard.get("collector", {}).get("uncleanStop")]
             judged = [i for i, shard in enumerate(status.get("shards", [])) if i in paused or owns_the_bucket(shard)]
             self.run.note("Judged", t0, shards=judged, paused=paused)
