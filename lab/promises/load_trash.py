@@ -2,6 +2,7 @@
 import itertools
 import random
 import sys
+import time
 from typing import Any
 
 from client import Client, Refused, Run, now, token
@@ -10,6 +11,7 @@ from load_files import Commands
 
 NAMESPACE = "trash"
 GUARDED = "guarded"  # a namespace with a least time in the trash
+NOT_FOUND, NO_ANSWER = 3, 7  # exit codes
 
 
 class TrashRecord(Run):
@@ -60,14 +62,23 @@ def recycle() -> None:
     look(snapshot, "gone")
 
 
-def command(*args: str) -> None:
-    """Repeats a command while its exit code leaves the outcome open."""
-    cli = Commands(admin.run)
+def command(*args: str) -> list[int]:
+    """Repeats a command while its exit code leaves the outcome open, and returns all those codes."""
+    cli, codes = Commands(admin.run), []
     while True:
         process = cli.start(*args)
         cli.wait(process)
-        if process.returncode != 7:
+        codes.append(process.returncode)
+        if process.returncode != NO_ANSWER:
+            return codes
+
+
+def await_begun_deletion(snapshot: str) -> None:
+    """An unanswered `rm` has removed the name. The cluster must finish that deletion unasked, within a minute in which it answers."""
+    for _ in range(120):
+        if not admin.attempt("GetSnapshot", {"snapshot": snapshot}):
             return
+        time.sleep(0.5)
 
 
 def undo_a_mistake() -> None:
@@ -79,7 +90,8 @@ def undo_a_mistake() -> None:
     snapshot = host.publish(host.add(namespace=namespace), namespace=namespace, labels=labels)["id"]
     if way == "rm":
         admin.call("SetName", {"token": token(), "name": name, "snapshot": snapshot})
-        command("rm", name, "--yes")
+        if command("rm", name, "--yes")[-2:] == [NO_ANSWER, NOT_FOUND]:
+            await_begun_deletion(snapshot)
     elif way == "prune":
         command("prune", "--namespace", namespace, "--label", "owner=" + labels["owner"], "--yes")
     else:
