@@ -133,3 +133,36 @@ Deleted files were mostly judged by their tests' names and comments. The simulat
 - **Disks of the last release with no member list** now wait after a crash, so their test puts the list back. That costs an operator, and loses nothing.
 - **The promise check allows any DELETE in a log's folder.** Only its later recoveries show that the log is whole.
 - **Most planted bugs that followed their code** apply, but have not been run again.
+
+## After rows moved into memory, and layers began to point
+
+Another model, which wrote none of these changes, read what tests and planted bugs have lost since 9613ef3d, whether or not an author had listed it. The verdicts rest on reading.
+It did not read `lab/realvm`'s rig and timings. Its own three additions have had no second reader.
+
+| What was weaker | What is strict again |
+|---|---|
+| The promise check counts a dead fourth voter until it is heard again (a72a9f4f). The reasoning is right. But a drained node that came back with no replica was never heard, and so excused each later doubt after one death. | A node that answers with no replica is heard too. `doctor.py` has the lie, and it is caught. |
+| The volumes' tests count objects and not requests, since uploads are hedged. So they would pass if every upload were sent twice. | `TestAnUploadThatIsNotLateIsSentOnce`, which fails with a second request planted |
+| `TestOnlyTheRulesWriteRows` let any package that may delete a row make a reference's key. | It restricts who may name a `Reference`. |
+
+| Change | Verdict |
+|---|---|
+| The kernel kills the server inside a writeback (374a104c). | As strict. The kill comes at the first write and not after 1 MiB, but each caller still demands a failed `msync`, and most demand lost bytes too. |
+| The fill's test expects 5 requests at once and at most 14 (2290e840). | As strict. The count is exact, the fills still use up their limit, and the fault's bound is the same. |
+| The simulation replaces its reporter after a failed decision (4b210d78). | Right. `Accountant.startOver` does so after the same two decisions. |
+| A round with faults may leave more than full passes do (d27d7f9a). | Right. Any extra deletion still fails, and a real full pass must keep all that is left. Such a seed loses its later rounds. |
+| The three tests of `writeback`, and `spillDropsDeletions` | Replaced by `TestRowsAgainstAMap`, which commits during each checkpoint, `TestAScanSeesOneMomentWhileRowsMove` and `deletionLeavesNoMark` |
+| The tests of the arbiter's overlay and cache, `cacheNotUpdated`, and the bound of 8 reads for a chain | The overlay's has moved to `tables`. The other mechanisms are gone. |
+| Raft's tests of damage, failed syncs, full disks and hanging reads make their rows cold first. | As strict. They still meet Pebble, and the checkpoint has cases of its own. |
+| A stalled upload holds up its repeats too. | As strict. Otherwise a hedge would pass the stall, and the case would not come about. |
+| The search of the bucket decodes S2. | It fits the envelope. As before, nothing shows that this decoding can find a secret. |
+| An unchanged file may take 22 bytes, not 20. | Right. The index has two more counts. |
+| The product no longer refuses `--track-writes` and attaching. | Right, since tracking is on. |
+| The door's counts, the groups' beat, the proofs of a recount, PostgreSQL's mirror, the fuzzers, and two more pure imports | As strict, or stricter |
+| `sealBeforeCheck` expects another line, and `mergeShiftsAPointer` replaces a bug that only panicked. | As strict, with `batchSkipsTheGuard` |
+
+These are weaker because the product is. The first two are among [the limits of the promises](../docs/evidence/promises.md#where-the-product-promises-less).
+
+- **A minority of a large cluster can vouch for itself,** if it spans two zones. [The committee's entry](witness-committee.md) has the reason and the odds.
+- **`TestAGrantThatWaitsForTheDiskHoldsUpNoOther` has gone.** A decision that reads a cold tombstone holds up its shard, and only a pin's old token is read ahead.
+- **A running replica does not read its checkpoint back,** where the digests used to read all its files. It replaces that file within six hours, and a start finds the damage.

@@ -4,6 +4,7 @@ import random
 import shutil
 import sys
 import tempfile
+import threading
 from client import Agent, Client, Run, digest, now, token
 from load_files import SECRET, Commands
 from sandbox import Sandbox
@@ -49,7 +50,7 @@ def warm_and_open(box: Sandbox, snapshot: str, files: Files) -> None:
 
 class Family:
     def __init__(self) -> None:
-        self.line, self.directory = token(), tempfile.mkdtemp(dir=run.path("tmp"))
+        self.line, self.numbering = token(), threading.Lock()
         self.versions: list[Files] = []  # by the label seq
         run.note("Line", line=self.line, keep=0, kind="repeated blocks, squashes")
 
@@ -57,15 +58,18 @@ class Family:
         return self.versions[int(snapshot["labels"]["seq"])]
 
     def push(self, files: Files, *options: str) -> None:
-        seq, t0 = len(self.versions), now()
-        self.versions.append(files)
+        with self.numbering:
+            seq, t0 = len(self.versions), now()
+            self.versions.append(files)
+        directory = tempfile.mkdtemp(dir=run.path("tmp"))
         for name, data in files.items():
-            with open(os.path.join(self.directory, name), "wb") as f:
+            with open(os.path.join(directory, name), "wb") as f:
                 f.write(data)
         run.note("Saving", line=self.line, seq=seq, digests=[digest(files)])
         labels = "--label", "line=" + self.line, "--label", f"seq={seq}"
-        if made := cli.do("push", "--namespace", "files", *labels, *options, *[f"{name}={self.directory}/{name}" for name in files]):
+        if made := cli.do("push", "--namespace", "files", *labels, *options, *[f"{name}={directory}/{name}" for name in files]):
             run.note("Saved", t0, line=self.line, seq=seq, snapshot=made)
+        shutil.rmtree(directory)
 
     def push_child(self, parent: dict) -> None:
         files = dict(self.files_of(parent))
@@ -102,15 +106,14 @@ class Family:
     def live(self) -> None:
         disk = os.urandom(5 << 20)
         self.push({"disk": disk, "data": disk[BLOCK:100_001], "memory": disk[-1 << 18 :]})
-        for root in user.look("files", self.line) * CHILDREN:
-            run.going() and self.push_child(root)
+        for thread in [run.spawn(self.push_child, root) for root in user.look("files", self.line) * CHILDREN]:
+            thread.join()
         steps = [self.push_child] * 6 + [self.restore] * 5 + [self.squash] * 3 + [self.resume] * 3 + [self.drop] * 12
         for step in random.sample(steps, len(steps)):
             found = sorted(user.look("files", self.line), key=lambda s: int(s["labels"]["seq"]))
             if found and run.going():
                 step(found[0] if step == self.drop else random.choice(found[-3:]))
         user.look("files", self.line)
-        shutil.rmtree(self.directory)
 
 
 run.loop(4, 0.5, lambda: Family().live())
