@@ -67,10 +67,12 @@ func (s *Shard) UndeleteSnapshot(ctx context.Context, req *api.UndeleteSnapshotR
 
 var errNotInTrash = fmt.Errorf("%w for good, and is not in the trash", schema.SnapshotDeleted)
 
-// getEvenIfTrashed is GetSnapshot for a snapshot that may be in the trash.
+// getEvenIfTrashed is GetSnapshot for a snapshot that may be in the trash. It first finishes an interrupted undeletion,
+// because an SDK that finds the snapshot back reports that undeletion as done.
 func (s *Shard) getEvenIfTrashed(ctx context.Context, id ids.Snapshot) (*api.GetSnapshotResponse, error) {
 	s.replacements.beforeShowing(id, "", s.Admission.readersWait)
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.GetSnapshotResponse, error) {
+	owesNames := false
+	reply, err := decide(ctx, s, func(tx *catalog.Tx) (*api.GetSnapshotResponse, error) {
 		snapshot, err := tx.Snapshot(id)
 		found := snapshotReply(snapshot)
 		if t, trashed := tx.Trashed(id.Serial); trashed {
@@ -84,9 +86,17 @@ func (s *Shard) getEvenIfTrashed(ctx context.Context, id ids.Snapshot) (*api.Get
 		reply := &api.GetSnapshotResponse{Snapshot: found, Chain: s.layersReply(sealedLayers(tx.Chain(snapshot.Head)))}
 		if snapshot.Undeletions > 0 {
 			reply.UndeletedAgoMs = max(tx.State.Reached(tx.Env.Window)-snapshot.Undeleted, 0)
+			owesNames = len(tx.OwedNames(id.Serial)) > 0
 		}
 		return reply, nil
 	})
+	if err == nil && owesNames {
+		err = s.finishRenaming(ctx, id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
 }
 
 // trashReply is a page of a listing of the trash.

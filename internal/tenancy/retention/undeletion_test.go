@@ -58,6 +58,35 @@ func TestAnInterruptedUndeletionGetsItsNamesBack(t *testing.T) {
 	}
 }
 
+// Each SDK begins an undeletion with this read, and reports success if the snapshot is back already.
+func TestARepeatedUndeletionWaitsForTheNames(t *testing.T) {
+	c := newTestCluster(t, 2)
+	ctx := t.Context()
+	n := c.nodes[1]
+	s := must(c.publish(n, "", 0, &api.PublishRequest{}))
+	names := []string{"base:1"}
+	must(c.nodes[0].SetName(ctx, &api.SetNameRequest{Token: c.token(0), Name: names[0], Snapshot: s.Id}))
+	must(n.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: s.Id, Names: names, TrashForMs: time.Hour.Milliseconds()}))
+	c.around = func(_ *testNode, name string, call func() error) error {
+		if name == "GiveNameBack" {
+			return api.Errorf(api.Unavailable, "cut off")
+		}
+		return call()
+	}
+	_, _ = n.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: s.Id, Names: names})
+	read := &api.GetSnapshotRequest{Snapshot: s.Id, OrTrashed: true}
+	if _, err := n.GetSnapshot(ctx, read); err == nil || api.ReasonOf(shard.Explain(err)) != api.Unavailable {
+		t.Errorf("while the name was owed, the read gave %v", err)
+	}
+	must(n.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: s.Id}))
+
+	c.around = nil
+	must(n.GetSnapshot(ctx, read))
+	if named, err := c.nodes[0].GetName(ctx, &api.GetNameRequest{Name: names[0]}); named.GetSnapshot() != s.Id {
+		t.Errorf("after the read, the name gave %v (%v)", named, err)
+	}
+}
+
 // The request that was undone comes again, long after retention has stopped sparing the snapshot.
 func TestADeletionWithNoCountNeverUndoesAnUndeletion(t *testing.T) {
 	c := newTestCluster(t, 1)
