@@ -175,6 +175,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [The promise check on the log in the bucket](checking-the-log-in-the-bucket.md)
 - [Checking the doubt, tickets and sandboxes from outside](checking-the-doubt.md)
 - [The promise check with seed 64](promise-check-with-seed-64.md)
+- [The promise check with seed 65](promise-check-with-seed-65.md)
 - [What the lab's tools share](lab-plumbing.md)
 - [The torture test](torture.md)
 - [Earlier runs of the torture test](torture-runs.md)

@@ -136,7 +136,7 @@ Deleted files were mostly judged by their tests' names and comments. The simulat
 
 ## After rows moved into memory, and layers began to point
 
-Another model, which wrote none of these changes, read what tests and planted bugs have lost since 9613ef3d, whether or not an author had listed it. The verdicts rest on reading.
+Another model, which wrote none of these changes, read what tests and planted bugs have lost from 9613ef3d to a130713b, whether or not an author had listed it. The verdicts rest on reading.
 It did not read `lab/realvm`'s rig and timings. Its own three additions have had no second reader.
 
 | What was weaker | What is strict again |
@@ -148,7 +148,7 @@ It did not read `lab/realvm`'s rig and timings. Its own three additions have had
 | Change | Verdict |
 |---|---|
 | The kernel kills the server inside a writeback (374a104c). | As strict. The kill comes at the first write and not after 1 MiB, but each caller still demands a failed `msync`, and most demand lost bytes too. |
-| The fill's test expects 5 requests at once and at most 14 (2290e840). | As strict. The count is exact, the fills still use up their limit, and the fault's bound is the same. |
+| The fill's test expects 5 requests at once and at most 14 (2290e840). | As strict, but this review missed that the 5 depended on the goroutines' order. Its replacement, 32 MiB in at most 6 requests (53538985), is as strict too. |
 | The simulation replaces its reporter after a failed decision (4b210d78). | Right. `Accountant.startOver` does so after the same two decisions. |
 | A round with faults may leave more than full passes do (d27d7f9a). | Right. Any extra deletion still fails, and a real full pass must keep all that is left. Such a seed loses its later rounds. |
 | The three tests of `writeback`, and `spillDropsDeletions` | Replaced by `TestRowsAgainstAMap`, which commits during each checkpoint, `TestAScanSeesOneMomentWhileRowsMove` and `deletionLeavesNoMark` |
@@ -160,6 +160,14 @@ It did not read `lab/realvm`'s rig and timings. Its own three additions have had
 | The product no longer refuses `--track-writes` and attaching. | Right, since tracking is on. |
 | The door's counts, the groups' beat, the proofs of a recount, PostgreSQL's mirror, the fuzzers, and two more pure imports | As strict, or stricter |
 | `sealBeforeCheck` expects another line, and `mergeShiftsAPointer` replaces a bug that only panicked. | As strict, with `batchSkipsTheGuard` |
+| The simulation's reporter decides in order, and an operator sets a slow clock after the faults (01e51391). | Right. `Arbiter.Do` promises that order, and a refusal under a right clock still fails. |
+| The simulation leaves out two more rows when it looks for leaks. | Right. They are the fences' counter and a keeper's floor. |
+| The test that counts retried bytes answers no hedged repeat (38c21c9b). | Stricter, since a hedge cannot stand in for a retry. |
+| The test of an idle host waits until the nodes have noted it (39ae9ced). | Right. It had hoped for that, and a holder that no running node knows is a stated limit. |
+| The last release pushes what it must read (9d92aa6f). | Right. The changelog says that it refuses layers of format 3. |
+| An upgraded cluster's last upload is released durably (81d6d5fa). | Right. Promise 100 lets a recovery undo an early release, and the early pin is still tested. |
+| `TestTheRouteOfABatchableCallAddsNoStep` exempts `GetName` (bb1f3de1). | Right for now, as that route only adds the copies. A check that is added there later would go unnoticed. |
+| Most tests of real and stand-in VMs now take the tracked capture. | The full capture keeps its own tests. But Firecracker's stress test and Linux scenarios **no longer run an unattached VM.** |
 
 These are weaker because the product is. The first two are among [the limits of the promises](../docs/evidence/promises.md#where-the-product-promises-less).
 
