@@ -125,7 +125,11 @@ func TestRecoveryAndNewShards(t *testing.T) {
 		child, forgotten.holder = j.forkUntil(parent.head, on("l3")), f.register("forgotten", "1")
 	})
 	f.resume()
-	f.dropAll("", "none") // the holds that the operator took
+	each(list[holder](f.audit, "ListHolders", "holders", fields{}), func(h holder) {
+		if h.ID != forgotten.holder && !h.Fenced { // That ends the holds that the operator took.
+			f.fence(h.ID)
+		}
+	})
 	f.remove(parent.id)
 	f.collect()
 	f.askWhoKeeps(parent.head.id, []string{child.id})
