@@ -305,8 +305,8 @@ func aFileChanges(w *world) {
 
 // noRoom limits the size of files, which fails a write as a full disk does, and needs no root.
 func noRoom(w *world) {
-	limited := func(args ...string) string {
-		return w.run(w.command("bash", append([]string{"-c", `ulimit -f 512; exec tidemark "$@"`, "bash"}, args...)...), 1)
+	limited := func(args ...string) string { // Each core has a scratch file, and with many none would reach the limit.
+		return w.run(w.command("bash", append([]string{"-c", `ulimit -f 512; GOMAXPROCS=2 exec tidemark "$@"`, "bash"}, args...)...), 1)
 	}
 	var big []byte // it compresses to a half, so that a push needs scratch space
 	for range 1 << 10 {

@@ -90,7 +90,12 @@ func (l *Local) Release(ctx context.Context, req *api.ReleaseRequest) (*api.Rele
 		return l.Shard.Release(ctx, req)
 	}
 	hold, _ := ids.ParseHold(req.Hold) // The shard refuses an invalid ID.
-	if _, inForce := l.Arbiter.Committed().LiveHold(hold); inForce {
+	view := l.Arbiter.Committed()
+	_, inForce := view.LiveHold(hold)
+	if view.Err() != nil {
+		return nil, view.Err()
+	}
+	if inForce {
 		asking, cancel := context.WithTimeout(ctx, livenessTimeout)
 		reply, unanswered := l.Peers.ReadLiveness(asking, &api.ReadLivenessRequest{Holder: hold.Holder})
 		cancel()

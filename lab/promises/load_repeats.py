@@ -37,7 +37,7 @@ class RepeatingSandbox(Sandbox):
         at, new = repetition([random.choice(self.sources), self.files], len(self.files[name]))
         done = 0
         while done < len(new):
-            done += self.io("memory.diff" if name == "memory" else name, os.O_WRONLY, lambda fd: os.pwrite(fd, new[done:], at + done))
+            done += self.io("memory.diff" if name == "memory" else name, os.O_WRONLY, lambda fd, done=done: os.pwrite(fd, new[done:], at + done))
         self.files[name][at : at + len(new)] = new
 
 
