@@ -35,9 +35,10 @@ class RepeatingSandbox(Sandbox):
             return super().write(one_page)
         name = random.choice(list(self.files))
         at, new = repetition([random.choice(self.sources), self.files], len(self.files[name]))
+        target = "memory.diff" if name == "memory" else name
         done = 0
         while done < len(new):
-            done += self.io("memory.diff" if name == "memory" else name, os.O_WRONLY, lambda fd, done=done: os.pwrite(fd, new[done:], at + done))
+            done += self.io(target, os.O_WRONLY, lambda fd, done=done: os.pwrite(fd, new[done:], at + done))
         self.files[name][at : at + len(new)] = new
 
 
