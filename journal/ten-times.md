@@ -185,3 +185,32 @@ The last 40 µs need a new profile. Five owners can work at once, after they hav
 | Their storage | `engine/**`, `shipper`, `salvage`. Engines get the records through an interface, since they may not import the catalog. | 4, 6, memory |
 | The calls | `transport/**`, `server`, `arbiter/loop.go`, `ownership`'s waits, `shard/{holds,reply,settlement}.go` | 7 and 8, for pins and releases |
 | The publish | `store/**`, `shard/{layers,snapshots,losses,ages}.go`, and `lab/bench` | 1, the rest of 7, and 9 |
+
+## What it has come to
+
+Each comparison ran in turn, three times, on a 32-core machine of its own, with 2,000 connections. "Waited" is how long that machine's cores waited for their host. The commands are in [the benchmarks](../docs/evidence/benchmarks.md).
+
+| Capacity, nodes on eight cores | References a second | µs each | Waited, s |
+|---|--:|--:|--:|
+| 1eaaa134 | none; 5,025; none | 1,326 | 1 to 4 |
+| a6c4da2c | 18,600; 17,056; 24,386 | 371; 400; 287 | 1 to 2 |
+
+That is 3.4 to 4.9 times, against a must of 5, and it rests on one search of the old version. Its other two held 10,000 for a second, were then offered 20,000, and never recovered.
+One of those also refused two late replays with `token_expired`. The searches were short, and each confirmed its rate for only 7 s.
+
+| 8,000 a second | A pin's p99, ms | The nodes' cores | Waited, s |
+|---|--:|--:|--:|
+| 1eaaa134 | 428; 66; 56 | 12.6; 13.0; 12.8 | 254; 116; 230 |
+| d27b929a | 76; 77; 10.3 | 6.4; 6.1; 5.5 | 296; 175; 69 |
+
+The machine was too contended for those latencies to mean much. The new version's waits include a second load, of 42,000 pins of one snapshot a second. It served all of those, with a p99 of 109, 48 and 50 ms, at 141 to 156 µs each.
+
+The batched path was also timed by itself, at 30,000 a second with 2 million layers.
+
+| | Served | A pin's p99, ms | µs each | Waited, s |
+|---|--:|--:|--:|--:|
+| Rows in memory, d294233b | 3%; 23%; 14% | over 5,000 | | 194 to 426 |
+| With batches, db12a691 | all | 60; 120; 41 | 412 to 414 | 84 to 138 |
+
+One of the collapsed runs counted a violation, whose text was not kept. Its store had run out of descriptors, and the same later showed as "the store has ended".
+No part now dominates but the sockets. [Batched calls](batched-calls.md) and [packed pages](packed-pages.md) say what is left: fewer packets, and fewer rows for each reference.
