@@ -16,8 +16,21 @@ Each run had 300 s of faults and about 1.5 cores, on a machine that was busy wit
 | 824a7165 | `growth` | 61 | 25,016 | Held |
 | 824a7165 | `syncs` | 60 | 97,911 | **One violation of 96, a bug that is now fixed. One of 35,** traced to the check |
 | d27b929a | `five` | 62 | 25,238 | Held |
+| d27b929a | `colddisasters` | 57 | 45,835 | Held, through `old_disks` and `rolled_back_disks` |
+| e0604908 | `window` | 76 | 31,033 | Held |
+| e0604908 | `clocks` | 76 | 37,104 | Held |
+| e0604908 | `repeats`, with the changed check | 71 | 39,709 | Held |
+| 770516f5 | `postgres` | 76 | 36,384 | Held |
+| 770516f5 | `upgrade`, again for the fences and the names' copies | 63 | 15,262 | Held |
+| 770516f5 | `colddisks` | 64 | 28,175 | Held |
+| 770516f5 | `lasting` | 62 | 34,128 | Held |
+| 770516f5 | `sandboxes` | 78 | 34,041 | Held |
+| 770516f5 | `powercuts` | 67 | 20,213 | Held |
+| 770516f5 | `mappings` | 102 | 3,579 | Held |
+| 770516f5 | `plain` | 78 | 80,290 | Held |
 
 The log of fences is in 824a7165 and later commits. The names' copies and shared holds are in e0604908 and later ones.
+After a power cut, deletion resumed within 13 s of the 60 allowed. Service beside a dead node took up to 7.5 s of 10.
 
 ## The bug: a repeated `undelete` succeeded without its name
 
@@ -41,3 +54,22 @@ A model that did not write these has read and accepted them.
 
 The configurations `repeats`, `memory`, `colddisks` and `colddisasters` are new. So are three names that move seldom, since the other two move too often ever to be copied.
 The first `repeats` had only 7 squashes and 12 warmed snapshots, so it now pushes a root's children at once.
+
+## What did not run
+
+- For lack of cores and time, 12 of the 31 configurations: `losses`, `failover`, `disasters`, `pgdisasters`, `squashes`, `moves`, `tenants`, `pgtenants`, `noresend`, `tickets`, `wakes` and `outage`.
+  Begin with `failover`, for PostgreSQL's rows in memory, and with `wakes`, `tickets` and `squashes`, for the fences and the names' copies through a recovery.
+- `syncs` was not repeated. So only its test has met the fix of `undelete`, and only the lies have met the store's new excuse.
+- No run has c4d7f4ca, a fix of releases for another holder, or any later commit.
+
+## New promises that this check does not judge
+
+[The list](../docs/evidence/promises.md) has gained rows 117 to 130. [The earlier gaps](promise-check-with-seed-64.md#promises-that-this-check-does-not-judge) remain.
+
+| Gap | Promises |
+|---|---|
+| No rule | 121 to 123, 125 to 127, 129 and 130. Overload (125) was left out, since the door closes only at hundreds of calls in progress, and this load has about a hundred threads. |
+| Batched calls | The recorded clients use JSON. Only the agents and the commands take the batched path, and they are judged by their files and errors, not call by call. |
+| The committee (123) | Up to five nodes it is a majority, and no run had more. |
+| Full memory (118) | A node is restarted far over its limit. None grows into it, or gets room back by deletions. |
+| The names' copies (128) | A reply does not say where it came from. In `repeats`, three reads succeeded while their node was failing to find shard 0's leader. No rule demands that. |
