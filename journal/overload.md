@@ -63,3 +63,15 @@ But the backlog keeps the nodes full until its deadline of 5 s, and the p99 is 3
 
 The rule for saturated leaders has only unit tests, and the runs above share their cores, so it did not act in them. Only pins were measured, without TLS.
 A proxy that repeats a request by itself could get it granted and then turned away. That hold would stay until its host is fenced.
+
+## With 2,000 connections
+
+The runs above had few clients. These offered 36,000 references a second, from their first second on, to nodes on four cores, which hold about 10,000. They ran in turn, and each was measured for 10 s.
+
+| | Served each second | The machine waited for its host, s |
+|---|--:|--:|
+| Batched calls, db12a691 | 262; 1,385; 480 | 95; 8; 11 |
+| 51888774, whose door narrows with the wait for a core, and which opens fewer connections | **384**; 7,676; 11,168 | 40; 32; 8 |
+
+So the target of 80% was met once, and one run still collapsed. Its cause has not been found. One suspect is that a publish reads its ancestors' ends from the store once their shard has twice been slow.
+In one run of db12a691 the benchmark's store ended.
