@@ -100,11 +100,14 @@ func wantCut(t *testing.T, f *fake, c *client.Client, why string, hangs func(req
 	}
 }
 
+// frozenByPin freezes node 0 as the first pin arrives. If a probe met the freeze first, the pin might never be sent there.
+func frozenByPin(f *fake, r request) bool { return r.node == 0 && f.count("Pin") > 0 }
+
 // The frozen node is still named as the leader, so only its silence can move the call.
 func TestFrozenNodeIsLeft(t *testing.T) {
 	t.Parallel()
 	f, c, host := start(t)
-	wantCut(t, f, c, "silent", func(r request) bool { return r.node == 0 })
+	wantCut(t, f, c, "silent", func(r request) bool { return frozenByPin(f, r) })
 	for range 5 {
 		_, err := host.Pin(patient(t), snapshot)
 		check(t, err)
@@ -143,7 +146,7 @@ func TestACallThatWasCutShortIsFinished(t *testing.T) {
 		hangs  func(*fake, request) bool
 		second []int // the nodes that may get the second try
 	}{
-		"frozen":    {func(_ *fake, r request) bool { return r.node == 0 }, []int{1, 2}},
+		"frozen":    {frozenByPin, []int{1, 2}},
 		"swallowed": {func(f *fake, r request) bool { return r.name == "Pin" && f.count("Pin") == 1 }, []int{1, 2}},
 		"deposed": {func(f *fake, r request) bool {
 			if r.name == "Pin" {

@@ -214,3 +214,12 @@ The batched path was also timed by itself, at 30,000 a second with 2 million lay
 
 One of the collapsed runs counted a violation, whose text was not kept. Its store had run out of descriptors, and the same later showed as "the store has ended".
 No part now dominates but the sockets. [Batched calls](batched-calls.md) and [packed pages](packed-pages.md) say what is left: fewer packets, and fewer rows for each reference.
+
+The whole machine, with 20 million layers, served all of 45,000 references a second for 25 s, but no run held that rate. It used 24 cores, of which the nodes took 15, and each node took 3.4 GiB.
+
+| | A pin's p99, ms | In the worst 10 s | µs each | Reclamation's p99, s | Waited, s |
+|---|--:|--:|--:|--:|--:|
+| db12a691 | 66; 46; 83 | 88; 64; 96 | 324 to 339 | 1.1 to 4.1 | 1 to 5 |
+| f571a9c2, which recounts | 76; 95; 38 | 146; 112; 58 | 334 to 338 | 6.7 to 7.6 | 2 to 3 |
+
+The run with 38 ms failed only because its backlog grew by 2 s of work. The recount frees layers in laps of about 6 s, so a short run may just see that swing. The generator was itself 12 to 22 ms late at the p99.

@@ -51,6 +51,8 @@ It also ships before each event, which G11 needs and it had only hoped for. And 
 | `TestSavingLostStoresUndoesNoZeroing` | It killed the server until a kill happened to lose a writeback. Only 4 of 18 kills made one fail, and it once ran out of time. | The kernel now kills the server inside its next write. In the eight tests that need such a loss, 11 of 11 kills made one. |
 | `TestAnIdleHostIsServedAfterAllNodesRestartWithoutShardZero` | Shard 0 could be stopped before the next leader of shard 1 had asked for new holders. That was found by reading. | The test waits until each node has noted the holder. |
 | `TestAnUpgradedClusterSurvivesTheLossOfAllItsDisks` | An upload's hold was released just before the loss, by a holder with no ticket. The recovery brought it back, and its layer stayed. | That release is durable. |
+| `TestFiles/NoRoom` | Each core has its own scratch file, and on 17 cores none reached the test's limit. | The push gets two cores. |
+| `TestFrozenNodeIsLeft` | The pin succeeded without ever reaching the frozen node. By reading, an earlier probe had met the freeze, and kept the one turn that plain calls have while a trunk is dialled. | The node freezes as the pin arrives. |
 
 Starvation caused most of the earlier timeouts. An idle cluster of three nodes takes 1.4 cores under the race detector, mostly in wake-ups, and `GOMAXPROCS=2` saves only a fifth of that.
 So a test now starts its cluster only once a quarter of the cores are idle. In the first whole run with that rule, no test timed out, although other work shared the machine.
