@@ -49,3 +49,8 @@ The witnesses are asked while the node looks itself, which took a publish's p50 
 
 A batch only ever says yes. A seal with a missing, wrong or hanging object leaves it, and takes the old, careful path by itself. The witnesses are then asked again about the others.
 A denial that comes before the node's own look counts for nothing, or any caller could make a node doubt its bucket by sealing what it has not uploaded.
+
+## Spares were asked twice
+
+Once every peer in the other zones was troubled, a batch asked the spares at once, and then two more when those were late. That made six witnesses. The spares are now asked once, and the rest only at the next tick.
+A reader expected this to fail `TestTheCostOfASealDoesNotGrowWithTheCluster` in 3% of runs. It did not fail in 150 runs before the change, or in 120 after it.

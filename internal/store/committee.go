@@ -44,6 +44,7 @@ func newWitnesses(peers Peers, doubt func()) *witnesses {
 type committee struct {
 	unasked []string // all peers, in the order in which to ask them
 	first   int      // how many to ask at once
+	spares  int      // how many more to ask if those are late
 	// It is enough if needed peers find something, unless they are all neighbours. A majority is always enough.
 	needed, majority int
 	// neighbours are the peers in this node's zone. It is empty if no peer is elsewhere.
@@ -80,6 +81,8 @@ func (w *witnesses) choose() committee {
 	c.first = len(again) + c.needed
 	if len(well) < c.needed { // any of the rest may hang
 		c.first += c.needed
+	} else {
+		c.spares = c.needed
 	}
 	return c
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
@@ -149,6 +150,7 @@ func TestCommittees(t *testing.T) {
 			began := time.Now()
 			for range 100 {
 				nodes[0].sealsIn(c.original)
+				synctest.Wait() // The next seal would wait for a batch that has not quite ended.
 			}
 			if waited := time.Since(began) - 100*bucket.takes; waited > 60*time.Millisecond {
 				t.Errorf("the seals waited for %v of virtual time", waited)

@@ -176,7 +176,7 @@ func (p *poll) hedge() {
 	if !p.hedged {
 		p.hedged = true
 		p.witnesses.noteLate(p.awaited)
-		p.ask(p.needed)
+		p.ask(p.spares)
 	}
 }
 

@@ -108,7 +108,7 @@ func TestRecoveryKeepsASeal(t *testing.T) {
 }
 
 // TestRecoveryAndNewShards recovers shard 0 on a disk that lacks a whole shard, whose
-// child must keep its parent. A holder that it lacks too then holds only on a later shard.
+// child must keep its parent. A holder that the disk lacks too then holds only on a later shard.
 func TestRecoveryAndNewShards(t *testing.T) {
 	f, j := staged(t, local.Options{Configure: func(i int, c *config.Node) { c.Shards = max(3, i+1) }})
 	on := func(shard string) func(string) bool { return func(s string) bool { return s == shard } }
