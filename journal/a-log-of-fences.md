@@ -54,3 +54,7 @@ That may explain the difference, but it was not shown. The aim needs a run on mo
 and the same host's `HOST/cli` holder sends none, so it would have been fenced while its VMs ran.
 
 The fence agent still handles four hosts a minute by default. That limit guards against powering off a fleet by mistake.
+
+## On a quiet machine
+
+With 32 cores, `BenchmarkFencingAFleet` ran three times at f571a9c2. One call for all hosts took 0.16 to 0.20 s, and a call for each took 0.50 to 0.61 s. The target is 5 s.

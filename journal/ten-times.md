@@ -223,3 +223,12 @@ The whole machine, with 20 million layers, served all of 45,000 references a sec
 | f571a9c2, which recounts | 76; 95; 38 | 146; 112; 58 | 334 to 338 | 6.7 to 7.6 | 2 to 3 |
 
 The run with 38 ms failed only because its backlog grew by 2 s of work. The recount frees layers in laps of about 6 s, so a short run may just see that swing. The generator was itself 12 to 22 ms late at the p99.
+
+TLS, grants and quotas were compared at 20,000 a second on the whole machine, which waited 1 to 7 s for its host. Capacities were not compared.
+
+| | A pin's p99, ms | The nodes' µs each |
+|---|--:|--:|
+| Without, f571a9c2 | 13; 10; 11 | 480; 432; 463 |
+| With, 0fbae710 | 72; 27; 28 | 518; 519; 531 |
+
+On that machine, `BenchmarkRetention` deleted 2,737 to 3,447 snapshots a second, against a target of 5,000. Each cost the nodes about 2.4 ms.

@@ -20,14 +20,17 @@ func (n *testNode) startWithMemory(mib uint64) {
 // writeMiB puts or deletes rows that take about so much memory.
 func (c *testCluster) writeMiB(op engine.Op, mib float64) {
 	c.Helper()
-	var batch engine.Batch
+	const rowsPerCommit = 256 // Under the race detector, one commit of them all can outlast an election.
 	value := make([]byte, 1000)
-	for i := range int(mib * 1024) {
-		batch.Add(op, fmt.Appendf(nil, "f%06d", i), value)
+	for first, rows := 0, int(mib*1024); first < rows; first += rowsPerCommit {
+		var batch engine.Batch
+		for i := first; i < min(first+rowsPerCommit, rows); i++ {
+			batch.Add(op, fmt.Appendf(nil, "f%06d", i), value)
+		}
+		c.eventually(func() error {
+			return c.try(0, func(lead *testLead, guard engine.Guard) error { return lead.Commit(guard, &batch)() })
+		})
 	}
-	c.eventually(func() error {
-		return c.try(0, func(lead *testLead, guard engine.Guard) error { return lead.Commit(guard, &batch)() })
-	})
 }
 
 func (c *testCluster) awaitCrowding(want cluster.Crowding) {
