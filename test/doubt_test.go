@@ -62,8 +62,9 @@ func TestAPublishOutlastsAStoreThatLags(t *testing.T) {
 	var key atomic.Pointer[string]
 	tap := &storetap.Tap{Request: func(reply http.ResponseWriter, r *http.Request, store http.Handler) {
 		lagging := key.Load()
+		hasCaughtUp := denied.Load() >= 4 && listings.Load() > 0 // Hedged HEADs may use up the denials first.
 		switch {
-		case lagging == nil || denied.Load() >= 4:
+		case lagging == nil || hasCaughtUp:
 			store.ServeHTTP(reply, r)
 		case r.Method == http.MethodHead && strings.HasSuffix(r.URL.Path, *lagging):
 			denied.Add(1)

@@ -20,9 +20,14 @@ func aMergeThatWasTakenAwayStopsNoCheckpoint(t *testing.T, h *host) {
 		time.Sleep(50 * time.Millisecond) // or the next step might use the merge before it is seen
 		hold = holdOfMerge(t, h, v)
 	}
-	_, err := h.repository.sdk.Raw().Release(t.Context(), &api.ReleaseRequest{Hold: hold.Id})
-	must(t, err)
 	eventually(t, func() error {
+		// A merge that has only just been sealed checks its hold, and replaces it.
+		for present, err := range h.repository.sdk.Host(h.holder).Holds(t.Context()) {
+			if err == nil && present.Layer == hold.Layer {
+				_, err = h.repository.sdk.Raw().Release(t.Context(), &api.ReleaseRequest{Hold: present.Id})
+			}
+			must(t, err)
+		}
 		if state := stateOf(t, h, hold.Layer); state != api.LayerState_LAYER_STATE_DELETED {
 			return fmt.Errorf("the merged layer is %v", state)
 		}
