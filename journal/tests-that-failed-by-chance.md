@@ -53,9 +53,10 @@ It also ships before each event, which G11 needs and it had only hoped for. And 
 | `TestAnUpgradedClusterSurvivesTheLossOfAllItsDisks` | An upload's hold was released just before the loss, by a holder with no ticket. The recovery brought it back, and its layer stayed. | That release is durable. |
 | `TestFiles/NoRoom` | Each core has its own scratch file, and on 17 cores none reached the test's limit. | The push gets two cores. |
 | `TestFrozenNodeIsLeft` | The pin succeeded without ever reaching the frozen node. By reading, an earlier probe had met the freeze, and kept the one turn that plain calls have while a trunk is dialled. | The node freezes as the pin arrives. |
-| `TestTheSmallestNodeSaysHowCrowdedAShardIs` | It filled memory with one commit of 9 MiB. Under the race detector on a busy machine, writing that took over a second, and each try lost the lead. | It writes the same rows in commits of 256 KiB. The engine is unchanged. |
+| `TestTheSmallestNodeSaysHowCrowdedAShardIs` | It filled memory with one commit of 9 MiB. Under the race detector on a busy machine, writing that took over a second, and each try lost the lead. | It writes the same rows in commits of 256 KiB. **That avoids an open gap:** a group is not limited in bytes, so some 230 publishes with the largest labels could make such a commit. |
 | `TestAPublishOutlastsAStoreThatLags` | The store stopped lagging after four HEADs. By reading, hedged ones used those up before any listing. | It lags until it has been listed too. |
 | `TestVolumes/AMergeThatWasTakenAwayStopsNoCheckpoint` | The layer stayed. By reading, its hold was released just after the seal, and the merge rightly took another. | The test releases that one too. |
+| `TestSandboxes`, a crash after the open | A journal that had been closed was still locked, like the directory above. | A journal unlocks its file before it closes it. |
 
 Starvation caused most of the earlier timeouts. An idle cluster of three nodes takes 1.4 cores under the race detector, mostly in wake-ups, and `GOMAXPROCS=2` saves only a fifth of that.
 So a test now starts its cluster only once a quarter of the cores are idle. In the first whole run with that rule, no test timed out, although other work shared the machine.

@@ -20,10 +20,12 @@ func aMergeThatWasTakenAwayStopsNoCheckpoint(t *testing.T, h *host) {
 		time.Sleep(50 * time.Millisecond) // or the next step might use the merge before it is seen
 		hold = holdOfMerge(t, h, v)
 	}
+	released := map[string]bool{}
 	eventually(t, func() error {
 		// A merge that has only just been sealed checks its hold, and replaces it.
 		for present, err := range h.repository.sdk.Host(h.holder).Holds(t.Context()) {
 			if err == nil && present.Layer == hold.Layer {
+				released[present.Id] = true
 				_, err = h.repository.sdk.Raw().Release(t.Context(), &api.ReleaseRequest{Hold: present.Id})
 			}
 			must(t, err)
@@ -33,6 +35,9 @@ func aMergeThatWasTakenAwayStopsNoCheckpoint(t *testing.T, h *host) {
 		}
 		return nil
 	})
+	if len(released) > 2 {
+		t.Errorf("the merge took the holds %v", released)
+	}
 	l.step(h, v, volume.PublishOptions{})
 	h.restartCold()
 	expect(t, open(t, h, "fork", l.newest), l.files)

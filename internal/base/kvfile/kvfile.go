@@ -239,7 +239,8 @@ func (l *File) Close() (err error) {
 	if len(l.entries) == 0 {
 		err = os.Remove(l.path)
 	}
-	err = errors.Join(err, l.file.Close())
+	// A child that another goroutine has just forked shares the descriptor, and would keep the lock until its exec.
+	err = errors.Join(err, syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN), l.file.Close())
 	l.file = nil
 	return err
 }
