@@ -26,7 +26,7 @@ func isInVolume(path string) (inVolume, known bool) {
 	return i >= 0 && mounts[i].FSType == "fuse.tidemark", i >= 0
 }
 
-// withVolumesWhole marks the files that lie in volumes as whole.
+// withVolumesWhole marks the files that lie in volumes as whole, and refuses them as diffs.
 func withVolumesWhole(files []File) ([]File, error) {
 	files = slices.Clone(files)
 	for i, f := range files {
@@ -34,9 +34,13 @@ func withVolumesWhole(files []File) ([]File, error) {
 		if f.Diff && !known {
 			return nil, fmt.Errorf("%w: cannot tell what the holes of %s mean, because /proc/self/mountinfo lacks its FUSE mount", api.InvalidArgument, f.Path)
 		}
-		if inVolume && !f.Whole {
-			files[i].Diff, files[i].Whole = false, true
+		if !inVolume {
+			continue
 		}
+		if f.Diff {
+			return nil, fmt.Errorf("%w: %s cannot be a diff, because a volume does not tell holes from written zeros; push it whole, or write the diff outside the volume", api.InvalidArgument, f.Path)
+		}
+		files[i].Whole = true
 	}
 	return files, nil
 }

@@ -20,3 +20,10 @@ An extended attribute on `state` changes no listing. A plain `cp` loses it, and 
 
 **A name after a reboot.** Refusing with `name_moved` would protect an overlay that outlives the boot. But after a clean stop the name is resolved afresh anyway, so such an overlay
 needs an ID in any case, and a refusal would stop each boot until somebody came. `attach` resolves the name, and says so if it has moved. Looking for the whole kind showed a second case: a leftover hold stood in for a name that had been removed.
+
+## A diff in a volume
+
+When volumes began to show holes, `push` took `--diff` of a volume's file as whole, because that was its result before. That was a guess too: a real diff that was written into a volume zeroed all that it had not changed. It is now refused.
+
+The program of 1eaaa134 takes those holes as "unchanged", which is what its manual says of `--diff`. It refuses a diff whose data ends between blocks, so a volume could stop it by reporting one byte more for each range.
+We did not build that. QEMU expects aligned holes, and the code would exist only for an older program. The changelog has the step.

@@ -62,10 +62,8 @@ func TestAVolumeShowsItsHolesUnlessTheyCouldMislead(t *testing.T) {
 	if used := info.Sys().(*syscall.Stat_t).Blocks * 512; used != mib+page {
 		t.Errorf("the disk seems to use %d bytes", used)
 	}
-	for _, args := range [][]string{{"disk=" + path}, {"--diff", "disk=" + path}} {
-		pushed := w.run(append([]string{"push", "--parent", parent}, args...)...)
-		w.wantSnapshot(pushed, files{"disk": disk, "memory": memory})
-	}
+	w.wantSnapshot(w.run("push", "--parent", parent, "disk="+path), files{"disk": disk, "memory": memory})
+	w.wantRefusal(api.InvalidArgument, "push", "--parent", parent, "--diff", "disk="+path)
 
 	w.mapShared(path)[6*mib] = 1
 	want("disk", 0, 8*mib)
