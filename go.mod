@@ -39,7 +39,12 @@ require (
 	google.golang.org/protobuf v1.36.12
 )
 
-require go.etcd.io/raft/v3 v3.7.0
+require (
+	github.com/opencontainers/go-digest v1.0.0
+	github.com/opencontainers/image-spec v1.1.1
+	go.etcd.io/raft/v3 v3.7.0
+	oras.land/oras-go/v2 v2.7.1
+)
 
 require (
 	github.com/Azure/go-ntlmssp v0.1.1 // indirect

@@ -58,6 +58,12 @@ const (
 	// AgentServiceWarmSnapshotProcedure is the fully-qualified name of the AgentService's WarmSnapshot
 	// RPC.
 	AgentServiceWarmSnapshotProcedure = "/tidemark.v1.AgentService/WarmSnapshot"
+	// AgentServiceInspectImageProcedure is the fully-qualified name of the AgentService's InspectImage
+	// RPC.
+	AgentServiceInspectImageProcedure = "/tidemark.v1.AgentService/InspectImage"
+	// AgentServiceImportImageProcedure is the fully-qualified name of the AgentService's ImportImage
+	// RPC.
+	AgentServiceImportImageProcedure = "/tidemark.v1.AgentService/ImportImage"
 	// AgentServiceListVolumesProcedure is the fully-qualified name of the AgentService's ListVolumes
 	// RPC.
 	AgentServiceListVolumesProcedure = "/tidemark.v1.AgentService/ListVolumes"
@@ -76,6 +82,8 @@ type AgentServiceClient interface {
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
 	WarmSnapshot(context.Context, *WarmSnapshotRequest) (*WarmSnapshotResponse, error)
+	InspectImage(context.Context, *InspectImageRequest) (*InspectImageResponse, error)
+	ImportImage(context.Context, *ImportImageRequest) (*ImportImageResponse, error)
 	ListVolumes(context.Context, *ListVolumesRequest) (*ListVolumesResponse, error)
 	GetAgentStatus(context.Context, *GetAgentStatusRequest) (*GetAgentStatusResponse, error)
 }
@@ -139,6 +147,18 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("WarmSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
+		inspectImage: connect.NewClient[InspectImageRequest, InspectImageResponse](
+			httpClient,
+			baseURL+AgentServiceInspectImageProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("InspectImage")),
+			connect.WithClientOptions(opts...),
+		),
+		importImage: connect.NewClient[ImportImageRequest, ImportImageResponse](
+			httpClient,
+			baseURL+AgentServiceImportImageProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ImportImage")),
+			connect.WithClientOptions(opts...),
+		),
 		listVolumes: connect.NewClient[ListVolumesRequest, ListVolumesResponse](
 			httpClient,
 			baseURL+AgentServiceListVolumesProcedure,
@@ -164,6 +184,8 @@ type agentServiceClient struct {
 	checkpointVolume  *connect.Client[CheckpointVolumeRequest, CheckpointVolumeResponse]
 	closeVolume       *connect.Client[CloseVolumeRequest, CloseVolumeResponse]
 	warmSnapshot      *connect.Client[WarmSnapshotRequest, WarmSnapshotResponse]
+	inspectImage      *connect.Client[InspectImageRequest, InspectImageResponse]
+	importImage       *connect.Client[ImportImageRequest, ImportImageResponse]
 	listVolumes       *connect.Client[ListVolumesRequest, ListVolumesResponse]
 	getAgentStatus    *connect.Client[GetAgentStatusRequest, GetAgentStatusResponse]
 }
@@ -240,6 +262,24 @@ func (c *agentServiceClient) WarmSnapshot(ctx context.Context, req *WarmSnapshot
 	return nil, err
 }
 
+// InspectImage calls tidemark.v1.AgentService.InspectImage.
+func (c *agentServiceClient) InspectImage(ctx context.Context, req *InspectImageRequest) (*InspectImageResponse, error) {
+	response, err := c.inspectImage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ImportImage calls tidemark.v1.AgentService.ImportImage.
+func (c *agentServiceClient) ImportImage(ctx context.Context, req *ImportImageRequest) (*ImportImageResponse, error) {
+	response, err := c.importImage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListVolumes calls tidemark.v1.AgentService.ListVolumes.
 func (c *agentServiceClient) ListVolumes(ctx context.Context, req *ListVolumesRequest) (*ListVolumesResponse, error) {
 	response, err := c.listVolumes.CallUnary(ctx, connect.NewRequest(req))
@@ -268,6 +308,8 @@ type AgentServiceHandler interface {
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
 	WarmSnapshot(context.Context, *WarmSnapshotRequest) (*WarmSnapshotResponse, error)
+	InspectImage(context.Context, *InspectImageRequest) (*InspectImageResponse, error)
+	ImportImage(context.Context, *ImportImageRequest) (*ImportImageResponse, error)
 	ListVolumes(context.Context, *ListVolumesRequest) (*ListVolumesResponse, error)
 	GetAgentStatus(context.Context, *GetAgentStatusRequest) (*GetAgentStatusResponse, error)
 }
@@ -327,6 +369,18 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("WarmSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceInspectImageHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceInspectImageProcedure,
+		svc.InspectImage,
+		connect.WithSchema(agentServiceMethods.ByName("InspectImage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceImportImageHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceImportImageProcedure,
+		svc.ImportImage,
+		connect.WithSchema(agentServiceMethods.ByName("ImportImage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceListVolumesHandler := connect.NewUnaryHandlerSimple(
 		AgentServiceListVolumesProcedure,
 		svc.ListVolumes,
@@ -357,6 +411,10 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceCloseVolumeHandler.ServeHTTP(w, r)
 		case AgentServiceWarmSnapshotProcedure:
 			agentServiceWarmSnapshotHandler.ServeHTTP(w, r)
+		case AgentServiceInspectImageProcedure:
+			agentServiceInspectImageHandler.ServeHTTP(w, r)
+		case AgentServiceImportImageProcedure:
+			agentServiceImportImageHandler.ServeHTTP(w, r)
 		case AgentServiceListVolumesProcedure:
 			agentServiceListVolumesHandler.ServeHTTP(w, r)
 		case AgentServiceGetAgentStatusProcedure:
@@ -400,6 +458,14 @@ func (UnimplementedAgentServiceHandler) CloseVolume(context.Context, *CloseVolum
 
 func (UnimplementedAgentServiceHandler) WarmSnapshot(context.Context, *WarmSnapshotRequest) (*WarmSnapshotResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.WarmSnapshot is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) InspectImage(context.Context, *InspectImageRequest) (*InspectImageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.InspectImage is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ImportImage(context.Context, *ImportImageRequest) (*ImportImageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.ImportImage is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) ListVolumes(context.Context, *ListVolumesRequest) (*ListVolumesResponse, error) {

@@ -1758,7 +1758,7 @@ var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\vtidemark.v1\x1a\rinsight.proto\x1a\x10repository.proto\"\xd9\x03\n" +
+	"\vagent.proto\x12\vtidemark.v1\x1a\vimage.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\xd9\x03\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -1897,7 +1897,7 @@ const file_agent_proto_rawDesc = "" +
 	"\avolumes\x18\x05 \x01(\x05R\avolumes\x12%\n" +
 	"\x0eresident_bytes\x18\x06 \x01(\x03R\rresidentBytes\x12\x14\n" +
 	"\x05lacks\x18\a \x03(\tR\x05lacks\x120\n" +
-	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems2\xf2\x06\n" +
+	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems2\x99\b\n" +
 	"\fAgentService\x12M\n" +
 	"\n" +
 	"OpenVolume\x12\x1e.tidemark.v1.OpenVolumeRequest\x1a\x1f.tidemark.v1.OpenVolumeResponse\x12S\n" +
@@ -1907,7 +1907,9 @@ const file_agent_proto_rawDesc = "" +
 	"\x11AttachFirecracker\x12%.tidemark.v1.AttachFirecrackerRequest\x1a&.tidemark.v1.AttachFirecrackerResponse\x12_\n" +
 	"\x10CheckpointVolume\x12$.tidemark.v1.CheckpointVolumeRequest\x1a%.tidemark.v1.CheckpointVolumeResponse\x12P\n" +
 	"\vCloseVolume\x12\x1f.tidemark.v1.CloseVolumeRequest\x1a .tidemark.v1.CloseVolumeResponse\x12S\n" +
-	"\fWarmSnapshot\x12 .tidemark.v1.WarmSnapshotRequest\x1a!.tidemark.v1.WarmSnapshotResponse\x12P\n" +
+	"\fWarmSnapshot\x12 .tidemark.v1.WarmSnapshotRequest\x1a!.tidemark.v1.WarmSnapshotResponse\x12S\n" +
+	"\fInspectImage\x12 .tidemark.v1.InspectImageRequest\x1a!.tidemark.v1.InspectImageResponse\x12P\n" +
+	"\vImportImage\x12\x1f.tidemark.v1.ImportImageRequest\x1a .tidemark.v1.ImportImageResponse\x12P\n" +
 	"\vListVolumes\x12\x1f.tidemark.v1.ListVolumesRequest\x1a .tidemark.v1.ListVolumesResponse\x12Y\n" +
 	"\x0eGetAgentStatus\x12\".tidemark.v1.GetAgentStatusRequest\x1a#.tidemark.v1.GetAgentStatusResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
@@ -1956,6 +1958,10 @@ var file_agent_proto_goTypes = []any{
 	(*OpenedSandbox)(nil),             // 28: tidemark.v1.OpenedSandbox
 	(*Snapshot)(nil),                  // 29: tidemark.v1.Snapshot
 	(*Problem)(nil),                   // 30: tidemark.v1.Problem
+	(*InspectImageRequest)(nil),       // 31: tidemark.v1.InspectImageRequest
+	(*ImportImageRequest)(nil),        // 32: tidemark.v1.ImportImageRequest
+	(*InspectImageResponse)(nil),      // 33: tidemark.v1.InspectImageResponse
+	(*ImportImageResponse)(nil),       // 34: tidemark.v1.ImportImageResponse
 }
 var file_agent_proto_depIdxs = []int32{
 	24, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
@@ -1981,20 +1987,24 @@ var file_agent_proto_depIdxs = []int32{
 	11, // 20: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
 	16, // 21: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
 	20, // 22: tidemark.v1.AgentService.WarmSnapshot:input_type -> tidemark.v1.WarmSnapshotRequest
-	18, // 23: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
-	22, // 24: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
-	2,  // 25: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
-	4,  // 26: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
-	6,  // 27: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
-	8,  // 28: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
-	10, // 29: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
-	12, // 30: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
-	17, // 31: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
-	21, // 32: tidemark.v1.AgentService.WarmSnapshot:output_type -> tidemark.v1.WarmSnapshotResponse
-	19, // 33: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
-	23, // 34: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
-	25, // [25:35] is the sub-list for method output_type
-	15, // [15:25] is the sub-list for method input_type
+	31, // 23: tidemark.v1.AgentService.InspectImage:input_type -> tidemark.v1.InspectImageRequest
+	32, // 24: tidemark.v1.AgentService.ImportImage:input_type -> tidemark.v1.ImportImageRequest
+	18, // 25: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
+	22, // 26: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
+	2,  // 27: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
+	4,  // 28: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
+	6,  // 29: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
+	8,  // 30: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
+	10, // 31: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
+	12, // 32: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
+	17, // 33: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
+	21, // 34: tidemark.v1.AgentService.WarmSnapshot:output_type -> tidemark.v1.WarmSnapshotResponse
+	33, // 35: tidemark.v1.AgentService.InspectImage:output_type -> tidemark.v1.InspectImageResponse
+	34, // 36: tidemark.v1.AgentService.ImportImage:output_type -> tidemark.v1.ImportImageResponse
+	19, // 37: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
+	23, // 38: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
+	27, // [27:39] is the sub-list for method output_type
+	15, // [15:27] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -2005,6 +2015,7 @@ func file_agent_proto_init() {
 	if File_agent_proto != nil {
 		return
 	}
+	file_image_proto_init()
 	file_insight_proto_init()
 	file_repository_proto_init()
 	file_agent_proto_msgTypes[1].OneofWrappers = []any{}

@@ -36,7 +36,7 @@ const (
 	SandboxHead      Reason = "sandbox_head"
 	QuotaExceeded    Reason = "quota_exceeded"
 	AlreadyExists    Reason = "already_exists"
-	DoesNotFit       Reason = "does_not_fit"   // only from a host's agent
+	DoesNotFit       Reason = "does_not_fit"   // only from a host's agent, or an import
 	UnsavedWrites    Reason = "unsaved_writes" // only from a host's agent
 	VolumeInUse      Reason = "volume_in_use"  // only from a host's agent
 	NotFound         Reason = "not_found"

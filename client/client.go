@@ -21,6 +21,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/route"
+	"github.com/tidemark/tidemark/internal/security/apikey"
 	"github.com/tidemark/tidemark/internal/store/hedge"
 )
 
@@ -55,6 +56,8 @@ type Config struct {
 type Client struct {
 	rpc   *route.Router
 	store *http.Client
+	// writes is the scope of its API key, if it has one.
+	writes apikey.Scope
 	// uploads hedges the PUTs to the store.
 	uploads hedge.Transfers
 	// grantsInUse is the set of tokens of the grants that a request in progress is using.
@@ -87,7 +90,7 @@ func New(cfg Config) (*Client, error) {
 	if cfg.StoreHTTP == nil {
 		cfg.StoreHTTP = defaultStoreHTTP()
 	}
-	c := &Client{rpc: rpc, store: cfg.StoreHTTP, resolved: make(chan struct{})}
+	c := &Client{rpc: rpc, store: cfg.StoreHTTP, writes: writeScopeOf(nodeHTTP), resolved: make(chan struct{})}
 	c.ledger = newLedger(c, nil, "", "a process with no journal")
 	return c, nil
 }

@@ -220,6 +220,9 @@ type PublishOptions struct {
 	Marks []*api.Mark
 	// Fork says that the Writer displaces nothing from which it descends. It excludes Marks.
 	Fork bool
+	// BeforePublish, if set, is given each request before it is sent, and must not change it. A caller
+	// that records it can repeat it after a crash, and so learn its outcome. An error stops the request.
+	BeforePublish func(*api.PublishRequest) error
 }
 
 // describes compares the fields that a node compares when a token is retried.
@@ -312,6 +315,11 @@ func (d *Draft) sendPublish(ctx context.Context, o PublishOptions, uploaded bool
 		d.publish = req
 	}
 	d.mu.Unlock()
+	if o.BeforePublish != nil {
+		if err := o.BeforePublish(req); err != nil {
+			return nil, err
+		}
+	}
 	if err := d.note.sending(req); err != nil {
 		return nil, err
 	}

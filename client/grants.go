@@ -131,6 +131,12 @@ func (h *Host) Snapshot(ctx context.Context, snapshot string) (*api.Snapshot, []
 	return h.c.snapshot(ctx, snapshot, h.cited)
 }
 
+// Grant returns what the Host's grant says, if it has one.
+func (h *Host) Grant() (g Grant, has bool) {
+	g, _ = ParseGrant(h.grant) // an invalid grant is reported when it is used
+	return g, h.grant != ""
+}
+
 // GrantedSnapshot returns the ID of the snapshot that the Host's grant names, or "".
 func (h *Host) GrantedSnapshot() string {
 	g, _ := ParseGrant(h.grant) // an invalid grant is reported when it is used

@@ -99,6 +99,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [The layer format](layer-format.md)
 - [The layer format, version 2](layer-format-2.md)
 - [The layer format, version 3](layer-format-3.md)
+- [Importing container images](container-images.md)
 - [Pushing noise](push-speed.md)
 - [Making a checkpoint durable sooner](durable-sooner.md)
 - [Multipart uploads](multipart.md)

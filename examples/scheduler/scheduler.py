@@ -10,8 +10,9 @@ import argparse
 import contextlib
 import os
 import sys
+from datetime import timedelta
 
-from tidemark import Agent, Cluster, Sandbox, TidemarkError, Volume, errors
+from tidemark import Agent, Cluster, Image, Sandbox, TidemarkError, Volume, errors
 
 # A host that is silent for this many seconds loses its sandboxes. A wrong guess costs only what it has not saved.
 PATIENCE = float(os.environ.get("TIDEMARK_PATIENCE", "30"))
@@ -21,7 +22,17 @@ class Scheduler:
     def __init__(self, cluster: Cluster, sockets: dict[str, str]) -> None:
         self.cluster = cluster
         self.sandboxes = cluster.sandboxes
+        self.sockets = sockets
         self.agents = {host: Agent(socket, timeout=PATIENCE) for host, socket in sockets.items()}
+
+    def template(self, name: str, source: str, host: str, disk_gib: str = "10", memory_mib: str = "1024") -> str:
+        """Has a host import a container image, under a name like "acme/app:v1" for `create`. It returns the snapshot's ID."""
+        image = Image(Agent(self.sockets[host]), source, size=int(disk_gib) << 30)  # It may take longer than PATIENCE.
+        grant = image.sign_grant(self.cluster, host, namespace=name.split("/")[0] if "/" in name else "default")
+        # The name keeps the snapshot from expiring, so a run that is killed before naming it leaves nothing for long.
+        snapshot = image.publish(grant=grant, memory=int(memory_mib) << 20, ttl=timedelta(hours=1))
+        self.cluster.set_name(name, snapshot.id)
+        return snapshot.id
 
     def create(self, name: str, template: str) -> None:
         self.sandboxes.create(name, template)
@@ -96,7 +107,7 @@ def writes(volume: Volume, box: Sandbox) -> bool:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("command", choices=["create", "fork", "run", "checkpoint", "rollback", "delete", "sweep"])
+    parser.add_argument("command", choices=["template", "create", "fork", "run", "checkpoint", "rollback", "delete", "sweep"])
     parser.add_argument("arguments", nargs="+")
     given = parser.parse_args()
     sockets = dict(pair.split("=", 1) for pair in os.environ["TIDEMARK_AGENTS"].split(","))

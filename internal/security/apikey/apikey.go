@@ -43,6 +43,15 @@ var errNotAKey = errors.New("this is not an API key; `tidemark api-key create` m
 // A Scope lists namespaces. An entry that ends in "*" matches every namespace with that prefix.
 type Scope []string
 
+// Usual returns the namespace that a user with this scope writes to if the request names none.
+func (s Scope) Usual() string {
+	const fallback = "default"
+	if s.Has(fallback) || len(s) == 0 || strings.HasSuffix(s[0], "*") {
+		return fallback
+	}
+	return s[0]
+}
+
 // Has reports whether the scope includes a namespace.
 func (s Scope) Has(namespace string) bool {
 	return slices.ContainsFunc(s, func(entry string) bool {

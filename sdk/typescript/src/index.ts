@@ -6,6 +6,7 @@ export { Cluster, type ClusterOptions, type DeleteOptions, type ListNamesOptions
 export type { Init } from "./codec.js";
 export { ConfigurationError, hasReason, TidemarkError } from "./errors.js";
 export { type GrantOptions, signGrant } from "./grants.js";
+export { Image, type ImageGrantOptions, type ImageOptions, type PublishImageOptions } from "./images.js";
 export type * as messages from "./messages.js";
 export type { Namespace, Quota, QuotaScope, Reason, RetentionRule, Sandbox, Snapshot, Usage } from "./messages.js";
 export { type CreateSandboxOptions, type DeleteSandboxOptions, Sandboxes } from "./sandboxes.js";

@@ -703,6 +703,62 @@ export interface Holder {
   fencedBy?: Actor;
 }
 
+export interface ImageSource {
+  /** Like "oci:DIR:TAG", "oci-archive:FILE", "docker-archive:FILE" or "docker://REGISTRY/NAME:TAG". An agent needs absolute paths. */
+  source: string;
+  /** such as "linux/arm64"; by default, that of the machine that imports */
+  platform: string;
+  /** These two are for a registry, and are not kept. The default is what `docker login` has stored on that machine. */
+  username: string;
+  password: string;
+}
+
+/** Publishes a snapshot whose file `disk` is an ext4 file system with an image's files. If they need a
+ * larger disk, the error is `does_not_fit`, and nothing has been uploaded. An agent runs one import at a time. */
+export interface ImportImageRequest {
+  image?: ImageSource;
+  /** the disk's: a multiple of 4 KiB, from 16 MiB to 1 TiB */
+  size: number;
+  /** if set, the snapshot also has a file `memory` with so many zeros */
+  memoryBytes: number;
+  /** An imported snapshot with which to share layers. The default is the one in the grant, or else the best in the
+   * namespace, if the agent may list that. A base that does not fit the image is ignored. */
+  base: string;
+  namespace: string;
+  labels: Record<string, string>;
+  /** the snapshot expires after this long, unless it has a name; 0 is never */
+  ttlMs: number;
+  /** Where hosts need grants: one with the namespace, and with the base if there is one. Later imports find this
+   * snapshot only if the grant's host labels have `tidemark.image.root` and `tidemark.image.stages`. */
+  grant: string;
+  /** Any string of up to 128 bytes that is new for each call. For a day, a repeat gets the snapshot that it has made. If it
+   * has made none, a repeat begins again, and may need a new grant. Without a token, each call makes a snapshot. */
+  token: string;
+  /** as in OpenVolumeRequest */
+  startedUnixMs: number;
+}
+
+export interface ImportImageResponse {
+  snapshot?: Snapshot;
+}
+
+/** Reads an image's description, and none of its layers. */
+export interface InspectImageRequest {
+  image?: ImageSource;
+  /** as in ImportImageRequest */
+  size: number;
+}
+
+export interface InspectImageResponse {
+  /** the digest of its configuration */
+  id: string;
+  /** A name for its disk after each of its layers. An import's label `tidemark.image.root` has the first, and `tidemark.image.stages`
+   * has those that it has stored, between dots. The best base is the newest snapshot that has stored the latest of these. */
+  stages: string[];
+  /** its JSON, with its entry point and its environment */
+  config: string;
+}
+
 export interface Layer {
   id: string;
   /** empty for a root */

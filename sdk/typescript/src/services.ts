@@ -68,6 +68,14 @@ export class AgentService {
     return decode(schema, "WarmSnapshotResponse", await this.transport.call("/tidemark.v1.AgentService/WarmSnapshot", request, options));
   }
 
+  async inspectImage(request: Init<messages.InspectImageRequest>, options?: CallOptions): Promise<messages.InspectImageResponse> {
+    return decode(schema, "InspectImageResponse", await this.transport.call("/tidemark.v1.AgentService/InspectImage", request, options));
+  }
+
+  async importImage(request: Init<messages.ImportImageRequest>, options?: CallOptions): Promise<messages.ImportImageResponse> {
+    return decode(schema, "ImportImageResponse", await this.transport.call("/tidemark.v1.AgentService/ImportImage", request, options));
+  }
+
   async listVolumes(request: Init<messages.ListVolumesRequest>, options?: CallOptions): Promise<messages.ListVolumesResponse> {
     return decode(schema, "ListVolumesResponse", await this.transport.call("/tidemark.v1.AgentService/ListVolumes", request, options));
   }
@@ -626,6 +634,36 @@ const schema: Schema = {
     notFencedBecause: { type: "string" },
     notYetHeard: { type: "boolean" },
     fencedBy: { type: "Actor", shape: "optional" },
+  },
+  ImageSource: {
+    source: { type: "string" },
+    platform: { type: "string" },
+    username: { type: "string" },
+    password: { type: "string" },
+  },
+  ImportImageRequest: {
+    image: { type: "ImageSource", shape: "optional" },
+    size: { type: "number" },
+    memoryBytes: { type: "number" },
+    base: { type: "string" },
+    namespace: { type: "string" },
+    labels: { type: "string", shape: "map" },
+    ttlMs: { type: "number" },
+    grant: { type: "string" },
+    token: { type: "string" },
+    startedUnixMs: { type: "number" },
+  },
+  ImportImageResponse: {
+    snapshot: { type: "Snapshot", shape: "optional" },
+  },
+  InspectImageRequest: {
+    image: { type: "ImageSource", shape: "optional" },
+    size: { type: "number" },
+  },
+  InspectImageResponse: {
+    id: { type: "string" },
+    stages: { type: "string", shape: "list" },
+    config: { type: "string" },
   },
   Layer: {
     id: { type: "string" },

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -153,7 +152,7 @@ func (a authority) writesTo(asked string) (string, error) {
 	case a.kind == unlimited:
 		return asked, nil
 	case a.kind == byScope:
-		namespace := cmp.Or(asked, usualNamespace(a.caller.Write))
+		namespace := cmp.Or(asked, apikey.Scope(a.caller.Write).Usual())
 		if !apikey.Scope(a.caller.Write).Has(namespace) {
 			return "", notGranted("%s may write only to the namespaces %q", a.caller.Credential, a.caller.Write)
 		}
@@ -168,15 +167,6 @@ func (a authority) writesTo(asked string) (string, error) {
 		return "", notGranted("the grant is for the namespace %q", a.terms.Namespace)
 	}
 	return a.terms.Namespace, nil
-}
-
-// usualNamespace returns the namespace that a user writes to if the request names none.
-func usualNamespace(scope apikey.Scope) string {
-	const fallback = "default"
-	if scope.Has(fallback) || len(scope) == 0 || strings.HasSuffix(scope[0], "*") {
-		return fallback
-	}
-	return scope[0]
 }
 
 // labels returns the labels that a snapshot gets, given those that its request asks for.

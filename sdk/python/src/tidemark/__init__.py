@@ -10,6 +10,7 @@ from ._agent import Agent, Volume
 from ._cluster import Cluster
 from ._failure import ConfigurationError, TidemarkError
 from ._grants import sign_grant
+from ._images import Image
 from ._sandboxes import Sandboxes
 from ._tokens import new_token
 from .messages import Firecracker, Namespace, NoVm, Qemu, Quota, QuotaScope, RetentionRule, Sandbox, Snapshot, Usage
@@ -19,6 +20,7 @@ __all__ = [
     "Cluster",
     "ConfigurationError",
     "Firecracker",
+    "Image",
     "Namespace",
     "NoVm",
     "Qemu",

@@ -744,6 +744,67 @@ class Holder:
 
 
 @dataclass(frozen=True, kw_only=True)
+class ImageSource:
+    source: str = ""
+    """Like "oci:DIR:TAG", "oci-archive:FILE", "docker-archive:FILE" or "docker://REGISTRY/NAME:TAG". An agent needs absolute paths."""
+    platform: str = ""
+    """such as "linux/arm64"; by default, that of the machine that imports"""
+    username: str = ""
+    """These two are for a registry, and are not kept. The default is what `docker login` has stored on that machine."""
+    password: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ImportImageRequest:
+    """Publishes a snapshot whose file `disk` is an ext4 file system with an image's files. If they need a
+    larger disk, the error is `does_not_fit`, and nothing has been uploaded. An agent runs one import at a time."""
+    image: ImageSource | None = None
+    size: int = 0
+    """the disk's: a multiple of 4 KiB, from 16 MiB to 1 TiB"""
+    memory_bytes: int = 0
+    """if set, the snapshot also has a file `memory` with so many zeros"""
+    base: str = ""
+    """An imported snapshot with which to share layers. The default is the one in the grant, or else the best in the
+    namespace, if the agent may list that. A base that does not fit the image is ignored."""
+    namespace: str = ""
+    labels: dict[str, str] = field(default_factory=dict)
+    ttl_ms: int = 0
+    """the snapshot expires after this long, unless it has a name; 0 is never"""
+    grant: str = ""
+    """Where hosts need grants: one with the namespace, and with the base if there is one. Later imports find this
+    snapshot only if the grant's host labels have `tidemark.image.root` and `tidemark.image.stages`."""
+    token: str = ""
+    """Any string of up to 128 bytes that is new for each call. For a day, a repeat gets the snapshot that it has made. If it
+    has made none, a repeat begins again, and may need a new grant. Without a token, each call makes a snapshot."""
+    started_unix_ms: int = 0
+    """as in OpenVolumeRequest"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ImportImageResponse:
+    snapshot: Snapshot | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class InspectImageRequest:
+    """Reads an image's description, and none of its layers."""
+    image: ImageSource | None = None
+    size: int = 0
+    """as in ImportImageRequest"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class InspectImageResponse:
+    id: str = ""
+    """the digest of its configuration"""
+    stages: list[str] = field(default_factory=list)
+    """A name for its disk after each of its layers. An import's label `tidemark.image.root` has the first, and `tidemark.image.stages`
+    has those that it has stored, between dots. The best base is the newest snapshot that has stored the latest of these."""
+    config: str = ""
+    """its JSON, with its entry point and its environment"""
+
+
+@dataclass(frozen=True, kw_only=True)
 class Layer:
     id: str = ""
     parent: str = ""

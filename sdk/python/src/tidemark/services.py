@@ -56,6 +56,12 @@ class AgentService:
     def warm_snapshot(self, request: messages.WarmSnapshotRequest, *, timeout: float | None = None) -> messages.WarmSnapshotResponse:
         return self._transport.call("/tidemark.v1.AgentService/WarmSnapshot", request, messages.WarmSnapshotResponse, timeout)
 
+    def inspect_image(self, request: messages.InspectImageRequest, *, timeout: float | None = None) -> messages.InspectImageResponse:
+        return self._transport.call("/tidemark.v1.AgentService/InspectImage", request, messages.InspectImageResponse, timeout)
+
+    def import_image(self, request: messages.ImportImageRequest, *, timeout: float | None = None) -> messages.ImportImageResponse:
+        return self._transport.call("/tidemark.v1.AgentService/ImportImage", request, messages.ImportImageResponse, timeout)
+
     def list_volumes(self, request: messages.ListVolumesRequest, *, timeout: float | None = None) -> messages.ListVolumesResponse:
         return self._transport.call("/tidemark.v1.AgentService/ListVolumes", request, messages.ListVolumesResponse, timeout)
 

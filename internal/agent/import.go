@@ -1,0 +1,90 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/files"
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/image"
+	"github.com/tidemark/tidemark/internal/image/ext4"
+)
+
+// importWorkers leaves the host's other cores to its VMs.
+const importWorkers = 4
+
+func checkImageSource(from *api.ImageSource) error {
+	if path := image.LocalPath(from.GetSource()); path != "" && !filepath.IsAbs(path) {
+		return api.Errorf(api.InvalidArgument, "give an image with an absolute path on the agent's host, like oci:/DIR:TAG, or one like docker://NAME:TAG")
+	}
+	return nil
+}
+
+func (a *agent) InspectImage(ctx context.Context, req *api.InspectImageRequest) (*api.InspectImageResponse, error) {
+	if err := checkImageSource(req.Image); err != nil {
+		return nil, err
+	}
+	return files.InspectImage(ctx, req.Image, req.Size)
+}
+
+func (a *agent) ImportImage(ctx context.Context, req *api.ImportImageRequest) (*api.ImportImageResponse, error) {
+	started := takeStart(&req.StartedUnixMs)
+	if len(req.Token) > maxTokenBytes {
+		return nil, api.Errorf(api.InvalidArgument, "a token has at most %d bytes", maxTokenBytes)
+	}
+	if req.TtlMs < 0 || req.TtlMs > api.MaxLifetime.Milliseconds() {
+		return nil, api.Errorf(api.InvalidArgument, "ttl_ms: use 0 for none, or up to 200 years in milliseconds")
+	}
+	if err := checkImageSource(req.Image); err != nil {
+		return nil, err
+	}
+	if err := a.awaitReady(ctx); err != nil {
+		return nil, err
+	}
+	if err := a.checkLife(); err != nil {
+		return nil, err
+	}
+	// Imports take turns, which bounds their memory, and makes a repeat wait for its original.
+	unlock, err := a.locks.lock(ctx, "import")
+	if err != nil {
+		return nil, fmt.Errorf("waiting for another import on this host: %w", err)
+	}
+	defer unlock()
+	var snapshot *api.Snapshot
+	err = a.manager.WithHost(ctx, func(ctx context.Context, host *client.Host) (err error) {
+		snapshot, err = a.importOnce(ctx, host, req, started)
+		return err
+	})
+	if errors.Is(err, ext4.ErrMemory) {
+		err = fmt.Errorf("%w; that is an eighth of the agent's --max-memory, so raise that, or use `tidemark import`", err)
+	}
+	if snapshot == nil {
+		return nil, err
+	}
+	return &api.ImportImageResponse{Snapshot: snapshot}, nil // The client goes on with a release that has failed.
+}
+
+// importOnce returns the snapshot that the request's token has made, or else makes one.
+func (a *agent) importOnce(ctx context.Context, host *client.Host, req *api.ImportImageRequest, started time.Time) (*api.Snapshot, error) {
+	dir := filepath.Join(a.State, "imports")
+	if err := dirs.Make(dir); err != nil {
+		return nil, err
+	}
+	log := importLog{dir}
+	if earlier, err := log.outcome(ctx, host.Client(), req); earlier != nil || err != nil {
+		return earlier, err
+	}
+	log.dropOld()
+	return files.Import(ctx, host.WithGrant(req.Grant), files.ImportOptions{
+		Image: req.Image, Size: req.Size, Memory: req.MemoryBytes, Base: req.Base,
+		Namespace: req.Namespace, Labels: req.Labels, TTL: time.Duration(req.TtlMs) * time.Millisecond, Started: started,
+		NoEncryption: a.NoEncryption, TempDir: dir, ListBudget: a.MemoryBytes / 8, Workers: importWorkers,
+		OnBadBase:     func(why error) { a.Log.Warn("an import cannot use its base", "error", why) },
+		BeforePublish: func(publish *api.PublishRequest) error { return log.record(req, publish) },
+	})
+}

@@ -1,0 +1,189 @@
+package image
+
+import (
+	"archive/tar"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"syscall"
+
+	spec "github.com/opencontainers/image-spec/specs-go/v1"
+	"oras.land/oras-go/v2/content"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// A bundle opens the files of a local image, and gives their sizes. No name or link leads out of it.
+type bundle func(name string) (io.ReadCloser, int64, error)
+
+// openRegular refuses a pipe or a device, which could hang its reader.
+func openRegular(open func(string, int, fs.FileMode) (*os.File, error), name string) (*os.File, int64, error) {
+	file, err := open(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = invalid("%s is not a regular file", name)
+	}
+	if err != nil {
+		file.Close()
+		return nil, 0, err
+	}
+	return file, info.Size(), nil
+}
+
+func folder(dir string) bundle {
+	return func(name string) (io.ReadCloser, int64, error) {
+		root, err := os.OpenRoot(dir)
+		if err != nil {
+			return nil, 0, err
+		}
+		defer root.Close()
+		return openRegular(root.OpenFile, name)
+	}
+}
+
+func archive(tarFile string) bundle {
+	return func(name string) (io.ReadCloser, int64, error) {
+		file, _, err := openRegular(os.OpenFile, tarFile)
+		if err != nil {
+			return nil, 0, err
+		}
+		member, size, err := findMember(file, name)
+		if err != nil {
+			file.Close()
+			return nil, 0, err
+		}
+		return struct {
+			io.Reader
+			io.Closer
+		}{member, file}, size, nil
+	}
+}
+
+// findMember follows links within the archive, since Docker saves a repeated layer as one.
+func findMember(file *os.File, name string) (io.Reader, int64, error) {
+	members := tar.NewReader(file)
+	for links := 0; links < maxSymlinks; {
+		h, err := members.Next()
+		switch {
+		case err == io.EOF:
+			return nil, 0, fmt.Errorf("%w: the archive lacks %.200q", api.NotFound, name)
+		case err != nil:
+			return nil, 0, invalid("%w; if the archive is compressed, decompress it first", err)
+		case path.Clean(h.Name) != path.Clean(name):
+			continue
+		case h.Typeflag == tar.TypeSymlink:
+			name = path.Join(path.Dir(name), h.Linkname)
+		case h.Typeflag == tar.TypeLink:
+			name = h.Linkname
+		default:
+			return members, h.Size, nil
+		}
+		if _, err := file.Seek(0, io.SeekStart); err != nil {
+			return nil, 0, err
+		}
+		members = tar.NewReader(file)
+		links++
+	}
+	return nil, 0, invalid("the archive's links lead in a circle")
+}
+
+func (b bundle) readDocument(name string) ([]byte, error) {
+	file, size, err := b(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if size > maxDocument {
+		return nil, invalid("%.200q has more than %d bytes", name, maxDocument)
+	}
+	return io.ReadAll(io.LimitReader(file, size))
+}
+
+func (b bundle) decode(name string, into any) error {
+	text, err := b.readDocument(name)
+	if err != nil {
+		return err
+	}
+	return decode(text, into)
+}
+
+func noSuchTag(tag string) error { return fmt.Errorf("%w: it has no image %q", api.NotFound, tag) }
+
+var errNeedsTag = invalid("it has several images, so add the tag of one after a colon")
+
+func openLayout(ctx context.Context, b bundle, tag string, wanted platform) (*Image, error) {
+	var index spec.Index
+	if err := b.decode(spec.ImageIndexFile, &index); err != nil {
+		return nil, err
+	}
+	tagOf := func(d spec.Descriptor) string { return d.Annotations[spec.AnnotationRefName] }
+	tagged := slices.DeleteFunc(index.Manifests, func(d spec.Descriptor) bool { return tag != "" && tagOf(d) != tag })
+	if len(tagged) == 0 {
+		return nil, noSuchTag(tag)
+	}
+	chosen, err := wanted.choose(tagged)
+	if err != nil {
+		return nil, err
+	}
+	isRival := func(d spec.Descriptor) bool { return d.Digest != chosen.Digest && wanted.accepts(d.Platform) }
+	if slices.ContainsFunc(tagged, isRival) {
+		if tag != "" {
+			return nil, invalid("several of its images have the tag %q", tag)
+		}
+		return nil, errNeedsTag
+	}
+	blobs := content.FetcherFunc(func(_ context.Context, d spec.Descriptor) (io.ReadCloser, error) {
+		blob, _, err := b(path.Join(spec.ImageBlobsDir, d.Digest.Algorithm().String(), d.Digest.Encoded()))
+		return blob, err
+	})
+	return openManifest(ctx, blobs, chosen, wanted)
+}
+
+// A savedImage is an item of the manifest that `docker save` writes.
+type savedImage struct {
+	Config           string
+	RepoTags, Layers []string
+}
+
+func openDockerArchive(b bundle, tag string, wanted platform) (*Image, error) {
+	var saved []savedImage
+	if err := b.decode("manifest.json", &saved); err != nil {
+		return nil, err
+	}
+	if tag != "" {
+		isWanted := func(name string) bool { return fullName(name) == fullName(tag) }
+		saved = slices.DeleteFunc(saved, func(s savedImage) bool { return !slices.ContainsFunc(s.RepoTags, isWanted) })
+	}
+	switch {
+	case len(saved) == 0:
+		return nil, noSuchTag(tag)
+	case len(saved) > 1:
+		return nil, errNeedsTag
+	case len(saved[0].Layers) > maxLayers:
+		return nil, invalid("it has more than %d layers", maxLayers)
+	}
+	config, err := b.readDocument(saved[0].Config)
+	if err != nil {
+		return nil, err
+	}
+	m := &Image{Config: config}
+	for _, name := range saved[0].Layers {
+		member, size, err := b(name)
+		if err != nil {
+			return nil, err
+		}
+		member.Close()
+		m.Layers = append(m.Layers, Layer{Size: size, open: func(context.Context) (io.ReadCloser, error) {
+			member, _, err := b(name)
+			return member, err
+		}})
+	}
+	return m, m.readConfig(wanted)
+}

@@ -1,0 +1,86 @@
+package image
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"oras.land/oras-go/v2/registry/remote"
+	"oras.land/oras-go/v2/registry/remote/auth"
+	"oras.land/oras-go/v2/registry/remote/credentials"
+	"oras.land/oras-go/v2/registry/remote/errcode"
+	"oras.land/oras-go/v2/registry/remote/retry"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// stallTimeout is how long a source may take over an image's description, or over the next bytes of a layer.
+const stallTimeout = 2 * time.Minute
+
+// fullName adds what Docker lets a name leave out: its registry, "library/" and its tag.
+func fullName(name string) string {
+	const hub = "docker.io"
+	host, rest, hasSlash := strings.Cut(name, "/")
+	looksLikeHost := host == "localhost" || strings.ContainsAny(host, ".:")
+	if !hasSlash || !looksLikeHost {
+		host, rest = hub, name
+	}
+	if host == hub && !strings.Contains(rest, "/") {
+		rest = "library/" + rest
+	}
+	if !strings.Contains(path.Base(rest), ":") {
+		rest += ":latest"
+	}
+	return host + "/" + rest
+}
+
+func openInRegistry(ctx context.Context, name string, from *api.ImageSource, wanted platform) (*Image, error) {
+	repository, err := remote.NewRepository(fullName(name))
+	if err != nil {
+		return nil, invalid("%w", err)
+	}
+	registry := repository.Reference.Registry
+	login, err := loginFor(registry, from)
+	if err != nil {
+		return nil, err
+	}
+	host := (&url.URL{Host: registry}).Hostname()
+	repository.PlainHTTP = host == "localhost" || net.ParseIP(host).IsLoopback()
+	repository.Client = &auth.Client{Client: retry.DefaultClient, Cache: auth.NewCache(), Credential: login}
+
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	manifest, err := repository.Resolve(ctx, repository.Reference.Reference)
+	if err != nil {
+		return nil, err
+	}
+	return openManifest(ctx, repository, manifest, wanted)
+}
+
+// loginFor returns the caller's password, or else what `docker login` has stored. It may return nil.
+func loginFor(registry string, from *api.ImageSource) (auth.CredentialFunc, error) {
+	if from.Password != "" {
+		return auth.StaticCredential(registry, auth.Credential{Username: from.Username, Password: from.Password}), nil
+	}
+	if os.Getenv("DOCKER_CONFIG") == "" && os.Getenv("HOME") == "" { // as under systemd
+		return nil, nil
+	}
+	store, err := credentials.NewStoreFromDocker(credentials.StoreOptions{})
+	if err != nil {
+		return nil, err
+	}
+	return credentials.Credential(store), nil
+}
+
+func isDenial(err error) bool {
+	if reply, found := errors.AsType[*errcode.ErrorResponse](err); found {
+		return reply.StatusCode == http.StatusUnauthorized || reply.StatusCode == http.StatusForbidden
+	}
+	return errors.Is(err, auth.ErrBasicCredentialNotFound)
+}
