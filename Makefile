@@ -369,9 +369,9 @@ release: dist/tidemark $(call stamp,$(NFPM)) ## Make an archive, a .deb and an .
 # and some start PostgreSQL servers, whose programs Debian keeps off the path.
 system-packages:
 	@(for dir in /usr/lib/postgresql/*/bin; do PATH="$$PATH:$$dir"; done; \
-		for program in "$$(go env CC)" initdb curl jq python3 fio qemu-img qemu-io qemu-system-x86_64; do command -v $$program || exit; done) >/dev/null \
-		|| { apt-get update && apt-get install -y --no-install-recommends gcc libc6-dev curl jq python3 fio qemu-utils qemu-system-x86 postgresql; } \
-		|| { echo "install a C compiler, curl, jq, Python 3, fio, QEMU and PostgreSQL, then run make again"; exit 1; }
+		for program in "$$(go env CC)" initdb curl jq python3 fio e2fsck qemu-img qemu-io qemu-system-x86_64; do command -v $$program || exit; done) >/dev/null \
+		|| { apt-get update && apt-get install -y --no-install-recommends gcc libc6-dev curl jq python3 fio e2fsprogs qemu-utils qemu-system-x86 postgresql; } \
+		|| { echo "install a C compiler, curl, jq, Python 3, fio, e2fsprogs, QEMU and PostgreSQL, then run make again"; exit 1; }
 
 clean: ## Remove what make built and installed
 	rm -rf bin dist .tools sdk/typescript/node_modules

@@ -54,6 +54,8 @@ type ImportOptions struct {
 	Progress     Progress
 	// ListBudget is the memory for the list of all layers' files, at about 350 bytes for each. The default is 1 GiB.
 	ListBudget int64
+	// ScratchBudget, if set, limits the bytes in TempDir.
+	ScratchBudget int64
 	// Workers limits how many cores pack the layers. The default is all.
 	Workers int
 	// OnBadBase, if set, is told why a base cannot be shared. The import goes on without it.
@@ -149,7 +151,7 @@ func (j *importJob) begin(ctx context.Context) (err error) {
 	if err := j.file.Truncate(o.Size); err != nil {
 		return err
 	}
-	j.disk, err = j.image.NewDisk(j.file, o.Size, cmp.Or(o.ListBudget, 1<<30))
+	j.disk, err = j.image.NewDisk(withinScratchBudget(j.file, o.ScratchBudget), o.Size, cmp.Or(o.ListBudget, 1<<30))
 	return err
 }
 

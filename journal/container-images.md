@@ -64,3 +64,5 @@ An agent ran 14 small imports, and its server was killed 0.2 to 1 s after each h
 
 The first version asked a node who the caller is, to learn its default namespace. A cluster without credentials does not serve that call, so the plainest command waited for ever.
 Every test had used credentials, and every timed run a namespace. The client now reads its own key.
+
+A second reading found that an agent's import had no limit on the state directory's disk, so one large image could leave the running VMs no room for their writes. It now takes at most half of what is free when it begins.

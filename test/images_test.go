@@ -80,11 +80,14 @@ func refusedImages(w *world) {
 	w.cli(2, "import", source, "--size", "1GiB", "--name", "no tag")
 	w.cli(2, "import", source, "--size", "1GiB", "--label", files.StagesLabel+"=x")
 	w.cli(3, "import", source+"0", "--size", "1GiB")
+	_, err := files.Import(w.ctx, w.host, files.ImportOptions{Image: &api.ImageSource{Source: source}, Size: 1 << 30, TempDir: scratch, ScratchBudget: 20 << 20})
+	w.wantError(err, files.ErrScratchBudget)
+	w.wantDir(scratch, nil)
 	for shard := range w.topology().Leaders {
 		c := w.collector(shard)
 		w.expect(c.Layers+c.Bytes+c.Snapshots+c.Holds+c.Links == 0, fmt.Sprint("rows to be left: ", c))
 	}
-	_, err := os.Stat(objectPath(w.store, ""))
+	_, err = os.Stat(objectPath(w.store, ""))
 	w.check(err)
 	_, err = os.Stat(objectPath(w.store, "layers"))
 	w.wantError(err, os.ErrNotExist)

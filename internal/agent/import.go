@@ -63,6 +63,9 @@ func (a *agent) ImportImage(ctx context.Context, req *api.ImportImageRequest) (*
 	if errors.Is(err, ext4.ErrMemory) {
 		err = fmt.Errorf("%w; that is an eighth of the agent's --max-memory, so raise that, or use `tidemark import`", err)
 	}
+	if errors.Is(err, files.ErrScratchBudget) {
+		err = fmt.Errorf("%w; that is half of what is free in the agent's state directory, so make room there, or use `tidemark import`", err)
+	}
 	if snapshot == nil {
 		return nil, err
 	}
@@ -80,10 +83,12 @@ func (a *agent) importOnce(ctx context.Context, host *client.Host, req *api.Impo
 		return earlier, err
 	}
 	log.dropOld()
+	free, _ := a.freeDisk()
 	return files.Import(ctx, host.WithGrant(req.Grant), files.ImportOptions{
 		Image: req.Image, Size: req.Size, Memory: req.MemoryBytes, Base: req.Base,
 		Namespace: req.Namespace, Labels: req.Labels, TTL: time.Duration(req.TtlMs) * time.Millisecond, Started: started,
 		NoEncryption: a.NoEncryption, TempDir: dir, ListBudget: a.MemoryBytes / 8, Workers: importWorkers,
+		ScratchBudget: max(free/2, 1), // The running VMs' unsaved writes need that disk too.
 		OnBadBase:     func(why error) { a.Log.Warn("an import cannot use its base", "error", why) },
 		BeforePublish: func(publish *api.PublishRequest) error { return log.record(req, publish) },
 	})
