@@ -76,6 +76,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [What a reference costs, and one hot snapshot](cost-of-a-call.md)
 - [One hot shard](hot-shard.md)
 - [The arbiter never waits for the disk](cold-rows.md)
+- [The size of a commit](size-of-a-commit.md)
 - [A new leader's cold cache, and Pebble without cgo](cache-without-cgo.md)
 - [The benchmarks of earlier commits](earlier-benchmarks.md), and [the full records of later runs](runs/)
 - [What a reference costs, and how to make that a tenth](ten-times.md)

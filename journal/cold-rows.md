@@ -58,3 +58,20 @@ quarter of the processors' time was idle. A turn is handed from one goroutine to
 In one run, a rolling restart at that rate ended in an overload that lasted until the load stopped. I did not repeat that without the bound, so it may have other causes too. The bound is gone.
 
 Twice as many threads as processors was tried once, at 48,000 a second just after a restart, and collapsed. That rate is beyond a warm cluster too, so the run says little.
+
+## Again, with the rows in memory
+
+That mechanism went when the rows moved to memory. But tombstones and old tokens may move on to Pebble, and three places read them ahead, into its cache.
+That is the first option above, with the same faults. A late publish, the release of a long hold or a pin of a deleted snapshot still stopped the shard for a read from the disk.
+
+Now the arbiter has a reader that cannot reach the disk (`engine.HotReader`), and reading ahead is gone. It differs from the first design in three ways.
+
+- **A miss does not stop the decision.** The row counts as absent, the decision goes on, and it is undone at its end. So one run finds many rows.
+  A scan of 1,024 rows that each lead to another takes three fetches, where stopping at each miss would take over a thousand. The collector needs no code of its own.
+- **The fetched rows travel with the request,** so no cache can lose them. They hold until the next move, because only a move changes cold rows. Hot rows are always read afresh, and hide them.
+- **Only 512 grants of a shard may wait for the disk,** and 16 read at once. More are refused as overloaded. Unlike the bound that failed, this one is met only by calls that need the disk.
+
+A fetch ignores where its scan ended. Tokens are scanned up to the horizon, which moves four times a second, so on a slow disk that scan would miss for ever.
+
+The parts of a batched call before and after its decision read through the same reader. If they miss, they are repeated in a goroutine.
+The tests hold a disk still, and count fetches. Nothing was timed.

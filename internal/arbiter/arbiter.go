@@ -31,6 +31,7 @@ type Arbiter interface {
 	// never runs after the decision of a later call with the same priority.
 	//
 	// A decision that fails is undone, so it must change nothing except tx and its own results.
+	// One that reads a cold row is undone and run again, so each run must set those results anew.
 	Do(ctx context.Context, priority Priority, decide func(*catalog.Tx)) error
 
 	// Committed returns a view of the committed rows. Reading it takes no turn in the order, so

@@ -3,16 +3,19 @@ package arbiter
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/engine"
 )
 
 const (
-	// A group takes no more grants once it has this many decisions or writes.
-	maxDecisions, maxWrites = 2048, 16384
+	// A group takes no more grants once it has this many decisions, writes or bytes. A leader
+	// that takes long over one commit cannot keep its lead.
+	maxDecisions, maxWrites, maxBytes = 2048, 16384, engine.CommitBytes
 	// backgroundShare is how many background decisions each group has room for.
 	backgroundShare = 4
 	// grantsAtOnce is how many grants are decided before the loop looks for other events.
@@ -27,10 +30,15 @@ type Loop struct {
 	background chan Request
 	stopped    chan struct{}
 
+	detours  atomic.Int32
+	fetches  chan struct{} // has an element for each detour that is reading
+	returned chan detour
+
 	// Only Run uses these.
 	open, inFlight []Request // those of the open group, and of the one that is being committed
 	failed         []failure
 	share          int   // how many background decisions the open group has
+	bytes          int   // how many its decisions have written
 	refusal        error // why the last decision is in no group
 	noteRefusal    func(error)
 }
@@ -42,6 +50,8 @@ func NewLoop(order *Order) *Loop {
 		grants:     queue{filled: make(chan struct{}, 1)},
 		background: make(chan Request),
 		stopped:    make(chan struct{}),
+		fetches:    make(chan struct{}, maxFetches),
+		returned:   make(chan detour),
 	}
 	l.noteRefusal = func(err error) { l.refusal = err }
 	return l
@@ -112,12 +122,12 @@ func (l *Loop) Run(ctx context.Context) error {
 	for l.order.Err() == nil {
 		filled := l.grants.filled
 		background := l.background
+		returned := l.returned
 		if l.full() {
 			filled = nil
+			returned = nil
 		}
-		// Grants go first, but a background decision may compete with them for one turn in each
-		// group, so that the collector is never starved.
-		if l.share == backgroundShare || l.share > 0 && l.grants.len() > 0 {
+		if !l.hasRoomForBackground() {
 			background = nil
 		}
 		select {
@@ -125,7 +135,9 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.decideQueued(grantsAtOnce)
 		case r := <-background:
 			l.share++
-			l.decide(r)
+			l.decide(detour{Request: r, priority: Background})
+		case d := <-returned:
+			l.decide(d)
 		case r := <-results:
 			pace.note(r.took)
 			l.order.Complete(r.group, r.err)
@@ -148,6 +160,7 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.inFlight = l.open
 			l.open = make([]Request, 0, len(l.inFlight))
 			l.share = 0
+			l.bytes = 0
 		}
 		batch.Run(l.failed, nil)
 		l.failed = nil
@@ -160,26 +173,57 @@ func (l *Loop) Run(ctx context.Context) error {
 func (l *Loop) decideQueued(most int) {
 	var room [grantsAtOnce]Request
 	for ; most > 0 && !l.full(); most -= len(room) {
-		for _, r := range l.grants.take(room[:min(len(room), maxDecisions-len(l.open))]) {
-			l.decide(r)
+		taken := l.grants.take(room[:min(len(room), maxDecisions-len(l.open))])
+		for i, r := range taken {
+			if l.bytes >= maxBytes {
+				l.grants.putBack(taken[i:])
+				return
+			}
+			l.decide(detour{Request: r, priority: Grant})
 		}
 	}
 }
 
 func (l *Loop) full() bool {
 	decisions, writes := l.order.Open()
-	return decisions >= maxDecisions || writes >= maxWrites
+	return decisions >= maxDecisions || writes >= maxWrites || l.bytes >= maxBytes
 }
 
-// decide adds a request to the open group, or to the failed ones.
-func (l *Loop) decide(r Request) {
+// hasRoomForBackground lets grants go first. But a background decision may compete with them for one
+// turn in each group, even in a full one, so that the collector is never starved.
+func (l *Loop) hasRoomForBackground() bool {
+	switch l.share {
+	case 0:
+		return true
+	case backgroundShare:
+		return false
+	}
+	return l.grants.len() == 0 && l.bytes < maxBytes
+}
+
+// decide adds a request to the open group or to the failed ones, or sends it on a detour.
+func (l *Loop) decide(d detour) {
+	r := d.Request
+	written := 0
 	l.refusal = r.Err()
 	if l.refusal == nil {
 		// The order answers at once only if the decision has failed. Run answers whole groups by itself.
-		l.order.Decide(func(tx *catalog.Tx) { decideOrAbort(r, tx) }, l.noteRefusal)
+		l.order.Decide(func(tx *catalog.Tx) {
+			l.order.hot.Use(d.miss)
+			decideOrAbort(r, tx)
+			written = tx.Written()
+		}, l.noteRefusal)
+	}
+	if miss, missed := l.refusal.(engine.Miss); missed {
+		d.miss = miss
+		l.refusal = l.sendOnDetour(d)
+		if l.refusal == nil {
+			return
+		}
 	}
 	if l.refusal == nil {
 		l.open = append(l.open, r)
+		l.bytes += written
 	} else {
 		l.failed = append(l.failed, failure{r, l.refusal})
 	}

@@ -40,6 +40,7 @@ type Order struct {
 	epoch    uint64
 	began    time.Duration
 
+	hot          engine.HotReader
 	rows         *tables.Overlay
 	state, saved schema.State // as it is now, and as it was at the last cut
 	tx           catalog.Tx   // reused, which saves each decision an allocation
@@ -68,9 +69,10 @@ func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, 
 	if err != nil {
 		return nil, err
 	}
+	hot := hotRows(shard)
 	o := &Order{
 		settings: settings, shard: shard, epoch: epoch, began: settings.Clock.Monotonic(),
-		rows: tables.NewOverlay(shard), state: state, open: &Group{},
+		hot: hot, rows: tables.NewOverlay(hot), state: state, open: &Group{},
 	}
 	return o, nil
 }
@@ -102,10 +104,14 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 	if o.uncommitted+tx.Issued() > schema.MostUncommitted { // The next epoch skips only that many (G21).
 		tx.Abort(ErrOverloaded)
 	}
-	if tx.Err() != nil {
+	failure := tx.Err()
+	if miss := o.hot.Missed(); miss != nil { // Any other failure may be due to the rows that it has missed.
+		failure = miss
+	}
+	if failure != nil {
 		o.rows.RollBack()
 		o.state = before
-		answer(tx.Err())
+		answer(failure)
 		return
 	}
 	tx.NoteWrites(&before)

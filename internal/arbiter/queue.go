@@ -2,6 +2,7 @@ package arbiter
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/base/batch"
@@ -62,6 +63,14 @@ func (q *queue) take(room []Request) []Request {
 		q.Flush()
 	}
 	return room[:n]
+}
+
+// putBack undoes the taking of some grants.
+func (q *queue) putBack(taken []Request) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.grants = slices.Insert(q.grants, 0, taken...)
+	q.Flush()
 }
 
 func (q *queue) len() int {

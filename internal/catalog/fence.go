@@ -76,6 +76,9 @@ func (tx *Tx) Drain(limit int) (more bool) {
 		holds := tx.Holds(holder, 0, limit)
 		for _, h := range holds {
 			tx.ReleaseHold(h.ID, schema.Reason{Cause: schema.CauseHolderFenced, Serial: h.ID.Serial, Holder: holder}, tx.Env.Now)
+			if tx.Spent() {
+				return true
+			}
 		}
 		if len(holds) < limit {
 			tx.DeleteRow(schema.Table(schema.TableDraining).Holder(holder))

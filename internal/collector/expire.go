@@ -21,8 +21,6 @@ func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
 // expire drops the token records, tombstones and times of settings that the horizon has passed.
 func (c *Collector) expire(ctx context.Context) (time.Duration, error) {
 	// Each commit expires a whole page of tokens, or it could not keep up with a busy shard.
-	c.Arbiter.Committed().PrefetchExpiry(c.Sizes.Page)
-	expiry.PrefetchTombstones(c.Arbiter.Committed(), c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
 	more, err := c.ask(ctx, func(tx *catalog.Tx) bool {
 		tx.Housekeeping()
 		tokens := tx.ExpireTokens(c.Sizes.Page)

@@ -5,6 +5,10 @@ import (
 	"errors"
 )
 
+// CommitBytes is the size at which a batch is full. The decision that fills it may pass that size,
+// and one background decision may follow.
+const CommitBytes = 512 << 10
+
 // An Op is a kind of write.
 type Op byte
 

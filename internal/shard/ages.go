@@ -102,7 +102,7 @@ func (s *Shard) follow(ctx context.Context, publish *catalog.Publish, follows st
 	}
 	if inheritsMarks && follows == "" {
 		var elsewhere ids.Layer
-		publish.Marks, elsewhere = policy.MarksOfChain(s.Arbiter.Committed().View, publish.Head, publish.Namespace)
+		publish.Marks, elsewhere = policy.MarksOfChain(s.committed(ctx).View, publish.Head, publish.Namespace)
 		if elsewhere.Serial != 0 {
 			req.Id = elsewhere.String()
 		}
@@ -125,7 +125,7 @@ func (s *Shard) awaitDate(ctx context.Context, published *schema.Snapshot) error
 	if s.Sleep == nil {
 		return nil
 	}
-	view := s.Arbiter.Committed()
+	view := s.committed(ctx)
 	if !policy.MayHaveForeignDescendants(view.View, published.Head) {
 		return nil
 	}
@@ -188,7 +188,7 @@ func (f *form) origin(req *api.PublishRequest) schema.Origin {
 
 // lookUpHoldings finds out what a publisher's holds say about its writer. See policy/origin.go.
 func (s *Shard) lookUpHoldings(ctx context.Context, publish *catalog.Publish, follows string) (policy.Holdings, error) {
-	view := s.Arbiter.Committed()
+	view := s.committed(ctx)
 	held := policy.Holdings{Holder: publish.Holder}
 	held.Head, _ = policy.OldestHold(view.View, publish.Holder.Number, publish.Head)
 	if publish.Origin.Began != 0 {

@@ -115,7 +115,7 @@ func authorise[Req any](ctx context.Context, s *Shard, check func(context.Contex
 
 func (l lookUps) LookUpHold(ctx context.Context, req *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error) {
 	if id, err := ids.ParseHold(req.Hold); err == nil && id.Shard == l.ID {
-		return readCited(l.Arbiter.Committed(), req)
+		return readCited(l.committed(ctx), req)
 	}
 	return lookUp(ctx, l.limit, l.Peers.LookUpHold, req)
 }
@@ -125,7 +125,7 @@ func (l lookUps) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api
 	if err != nil || id.Shard != l.ID {
 		return lookUp(ctx, l.limit, l.Peers.LookUpAge, req)
 	}
-	view := l.Arbiter.Committed()
+	view := l.committed(ctx)
 	snapshot, err := view.Snapshot(id)
 	if view.Err() != nil {
 		return nil, view.Err()

@@ -117,7 +117,7 @@ func (c *deleteCall) Reply(ctx context.Context, decided error) (proto.Message, e
 		case decided != nil:
 			return nil, decided
 		case c.toClear == 0:
-			return c.s.deletedReply(c.id)
+			return c.s.deletedReply(ctx, c.id)
 		case batch.WouldWait(ctx):
 			return nil, ctx.Err()
 		}
@@ -145,8 +145,8 @@ func (c *deleteCall) End() {
 }
 
 // deletedReply reads what remains of a snapshot that has just been deleted.
-func (s *Shard) deletedReply(id ids.Snapshot) (*api.DeleteSnapshotResponse, error) {
-	view := s.Arbiter.Committed()
+func (s *Shard) deletedReply(ctx context.Context, id ids.Snapshot) (*api.DeleteSnapshotResponse, error) {
+	view := s.committed(ctx)
 	tombstone, err := view.Snapshot(id)
 	reply := &api.DeleteSnapshotResponse{Unknown: err == schema.UnknownSnapshot}
 	if tombstone.ReplacedBy.Serial != 0 {

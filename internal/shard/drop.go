@@ -80,7 +80,10 @@ func (d *dropper) endHolds(ctx context.Context, view catalog.Committed) error {
 		return view.Err()
 	}
 	if len(holds) > 0 {
-		if err := d.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { recovery.EndHolds(tx, holds) }); err != nil {
+		all, err := arbiter.Decide(ctx, d.Arbiter, arbiter.Background, func(tx *catalog.Tx) (bool, error) {
+			return recovery.EndHolds(tx, holds), nil
+		})
+		if err != nil || !all {
 			return err
 		}
 	}
@@ -174,22 +177,45 @@ func (s *Shard) DropDependents(ctx context.Context, req *api.DropDependentsReque
 	if err := cmp.Or(err, f.err); err != nil {
 		return nil, err
 	}
-	return changeNames(ctx, s, func(tx *catalog.Tx) (*api.DropDependentsResponse, error) {
-		reply := &api.DropDependentsResponse{}
+	reply := &api.DropDependentsResponse{}
+	for {
+		some, err := s.dropSomeDependents(ctx, parents, snapshots)
+		if err != nil {
+			return nil, err
+		}
+		reply.Unlinked = some.unlinked
+		reply.Names = append(reply.Names, some.names...)
+		if !some.more {
+			return reply, nil
+		}
+	}
+}
+
+type droppedDependents struct {
+	unlinked, names []string
+	more            bool
+}
+
+func (s *Shard) dropSomeDependents(ctx context.Context, parents []ids.Layer, snapshots []ids.Snapshot) (droppedDependents, error) {
+	return changeNames(ctx, s, func(tx *catalog.Tx) (dropped droppedDependents, _ error) {
 		for _, parent := range parents {
 			if stays := recovery.DropLink(tx, parent); !stays {
-				reply.Unlinked = append(reply.Unlinked, parent.String())
+				dropped.unlinked = append(dropped.unlinked, parent.String())
 			}
 		}
 		for _, id := range snapshots {
 			removed, err := names.Strip(tx, id)
 			if err != nil {
-				return nil, err
+				return dropped, err
 			}
 			for _, n := range removed {
-				reply.Names = append(reply.Names, n.Name)
+				dropped.names = append(dropped.names, n.Name)
+			}
+			dropped.more = tx.Spent() && len(dropped.names) > 0
+			if dropped.more {
+				break
 			}
 		}
-		return reply, nil
+		return dropped, nil
 	})
 }

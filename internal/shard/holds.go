@@ -43,9 +43,6 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 	if f.err != nil {
 		return f.err
 	}
-	if err := s.prefetchOldToken(ctx, pin.Token); err != nil {
-		return err
-	}
 	if err := s.checkNumber(ctx, pin.Holder); err != nil {
 		return err
 	}
@@ -103,7 +100,7 @@ func (s *Shard) pinReply(ctx context.Context, req *api.PinRequest, hold schema.H
 	if err != nil {
 		return nil, err
 	}
-	reply.Marks, err = s.pinnedMarks(hold)
+	reply.Marks, err = s.pinnedMarks(ctx, hold)
 	if err != nil {
 		return nil, err
 	}

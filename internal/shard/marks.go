@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"strconv"
 
 	"github.com/tidemark/tidemark/api"
@@ -41,11 +42,11 @@ func inheritsMarks(req *api.PublishRequest) bool {
 }
 
 // pinnedMarks returns the marks of the snapshot that a hold has pinned, if any. Its tombstone has them too.
-func (s *Shard) pinnedMarks(hold schema.Hold) ([]*api.Mark, error) {
+func (s *Shard) pinnedMarks(ctx context.Context, hold schema.Hold) ([]*api.Mark, error) {
 	if hold.Snapshot == 0 {
 		return nil, nil
 	}
-	view := s.Arbiter.Committed()
+	view := s.committed(ctx)
 	snapshot, err := view.Snapshot(ids.Snapshot{Shard: s.ID, Serial: hold.Snapshot})
 	if err == schema.UnknownSnapshot {
 		return nil, view.Err()
@@ -68,14 +69,14 @@ func isFinishedPush(view *schema.View, snapshot schema.Snapshot, publisher *api.
 	}
 	holder, _ := ids.ParseHolder(publisher.GetHolder()) // Publish has checked it
 	_, mayHold := policy.OldestHold(view, holder.Number, snapshot.Head)
-	return !mayHold && snapshot.Released != 0
+	return !mayHold && view.ReleasedAt(snapshot) != 0
 }
 
 // showFinishedPush adds to a reply whether, and from when on, a push may displace the snapshot.
 func showFinishedPush(reply *api.Snapshot, view *schema.View, snapshot schema.Snapshot) {
 	if isFinishedPush(view, snapshot, reply.PublishedBy) {
 		reply.FinishedPush = true
-		reply.ReleasedUnixMs = snapshot.Released
+		reply.ReleasedUnixMs = view.ReleasedAt(snapshot)
 	}
 }
 

@@ -87,6 +87,9 @@ func (s *Shard) endReserves(ctx context.Context, page []schema.Reserve) ([]ids.S
 			if inTrash {
 				trashed = append(trashed, r.Original.ID)
 			}
+			if tx.Spent() {
+				break
+			}
 		}
 		return trashed, nil
 	})

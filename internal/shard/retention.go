@@ -221,7 +221,6 @@ func (s *Shard) withoutAwaitedCopies(ctx context.Context, snapshots []ids.Snapsh
 	var originals []expiry.Deleting
 	copies := map[ids.Snapshot][]expiry.Deleting{} // by original
 	for _, id := range snapshots {
-		// This also prefetches the row, so that the arbiter does not wait for it.
 		original := catalog.BeingSquashed(s.Arbiter.Committed().View, id)
 		if original.Serial == 0 {
 			batch = append(batch, expiry.Deleting{ID: id})
@@ -277,8 +276,8 @@ func (s *Shard) ownSnapshots(texts []string) (snapshots []ids.Snapshot, _ error)
 }
 
 type dueResult struct {
-	deleted int
-	toClear []expiry.Deleting
+	deleted       int
+	toClear, left []expiry.Deleting
 }
 
 // deleteDue deletes those of a batch whose successors are all there, in the steps that replace.go describes.
@@ -290,12 +289,8 @@ func (s *Shard) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.De
 			kept = append(kept, successors[d.ID]...)
 		}
 	}
-	decision := func(tx *catalog.Tx) (r dueResult, err error) {
-		r.deleted, r.toClear, err = expiry.DeleteDue(tx, due, batch)
-		return r, err
-	}
 	if len(doomed) == 0 {
-		return decideInBackground(ctx, s, decision)
+		return s.decideDue(ctx, due, batch, func() bool { return false })
 	}
 	c := s.confirm(ctx, due.Namespace, doomed, kept)
 	defer s.replacements.finish(c.attempt)
@@ -307,12 +302,26 @@ func (s *Shard) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.De
 	for i := range batch {
 		batch[i].KeptInstead = len(successors[batch[i].ID])
 	}
-	return decideInBackground(ctx, s, func(tx *catalog.Tx) (dueResult, error) {
-		if c.attempt.hasEnded() {
-			return dueResult{}, errAttemptEnded
+	return s.decideDue(ctx, due, batch, c.attempt.hasEnded)
+}
+
+// decideDue takes as many decisions as a batch needs.
+func (s *Shard) decideDue(ctx context.Context, due expiry.Due, batch []expiry.Deleting, attemptHasEnded func() bool) (all dueResult, _ error) {
+	for {
+		some, err := decideInBackground(ctx, s, func(tx *catalog.Tx) (r dueResult, err error) {
+			if attemptHasEnded() {
+				return r, errAttemptEnded
+			}
+			r.deleted, r.toClear, r.left, err = expiry.DeleteDue(tx, due, batch)
+			return r, err
+		})
+		all.deleted += some.deleted
+		all.toClear = append(all.toClear, some.toClear...)
+		if err != nil || len(some.left) == 0 {
+			return all, err
 		}
-		return decision(tx)
-	})
+		batch = some.left
+	}
 }
 
 // clearAll returns the snapshots that shard 0 has found to have no name.

@@ -107,9 +107,13 @@ func (c *sealing) StartGather(b *batch.Batch, next batch.Step) bool {
 	case s.Batches == nil, c.onlyRetry, s.Owner.Outage() != nil:
 		return false
 	}
-	layers := s.Arbiter.Committed().Unsealed(c.head)
+	hurry := new(batch.Hurry)
+	layers := s.committed(hurry).Unsealed(c.head)
+	if hurry.Err() != nil {
+		return false
+	}
 	var err error
-	c.turn, err = s.Admission.turnToVerify(new(batch.Hurry), c.caller, countObjects(layers))
+	c.turn, err = s.Admission.turnToVerify(hurry, c.caller, countObjects(layers))
 	if err != nil {
 		return false
 	}

@@ -117,17 +117,21 @@ type Deleting struct {
 
 // DeleteDue deletes those of some snapshots that are still due, and says how many. It returns
 // the ones that may have a name, with the intents that shard 0 must clear first (I11).
-func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toClear []Deleting, err error) {
+// It may leave some to another decision.
+func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toClear, left []Deleting, err error) {
 	if err := MayRetain(tx.State); err != nil {
-		return 0, nil, err
+		return 0, nil, nil, err
 	}
 	if due.Rule != 0 && due.Rule != tx.Usage().RuleVersion(due.Namespace) {
-		return 0, nil, ErrRuleChanged
+		return 0, nil, nil, ErrRuleChanged
 	}
 	if due.ToTrash {
 		tx.Stay = catalog.DefaultStay
 	}
-	for _, d := range snapshots {
+	for i, d := range snapshots {
+		if tx.Spent() {
+			return deleted, toClear, snapshots[i:], nil
+		}
 		s, gone := tx.Snapshot(d.ID)
 		if gone != nil || tx.JustUndeleted(s) {
 			continue
@@ -151,5 +155,5 @@ func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toCl
 		deleted++
 		tx.State.Counts.Expired++
 	}
-	return deleted, toClear, nil
+	return deleted, toClear, nil, nil
 }

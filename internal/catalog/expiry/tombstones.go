@@ -22,24 +22,6 @@ func dueTombstones(v *schema.View, state *schema.State, limit int, overdue int64
 	return keys, due
 }
 
-// PrefetchTombstones reads the rows that ForgetTombstones will read, so that they are cached.
-func PrefetchTombstones(c catalog.Committed, limit int, overdue int64) {
-	state := c.State()
-	_, due := dueTombstones(c.View, &state, limit, overdue)
-	for _, t := range due {
-		for _, serial := range t.Layers {
-			c.Has(schema.LayerKey(serial))
-		}
-		for _, serial := range t.Snapshots {
-			c.Has(schema.SnapshotKey(serial))
-		}
-		limit -= len(t.Layers) + len(t.Snapshots)
-		if limit <= 0 {
-			return
-		}
-	}
-}
-
 // ForgetTombstones drops about limit tombstones that have been due for some
 // milliseconds, and reports whether there may be more.
 func ForgetTombstones(tx *catalog.Tx, limit int, overdue int64) (more bool) {

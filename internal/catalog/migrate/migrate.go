@@ -54,8 +54,8 @@ func (p pass) advance(tx *catalog.Tx, limit int) Progress {
 	}
 	next := all[m.Step]
 	if next.visit != nil {
-		visited := next.visitPage(tx, limit)
-		if visited == limit {
+		more := next.visitPage(tx, limit)
+		if more {
 			return More
 		}
 	}
@@ -70,8 +70,8 @@ func (p pass) advance(tx *catalog.Tx, limit int) Progress {
 	return More
 }
 
-// visitPage visits up to limit rows after the stored position, and returns how many.
-func (s step) visitPage(tx *catalog.Tx, limit int) int {
+// visitPage visits up to limit rows after the stored position, and reports whether there may be more.
+func (s step) visitPage(tx *catalog.Tx, limit int) (more bool) {
 	m := &tx.State.Migration
 	from := schema.Table(s.table)
 	if m.After != "" {
@@ -86,6 +86,9 @@ func (s step) visitPage(tx *catalog.Tx, limit int) int {
 	for i, k := range keys {
 		s.visit(tx, k, values[i])
 		m.After = string(k)
+		if tx.Spent() {
+			return true
+		}
 	}
-	return len(keys)
+	return len(keys) == limit
 }

@@ -55,7 +55,7 @@ func expectTicket(tx *catalog.Tx, k schema.Key, _ []byte) {
 func dateRelease(tx *catalog.Tx, k schema.Key, value []byte) {
 	s := schema.Snapshot{ID: ids.Snapshot{Shard: tx.Shard, Serial: k.LastSerial()}}
 	decoded := schema.Decode(value, &s)
-	if decoded && !s.Deleted && s.Released == 0 {
+	if decoded && !s.Deleted && tx.ReleasedAt(s) == 0 {
 		policy.NoteReleased(&tx.Tx, s, max(tx.LatestTime(), tx.Env.StoreTime))
 	}
 }

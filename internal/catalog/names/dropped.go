@@ -9,6 +9,7 @@ import (
 )
 
 // Strip removes the names of a snapshot that its shard has dropped, and makes sure that it gets no other (I11). It runs on shard 0.
+// If the decision is Spent afterwards, some may be left.
 func Strip(tx *catalog.Tx, dropped ids.Snapshot) (removed []schema.Name, _ error) {
 	if err := requireNoUnnaming(&tx.View, dropped); err != nil { // That may yet put names back.
 		return nil, err
@@ -20,7 +21,10 @@ func Strip(tx *catalog.Tx, dropped ids.Snapshot) (removed []schema.Name, _ error
 		}
 	}
 	requireUnmarked(tx, removed...)
-	for _, n := range removed {
+	for i, n := range removed {
+		if i > 0 && tx.Spent() {
+			return removed[:i], nil
+		}
 		keepPrevious(tx, n.Name, dropped)
 		Remove(tx, n)
 		tx.State.Drop.Names++

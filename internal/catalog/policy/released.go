@@ -23,7 +23,6 @@ func HoldEnded(tx *schema.Tx, h schema.Hold, now int64) {
 // NoteReleased keeps the pushes that began before a time from displacing a snapshot of such a caller.
 func NoteReleased(tx *schema.Tx, s schema.Snapshot, now int64) {
 	if s.Origin.Uploaded != 0 {
-		s.Released = max(s.Released, s.Created, now)
-		tx.PutSnapshotKeepingStamp(s)
+		tx.PutReleased(s, max(tx.ReleasedAt(s), s.Created, now))
 	}
 }

@@ -73,6 +73,7 @@ func UnlistSnapshot(tx *schema.Tx, s *schema.Snapshot) {
 	tx.DeleteRow(schema.NamespaceKey(s.Namespace, id.Serial))
 	tx.UnindexCheckpoint(s)
 	UnindexExpiry(tx, s)
+	tx.ForgetReleased(s)
 	tx.State.Counts.Snapshots--
 	tx.Tenants().Charge(tenants.Namespace(s.Namespace), OneSnapshot.Negated())
 }

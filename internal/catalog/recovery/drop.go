@@ -59,6 +59,9 @@ func DropDescendants(tx *catalog.Tx, limit int) (dropped []ids.Snapshot) {
 				}
 			}
 			tx.DeleteReference(r) // A damaged row must not keep the drop going for ever.
+			if tx.Spent() {
+				return dropped
+			}
 		}
 		if len(references) == limit {
 			break
@@ -99,9 +102,12 @@ func DroppedHolds(v *schema.View, from schema.Key, limit int) (found []schema.Ho
 	return found, next
 }
 
-// EndHolds takes step 2 for what DroppedHolds has found.
-func EndHolds(tx *catalog.Tx, holds []schema.Hold) {
+// EndHolds takes step 2 for what DroppedHolds has found, and reports whether it has got through all of it.
+func EndHolds(tx *catalog.Tx, holds []schema.Hold) (all bool) {
 	for _, h := range holds {
+		if tx.Spent() {
+			return false
+		}
 		if !tx.HasHold(h.ID) {
 			continue
 		}
@@ -112,6 +118,7 @@ func EndHolds(tx *catalog.Tx, holds []schema.Hold) {
 			tx.State.Drop.Holds++
 		}
 	}
+	return true
 }
 
 // NamedSnapshots lists up to limit of the dropped snapshots that may still have names.

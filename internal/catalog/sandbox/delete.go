@@ -107,6 +107,9 @@ func purge(tx *catalog.Tx, box schema.Sandbox) {
 			leaveToExpiry(tx, s)
 		}
 		tx.DropTrashed(s.ID.Serial) // It has had its stay with the sandbox.
+		if tx.Spent() {
+			return
+		}
 	}
 	if next == 0 {
 		unindex(tx, &box)

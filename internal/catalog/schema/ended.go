@@ -33,3 +33,11 @@ func (v *View) Skim(from, to Key, visit func(k, data []byte) (goOn bool)) {
 		v.Fail(engine.Skim(v.Reader, from, to, visit))
 	}
 }
+
+// AvoidDisk makes a read that would wait for the disk fail instead, with the result of onMiss, which is not nil.
+func (v *View) AvoidDisk(onMiss func() error) {
+	if tiered, ok := v.Reader.(engine.Tiered); ok {
+		v.quick = tiered.Hot(onMiss)
+		v.Reader = v.quick
+	}
+}

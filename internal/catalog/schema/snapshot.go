@@ -52,6 +52,7 @@ type Snapshot struct {
 	Undeletions uint64
 	Undeleted   int64
 	// Released is when its publisher stopped holding its head, if that said nothing about its writer. See policy/released.go.
+	// It may be out of date, so read it with ReleasedAt.
 	Released int64
 }
 

@@ -53,6 +53,7 @@ type Tx struct {
 	Env    Env
 	writes Rows
 	issued int
+	bytes  int
 
 	// These say what the decision's answer waits for. See shipping.go.
 	wrote     bool
@@ -90,12 +91,14 @@ func (tx *Tx) PutKey(k Key) { tx.put(k, nil) }
 
 func (tx *Tx) put(k Key, value []byte) {
 	tx.wrote = true
+	tx.bytes += writeOverhead + len(k) + len(value)
 	tx.writes.Put(tx.copyKey(k), value)
 }
 
 // DeleteRow removes a row, if it exists.
 func (tx *Tx) DeleteRow(k Key) {
 	tx.wrote = true
+	tx.bytes += writeOverhead + len(k)
 	tx.writes.Delete(tx.copyKey(k))
 }
 

@@ -28,6 +28,7 @@ var (
 type shard struct {
 	engine.QuickReader
 	engine.Skimmer
+	engine.Tiered
 	r     *replica
 	term  uint64
 	began time.Time
@@ -44,7 +45,7 @@ type shard struct {
 }
 
 func newShard(ctx context.Context, r *replica, term uint64) *shard {
-	s := &shard{QuickReader: r.rows, Skimmer: r.rows, r: r, term: term, began: time.Now()}
+	s := &shard{QuickReader: r.rows, Skimmer: r.rows, Tiered: r.rows, r: r, term: term, began: time.Now()}
 	s.tenure = cluster.Tenure(r.changes.recent(s.began))
 	s.ctx, s.end = context.WithCancel(ctx)
 	return s

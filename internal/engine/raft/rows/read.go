@@ -3,13 +3,9 @@ package rows
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tidemark/tidemark/internal/engine"
-	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 )
 
 var _ engine.QuickReader = (*Rows)(nil)
@@ -19,13 +15,16 @@ func (r *Rows) Get(key []byte) ([]byte, bool, error) { return r.AppendValue(nil,
 
 // AppendValue implements engine.QuickReader.
 func (r *Rows) AppendValue(buffer, key []byte) ([]byte, bool, error) {
-	db := r.current.Load()
+	return r.current.Load().appendValue(disk{}, buffer, key)
+}
+
+func (db *database) appendValue(source coldSource, buffer, key []byte) ([]byte, bool, error) {
 	longer, found, err := db.hot.AppendValue(buffer, key)
 	switch {
 	case err != nil:
 		return buffer, false, err
 	case !found:
-		return db.appendCold(buffer, key)
+		return db.appendCold(source, buffer, key)
 	case db.isErased(key, longer[len(buffer):]):
 		return buffer, false, nil
 	}
@@ -33,37 +32,33 @@ func (r *Rows) AppendValue(buffer, key []byte) ([]byte, bool, error) {
 }
 
 // appendCold reads a row that has just been found not to be hot.
-func (db *database) appendCold(buffer, key []byte) ([]byte, bool, error) {
+func (db *database) appendCold(source coldSource, buffer, key []byte) ([]byte, bool, error) {
 	cold := db.cold.Load()
 	if cold == nil || len(key) == 0 || bytes.Compare(key, cold.highest[key[0]]) > 0 {
 		return buffer, false, nil
 	}
-	if err := db.use(); err != nil {
-		return buffer, false, err
-	}
-	defer db.release()
-	value, closer, err := cold.disk.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return buffer, false, nil
-	} else if err != nil {
-		return buffer, false, db.owner.unreadable(err)
-	}
-	buffer = append(buffer, value...)
-	return buffer, true, closer.Close()
+	return source.get(db, cold, buffer, key)
 }
 
 // Count implements engine.QuickReader.
 func (r *Rows) Count(prefix []byte, limit int) (int, error) {
-	if db := r.current.Load(); !db.mayBeCold[prefix[0]] {
+	return r.current.Load().count(r, prefix, limit)
+}
+
+func (db *database) count(rows engine.Reader, prefix []byte, limit int) (int, error) {
+	if !db.mayBeCold[prefix[0]] {
 		return db.hot.Count(prefix, limit)
 	}
 	type onlyScans struct{ engine.Reader }
-	return engine.Quick(onlyScans{r}).Count(prefix, limit)
+	return engine.Quick(onlyScans{rows}).Count(prefix, limit)
 }
 
 // Follow implements engine.QuickReader.
 func (r *Rows) Follow(key []byte, step func(value []byte) []byte) (bool, error) {
-	db := r.current.Load()
+	return r.current.Load().follow(disk{}, key, step)
+}
+
+func (db *database) follow(source coldSource, key []byte, step func(value []byte) []byte) (bool, error) {
 	for key != nil {
 		gone := false
 		found, err := db.hot.Follow(key, func(value []byte) []byte {
@@ -76,7 +71,7 @@ func (r *Rows) Follow(key []byte, step func(value []byte) []byte) (bool, error) 
 		if err != nil || found {
 			return found && !gone, err
 		}
-		value, found, err := db.appendCold(nil, key)
+		value, found, err := db.appendCold(source, nil, key)
 		if err != nil || !found {
 			return false, err
 		}
@@ -87,16 +82,19 @@ func (r *Rows) Follow(key []byte, step func(value []byte) []byte) (bool, error) 
 
 // Scan implements engine.Reader.
 func (r *Rows) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return r.current.Load().scan(disk{}, from, to, visit)
+}
+
+func (db *database) scan(source coldSource, from, to []byte, visit func(key, value []byte) bool) error {
 	from = laterKey(from, firstKey)
 	if bytes.Compare(from, to) >= 0 {
 		return nil
 	}
-	db := r.current.Load()
 	if !slices.Contains(db.mayBeCold[from[0]:lastTable(to)+1], true) {
 		return db.hot.Scan(from, to, visit)
 	}
 	for {
-		if overtaken, err := db.scanUnlessMoved(from, to, visit); !overtaken {
+		if overtaken, err := db.scanUnlessMoved(source, from, to, visit); !overtaken {
 			return err
 		}
 	}
@@ -119,11 +117,12 @@ func lastTable(before []byte) int {
 
 // scanUnlessMoved fixes the moment of the cold rows and then that of the hot ones. If a move has come
 // between the two, it visits nothing.
-func (db *database) scanUnlessMoved(from, to []byte, visit func(key, value []byte) bool) (overtaken bool, _ error) {
+func (db *database) scanUnlessMoved(source coldSource, from, to []byte, visit func(key, value []byte) bool) (overtaken bool, err error) {
 	cold := db.cold.Load()
 	m := merge{db: db, visit: visit}
 	if cold.mayHave(from, to) {
-		if err := m.openCold(cold.disk, from, to); err != nil {
+		m.cold, err = source.open(db, cold, from, to)
+		if err != nil {
 			return false, err
 		}
 	}
@@ -135,7 +134,7 @@ func (db *database) scanUnlessMoved(from, to []byte, visit func(key, value []byt
 		}
 		return overtaken
 	}
-	err := db.hot.Scan(from, to, func(key, value []byte) bool { return !isOvertaken() && m.hotRow(key, value) })
+	err = db.hot.Scan(from, to, func(key, value []byte) bool { return !isOvertaken() && m.hotRow(key, value) })
 	if err != nil || isOvertaken() {
 		return err == nil, err
 	}
@@ -146,22 +145,9 @@ func (db *database) scanUnlessMoved(from, to []byte, visit func(key, value []byt
 type merge struct {
 	db      *database
 	visit   func(key, value []byte) bool
-	cold    *pebble.Iterator // or nil
+	cold    coldCursor // or nil
 	stopped bool
 	err     error
-}
-
-func (m *merge) openCold(cold pebble.Reader, from, to []byte) (err error) {
-	if err := m.db.use(); err != nil {
-		return err
-	}
-	m.cold, err = cold.NewIter(&pebble.IterOptions{LowerBound: laterKey(from, firstKey), UpperBound: to})
-	if err != nil {
-		m.db.release()
-		return m.db.owner.unreadable(err)
-	}
-	m.cold.First()
-	return nil
 }
 
 func (m *merge) hotRow(key, value []byte) bool {
@@ -176,22 +162,14 @@ func (m *merge) hotRow(key, value []byte) bool {
 
 // coldRowsUpTo visits the cold rows before a hot row's key, and skips the one that has that key.
 func (m *merge) coldRowsUpTo(key []byte) {
-	for !m.stopped && m.cold.Valid() {
-		order := bytes.Compare(m.cold.Key(), key)
-		if order > 0 {
+	for !m.stopped {
+		coldKey, value, err := m.cold.take(key)
+		m.fail(err)
+		if coldKey == nil || bytes.Equal(coldKey, key) {
 			return
 		}
-		value, err := m.cold.ValueAndErr()
-		m.fail(m.db.owner.unreadable(err))
-		if m.db.closing.Load() {
-			m.fail(breaker.ErrClosed)
-		}
-		if order < 0 && !m.stopped {
-			m.stopped = !m.visit(m.cold.Key(), value)
-		}
-		m.cold.Next()
+		m.stopped = !m.visit(coldKey, value)
 	}
-	m.fail(m.db.owner.unreadable(m.cold.Error()))
 }
 
 func (m *merge) fail(err error) {
@@ -209,7 +187,6 @@ func (m *merge) finish() error {
 
 func (m *merge) close() {
 	if m.cold != nil {
-		_ = m.cold.Close() // it only repeats the iterator's error
-		m.db.release()
+		m.cold.close()
 	}
 }

@@ -71,7 +71,9 @@ func (v *View) page(from []byte) (page *engine.Batch, next []byte, err error) {
 func (v *View) scan(from []byte, visit func(key, value []byte) bool) error {
 	m := merge{db: v.db, visit: visit}
 	if v.cold != nil {
-		if err := m.openCold(v.cold, from, endKey); err != nil {
+		var err error
+		m.cold, err = m.db.openCursor(v.cold, from, endKey)
+		if err != nil {
 			return err
 		}
 	}
