@@ -26,6 +26,19 @@ type RetryingSource interface {
 	ReadVerified(ctx context.Context, i int, p []byte, offset int64, verify func() error) error
 }
 
+// A DoubtingSource remembers the layers that it could not read. A new layer relies on those for no
+// block that its inputs have, so data that is written again becomes readable again.
+type DoubtingSource interface {
+	Source
+	// Doubts reports whether the store has denied some bytes of layer i, or has given wrong ones.
+	Doubts(i int) bool
+}
+
+func (c *Chain) doubts(i int) bool {
+	source, remembers := c.source.(DoubtingSource)
+	return remembers && source.Doubts(i)
+}
+
 // A Chain is the files of a stack of layers. It never changes, and is safe for concurrent use.
 type Chain struct {
 	source  Source

@@ -32,7 +32,7 @@ type knownAncestor struct {
 	table   *sumTable // nil if it could not be loaded
 }
 
-// loadKnownBlocks never fails. It leaves out an ancestor whose sums are too many, late or damaged.
+// loadKnownBlocks never fails. It leaves out an ancestor that is in doubt, or whose sums are too many, late or damaged.
 func (job *buildJob) loadKnownBlocks(ctx context.Context) *knownBlocks {
 	parent := job.Parent
 	if parent == nil || job.dataSize == 0 {
@@ -48,7 +48,8 @@ func (job *buildJob) loadKnownBlocks(ctx context.Context) *knownBlocks {
 	var loading sync.WaitGroup
 	for depth, usage := range parent.Usage()[:parent.Depth()-job.Replaced] {
 		blocks := min(parent.indexes[depth].blocks, k.cache.mostBlocks())
-		if blocks == 0 || usage.Visible == 0 {
+		hasLiveBlocks := blocks > 0 && usage.Visible > 0
+		if !hasLiveBlocks || parent.doubts(depth) {
 			continue
 		}
 		entry, isNew := k.cache.take(Identity(parent.source.Chain()[depth]), blocks, blocks*sumSize <= allowance)

@@ -98,7 +98,7 @@ func loadSumsOfFile(ctx context.Context, batches []*batch) error {
 	var base, own []Sum
 	var err error
 	if batches[0].isCompared() {
-		base, err = in.Base.Sums(ctx, extents)
+		base, err = in.Base.sumsExcept(ctx, extents, in.Base.chain.doubts)
 	}
 	if in.from != nil && err == nil {
 		own, err = in.from.Sums(ctx, extents)

@@ -20,6 +20,11 @@ type sumsWanted struct {
 // where the chain stores no matching block: for zeros, past the file's end, and where the file was
 // once cut within the block.
 func (m *Image) Sums(ctx context.Context, extents []Extent) ([]Sum, error) {
+	return m.sumsExcept(ctx, extents, func(int) bool { return false })
+}
+
+// sumsExcept is Sums, but also gives the zero Sum for the blocks that some layers store.
+func (m *Image) sumsExcept(ctx context.Context, extents []Extent, leavesOut func(layer int) bool) ([]Sum, error) {
 	var total int64
 	for _, e := range extents {
 		total += RoundUp(e.Length) / BlockSize
@@ -34,6 +39,11 @@ func (m *Image) Sums(ctx context.Context, extents []Extent) ([]Sum, error) {
 			}
 		}
 		rest = rest[RoundUp(e.Length)/BlockSize:]
+	}
+	for i := range wanted {
+		if leavesOut(i) {
+			wanted[i] = nil
+		}
 	}
 	return sums, m.chain.readAllSums(ctx, wanted)
 }

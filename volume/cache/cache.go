@@ -73,6 +73,7 @@ type Cache struct {
 	decoded *chunkCache
 	ring    *ring
 	indexes *layer.IndexPool
+	doubts  doubts
 
 	readingAhead chan struct{} // has an element for each read-ahead that is under way
 	wrongReads   atomic.Int64

@@ -57,6 +57,7 @@ func (c *Cache) getWithRetries(ctx context.Context, w want, p []byte, verify fun
 			c.options.Log.Warn("a read is still waiting for the store, or for a new URL", "error", err)
 			w.timeout = min(2*w.timeout, maxTimeout)
 		default:
+			c.doubts.note(w.object.id, err)
 			tryAgain := retries.wait(ctx, err)
 			if !tryAgain {
 				return err
