@@ -40,7 +40,7 @@ func (b *bench) age(ctx context.Context) error {
 		resume := func(snapshot string, t *timing) func() error {
 			return func() error {
 				return b.OnNewHost(ctx, func(h *testbed.Host) (err error) {
-					*t, err = resumeOnce(func() (*guest.VM, error) { return h.Run(ctx, volume, snapshot) }, newCommand, round == 0)
+					*t, err = b.resumeOnce(func() (*guest.VM, error) { return h.Run(ctx, volume, snapshot) }, newCommand, round == 0)
 					return err
 				})
 			}

@@ -17,22 +17,26 @@ import (
 )
 
 type scenario struct {
-	name  string
-	cores int // of the host
-	run   func(*bench, context.Context) error
+	name         string
+	needsSandbox bool // it uses bench.snapshot
+	run          func(*bench, context.Context) error
 }
 
 var scenarios = []scenario{
-	{"long", 4, (*bench).long},
-	{"resume", 4, (*bench).resume},
-	{"evict", 4, (*bench).evict},
-	{"disk", 4, (*bench).diskThroughput},
-	{"pause", 4, (*bench).pause},
-	{"requests", 4, (*bench).requests},
-	{"forks", 4, (*bench).forks},
-	{"crowd", 6, (*bench).crowd},
-	{"age", 4, (*bench).age},
-	{"others", 4, (*bench).others},
+	{"long", false, (*bench).long},
+	{"move", false, (*bench).move},
+	{"tail", true, (*bench).tail},
+	{"resume", true, (*bench).resume},
+	{"template", true, (*bench).template},
+	{"evict", true, (*bench).evict},
+	{"disk", true, (*bench).diskThroughput},
+	{"pause", true, (*bench).pause},
+	{"requests", true, (*bench).requests},
+	{"forks", true, (*bench).forks},
+	{"crowd", true, (*bench).crowd},
+	{"age", true, (*bench).age},
+	{"others", true, (*bench).others},
+	{"files", false, (*bench).files},
 }
 
 // A bench is one run of this program.
@@ -43,7 +47,7 @@ type bench struct {
 	rounds, generations  int
 	crowdSize, forkCount int
 	checkpoints          int
-	pushBinary           string
+	pushBinary, data     string
 
 	// snapshot is the sandbox's newest checkpoint. No VM has been resumed from it yet.
 	snapshot string
@@ -60,6 +64,8 @@ func main() {
 	flag.StringVar(&b.pushBinary, "push", "", "another tidemark program, such as an older one, for the pause with stop and push")
 	agentFlags := flag.String("agent-flags", "", "more flags for each agent")
 	firstCore := flag.Int("first-core", 0, "the first of the cores that the host gets")
+	coreCount := flag.Int("cores", 4, "how many cores the host gets")
+	flag.StringVar(&b.data, "data", "/usr/lib", "a directory, of whose archive the scenario files takes up to 512 MiB")
 	flag.IntVar(&b.rounds, "rounds", 10, "how often each thing is measured")
 	flag.IntVar(&b.generations, "generations", 5, "how many checkpoints the sandbox makes, each on a new host, before anything is measured")
 	flag.IntVar(&b.crowdSize, "crowd", 20, "how many sandboxes are resumed at once; each needs 2 GiB of memory and of TMPDIR")
@@ -74,8 +80,8 @@ func main() {
 		if err != nil {
 			return err
 		}
-		options.Cores = cores(*firstCore, 4)
-		err = avoidCores(*firstCore, 6)
+		options.Cores = cores(*firstCore, *coreCount)
+		err = avoidCores(*firstCore, *coreCount)
 		if err != nil {
 			return err
 		}
@@ -86,13 +92,12 @@ func main() {
 		defer func() { err = errors.Join(err, b.Close()) }()
 		defer b.results.print(os.Stdout)
 		for _, s := range chosen {
-			if needsSandbox := s.name != "long"; needsSandbox && b.snapshot == "" {
+			if s.needsSandbox && b.snapshot == "" {
 				err = b.makeSandbox(ctx)
 			}
 			if err != nil {
 				return err
 			}
-			b.Cores = cores(*firstCore, s.cores)
 			if err := s.run(b, ctx); err != nil {
 				return err
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -85,13 +86,16 @@ func (b *bench) crowd(ctx context.Context) error {
 
 // unrelatedSandboxes pushes the sandbox's files many times, each as a new chain, and gives each two generations.
 func (b *bench) unrelatedSandboxes(ctx context.Context) ([]string, error) {
+	// Nothing of this is timed, so it may use the other cores.
+	defer func(hosts string) { b.Cores = hosts }(b.Cores)
+	b.Cores = ""
 	dir, err := b.Restore(ctx, b.snapshot)
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
 	snapshots := make([]string, b.crowdSize)
-	err = atOnce(len(snapshots), 3, func(i int) (err error) {
+	err = atOnce(len(snapshots), max(3, runtime.NumCPU()/3), func(i int) (err error) {
 		snapshots[i], err = b.Tidemark(ctx, pushArguments(dir)...)
 		for generation := range 2 {
 			if err != nil {

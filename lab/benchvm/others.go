@@ -73,7 +73,7 @@ func (b *bench) othersRound(ctx context.Context, tools []tool, counted bool) err
 	if err != nil {
 		return err
 	}
-	want, err := resumeOnce(start, seenCommand, false)
+	want, err := b.resumeOnce(start, seenCommand, false)
 	if err != nil {
 		return err
 	}
@@ -108,7 +108,7 @@ func (b *bench) restoreAndResume(ctx context.Context, tool tool) (timing, error)
 		return timing{}, err
 	}
 	defer os.RemoveAll(dir)
-	return resumeOnce(func() (*guest.VM, error) {
+	return b.resumeOnce(func() (*guest.VM, error) {
 		err := tool.restore(dir)
 		if err != nil {
 			return nil, err

@@ -38,32 +38,43 @@ func (b *bench) resumeRound(ctx context.Context, round int) error {
 	defer floor.remove()
 	for i, c := range []struct{ name, command string }{{"seen", seenCommand}, {"new", newCommand}, {"disk", diskCommand}} {
 		// Once in each round, both guests then verify all their memory and files.
-		verify := i == round%3
-		var local, cold timing
-		err := inTurn(round, func() error {
-			start, err := floor.starter(ctx)
-			if err == nil {
-				local, err = resumeOnce(start, c.command, verify)
-			}
-			return err
-		}, func() error {
-			return b.OnNewHost(ctx, func(h *testbed.Host) (err error) {
-				cold, err = resumeOnce(func() (*guest.VM, error) { return h.Run(ctx, volume, b.snapshot) }, c.command, verify)
-				return err
-			})
-		})
-		if err == nil {
-			err = requireSame(local.said, cold.said)
-		}
-		if err != nil {
+		r := resumption{name: c.name, snapshot: b.snapshot, command: c.command, verify: i == round%3}
+		if err := b.compareResumes(ctx, round, floor, r); err != nil {
 			return err
 		}
-		if i == 0 {
-			b.addPair("first answer", local.firstAnswer, cold.firstAnswer)
-		}
-		b.addPair(c.name+" command", local.done, cold.done)
 	}
 	return nil
+}
+
+// A resumption says what to resume, and what the guest then does.
+type resumption struct {
+	name, snapshot, command string
+	verify                  bool
+}
+
+// compareResumes resumes a snapshot on its floor and on a cold host.
+func (b *bench) compareResumes(ctx context.Context, round int, floor *floor, r resumption) error {
+	var local, cold timing
+	err := inTurn(round, func() error {
+		start, err := floor.starter(ctx)
+		if err == nil {
+			local, err = b.resumeOnce(start, r.command, r.verify)
+		}
+		return err
+	}, func() error {
+		return b.OnNewHost(ctx, func(h *testbed.Host) (err error) {
+			cold, err = b.resumeOnce(func() (*guest.VM, error) { return h.Run(ctx, volume, r.snapshot) }, r.command, r.verify)
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	b.addPair(r.name+", first answer", local.firstAnswer, cold.firstAnswer)
+	b.addPair(r.name+" command", local.done, cold.done)
+	b.results.add(r.name+", GETs", float64(cold.served.Requests))
+	b.results.add(r.name+", fetched MiB", mebibytes(cold.served.Downloaded))
+	return requireSame(local.said, cold.said)
 }
 
 func (b *bench) addPair(name string, floor, cold float64) {
@@ -72,12 +83,14 @@ func (b *bench) addPair(name string, floor, cold float64) {
 	b.results.add(name+", above the floor s", cold-floor)
 }
 
-func resumeOnce(start func() (*guest.VM, error), command string, verify bool) (timing, error) {
+func (b *bench) resumeOnce(start func() (*guest.VM, error), command string, verify bool) (timing, error) {
+	before := b.Store.Counts()
 	vm, t, err := timeResume(start, command)
 	if err != nil {
 		return t, err
 	}
 	defer vm.Kill()
+	t.served = b.Store.Counts().Since(before)
 	if !verify {
 		return t, nil
 	}

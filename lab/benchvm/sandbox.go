@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/lab/guest"
+	"github.com/tidemark/tidemark/lab/slowstore"
 	"github.com/tidemark/tidemark/lab/testbed"
 )
 
@@ -99,7 +100,8 @@ func live(ctx context.Context, h *testbed.Host, volume, snapshot string, seed in
 // A timing is that of one resume, in seconds since it was asked for.
 type timing struct {
 	firstAnswer, done float64
-	said              string // all that the guest answered
+	said              string           // all that the guest answered
+	served            slowstore.Counts // by the store until the command was done, if the VM was alone
 }
 
 // timeResume starts a VM, waits for its first answer, and has it run a command.

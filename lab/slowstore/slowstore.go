@@ -4,9 +4,11 @@ package slowstore
 
 import (
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/lab/storetap"
@@ -16,6 +18,12 @@ import (
 const (
 	Delay          = 20 * time.Millisecond
 	BytesPerSecond = 100e6
+)
+
+// With a tail, one request in tailShare waits for tailDelay instead.
+const (
+	tailShare = 100
+	tailDelay = 300 * time.Millisecond
 )
 
 // Counts are totals since the proxy started.
@@ -38,6 +46,9 @@ func (c Counts) Since(earlier Counts) Counts {
 
 // A Proxy slows the stores of one cluster. Make it with New.
 type Proxy struct {
+	// HasTail makes 1% of the requests take 300 ms.
+	HasTail atomic.Bool
+
 	tap storetap.Tap
 
 	mu     sync.Mutex
@@ -64,13 +75,20 @@ func (p *Proxy) serve(w http.ResponseWriter, r *http.Request, store http.Handler
 	} else if aboutOneLayer {
 		p.add(&p.counts.NodeRequests, 1)
 	}
-	time.Sleep(Delay)
+	time.Sleep(p.delay())
 	uploaded := &p.counts.Uploaded
 	if strings.Contains(r.URL.Path, "/ballast/") {
 		uploaded = new(int64)
 	}
 	r.Body = p.pace(r.Body, uploaded)
 	store.ServeHTTP(w, r)
+}
+
+func (p *Proxy) delay() time.Duration {
+	if p.HasTail.Load() && rand.N(tailShare) == 0 {
+		return tailDelay
+	}
+	return Delay
 }
 
 // Counts returns the totals so far.

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -85,6 +86,12 @@ func (h *Host) Tidemark(ctx context.Context, args ...string) (string, error) {
 	cmd := h.bed.Command(ctx, append([]string{h.bed.Binary}, args...)...)
 	cmd.Env = append(cmd.Env, "TIDEMARK_AGENT="+h.state)
 	return Output(cmd)
+}
+
+// Offers reports whether the help of a command has some word. An older program lacks some commands and flags.
+func (h *Host) Offers(ctx context.Context, word string, command ...string) bool {
+	help, _ := h.Tidemark(ctx, append(command, "--help")...) // a command that fails offers nothing
+	return strings.Contains(help, word)
 }
 
 // Run opens a snapshot as a volume, and starts a VM on that.
