@@ -174,7 +174,7 @@ BASELINES := raft postgres plain
 CONTAINERD_LAYERS := 10000 100000 1000000
 
 STANDARD := bin/tidemark-lab bench --layers 20000000 --json
-bench: lab ## Run the standard workloads of docs/evidence/workload.md (about 40 minutes, on a quiet machine)
+bench: lab ## Run the standard workloads of lab/bench/README.md (about 40 minutes, on a quiet machine)
 	$(STANDARD) --rate 4000 --find-capacity
 	$(STANDARD) --rate 8000 --duration 10m
 	$(STANDARD) --rate 8000 --duration 1m --collector=false
@@ -191,9 +191,9 @@ grid: lab ## Hit a loaded cluster with each fault in turn (9 minutes; most fault
 	go build -o bin/probe ./lab/probe
 	python3 -B lab/faults/grid.py $(ARGS)
 
-plots: ## Draw docs/evidence/results/*.svg from the tables beside them, with gnuplot from Debian
+plots: ## Draw journal/runs/results/*.svg from the tables beside them, with gnuplot from Debian
 	@command -v gnuplot >/dev/null || { apt-get update && apt-get install -y --no-install-recommends gnuplot-nox; }
-	cd docs/evidence/results && gnuplot plots.gnuplot
+	cd journal/runs/results && gnuplot plots.gnuplot
 
 bench-baselines: lab system-packages ## Measure BASELINES (both engines and plain PostgreSQL, five minutes each), and containerd at CONTAINERD_LAYERS
 	go build -C lab/baselines -o ../../bin/baselines .

@@ -1,6 +1,6 @@
 # How the benchmark measures
 
-Later versions are timed against the first with the same command, so the method had to be right before there was anything to tune. [docs/evidence/workload.md](../docs/evidence/workload.md) says what it does. This says why, and what was seen on the way. All runs here were on a 32-core machine that others were loading heavily, so they show that the tool works and are not results.
+Later versions are timed against the first with the same command, so the method had to be right before there was anything to tune. [docs/evidence/workload.md](../lab/bench/README.md) says what it does. This says why, and what was seen on the way. All runs here were on a 32-core machine that others were loading heavily, so they show that the tool works and are not results.
 
 ## Knowing every right answer
 

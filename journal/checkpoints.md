@@ -61,7 +61,7 @@ average of 65 on 32). The heap includes the cache's, which may take 64 MiB.
 
 ## 2,500 checkpoints
 
-[The present results](../docs/evidence/generations.md) are with the documents. This is about the first runs, at commit f37f86e, on a machine whose load average was 90 to 700. The targets were stored bytes within twice the readable ones,
+[The present results](runs/generations.md) are with the documents. This is about the first runs, at commit f37f86e, on a machine whose load average was 90 to 700. The targets were stored bytes within twice the readable ones,
 uploads within five times the dirty bytes, and a last resume within 1.5 times the first. The aims were 1.5, 3 and 1.1.
 
 - **Stored bytes** met the target, and the aim at the median. The worst moments were at 1.6, because a merge starts at 1.5.

@@ -17,7 +17,7 @@ At commit 531ac97, `make bench-vm` missed two targets on a quiet machine, and ba
 Some tuning followed without a measurement: pushing whole regions, filling the used areas of disks, a nice value of -10, huge pages for FUSE's
 buffers, and a bound on mapped captures. A short run on a quiet machine then showed that this tuning had already brought a new command to about + 0.5 s, and the
 disk-heavy one to + 3.2 s. Those were five and four rounds.
-[The present results](../docs/evidence/vm-benchmark.md), from 25 rounds, are + 0.71 and + 2.3 s, and their runs differ by more than 0.5 s. So we cannot show that the changes below made a new command any faster.
+[The present results](runs/vm.md), from 25 rounds, are + 0.71 and + 2.3 s, and their runs differ by more than 0.5 s. So we cannot show that the changes below made a new command any faster.
 
 ## Method
 

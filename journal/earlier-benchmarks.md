@@ -2,12 +2,12 @@
 
 This was the evidence up to a8be79c, before the Raft library was replaced. [The benchmarks](../docs/evidence/benchmarks.md) have the present results.
 
-[workload.md](../docs/evidence/workload.md) says what is sent, and what it means for a rate to be **held**. Every run
+[workload.md](../lab/bench/README.md) says what is sent, and what it means for a rate to be **held**. Every run
 went through the public API, with three replicas and real syncs, and none reported a violation. All but
-100,033 of each catalog's rows were filler. `make bench` repeats the one-machine runs. [vm-benchmark.md](../docs/evidence/vm-benchmark.md) has the times of resuming and checkpointing a VM.
+100,033 of each catalog's rows were filler. `make bench` repeats the one-machine runs. [vm-benchmark.md](runs/vm.md) has the times of resuming and checkpointing a VM.
 
 The machines were virtual, on shared hosts with AMD EPYC processors whose speed differs by up to two
-times. Between separate machines, traffic went through tunnels that use the machines' own cores. Hosts also took time from some machines, up to a third. All runs are from 2027-01-04. [results/runs.jsonl](../docs/evidence/results/runs.jsonl) has the raw lines.
+times. Between separate machines, traffic went through tunnels that use the machines' own cores. Hosts also took time from some machines, up to a third. All runs are from 2027-01-04. [results/runs.jsonl](runs/results/runs.jsonl) has the raw lines.
 
 ## Against the targets
 
@@ -87,7 +87,7 @@ on the cluster that the failed try below had left, so replicas were being rebuil
 cut off; the slowest pins took 0.47, 0.59 and 0.55 s. Three of the 180 windows had a p99 over 50 ms (the worst 98), all in the first four minutes. So were the 427 misses; those that were
 logged were uploads that a store did not answer in time. In about a dozen other seconds some pin took 0.25 to 1 s, with no fault behind it; some fell among the moves, and **none is explained**.
 
-![Pin latency in each second of the 30 minutes](../docs/evidence/results/200-million.svg)
+![Pin latency in each second of the 30 minutes](runs/results/200-million.svg)
 
 **The try before it failed.** At cc98723 the nodes' memory crept up to the limit, four were killed, and a shard that had lost two replicas stopped
 the run after ten minutes. [The cause](compaction.md#memory-is-not-what-the-setting-says) was the C allocator. Everything came back when
@@ -114,7 +114,7 @@ The last two ran on other machines than the rest, so they do not say how much th
 
 The same cluster and load, at cc98723, for four minutes. That is five sixths of the highest rate held.
 
-![Pin latency through three faults and a rebuild](../docs/evidence/results/faults.svg)
+![Pin latency through three faults and a rebuild](runs/results/faults.svg)
 
 | | Slowest pin on its shards | On any other |
 |---|--:|--:|
@@ -127,7 +127,7 @@ Between the faults, a window's p99 was 32 to 86 ms, so the run as a whole was **
 
 At d009461, on the machines that held 80,000, the leader of the hottest shard was killed, with `replace_after = "20s"`. The three minutes as a whole were **held**, with no miss and a p99 of 17 ms for pins and 24 ms for adds.
 
-![Pin latency through a kill and six rebuilds](../docs/evidence/results/rebuild.svg)
+![Pin latency through a kill and six rebuilds](runs/results/rebuild.svg)
 
 | | |
 |---|---|
@@ -160,8 +160,8 @@ tidemark-lab bench --cluster c.json --rate 52000 --warmup 10s --duration 30s --p
 | 6 | none found | 26,000, the lowest tried | 20,000, 20,000 | 17,000 |
 | 12 | 52,000 | 57,000 | 35,000 | 25,000 |
 
-![Capacity against machines](../docs/evidence/results/machines.svg)
-![Latency against rate](../docs/evidence/results/rates.svg)
+![Capacity against machines](runs/results/machines.svg)
+![Latency against rate](runs/results/rates.svg)
 
 Twelve held **3.4 times** the mean of three, and 3.06 times the quickest three. Take it as about three, and no more exactly:
 
@@ -295,7 +295,7 @@ Failovers and restarts were not timed on this machine.
 ## Elsewhere
 
 - [Slow, killed and restarted machines](slow-machines.md#on-six-machines) among six, and [2 billion rows on sixty](slow-machines.md#on-sixty-machines). Both miss their targets.
-- [PostgreSQL as the engine, plain PostgreSQL, and containerd](../docs/evidence/results/peers.md).
-- [Push and restore](../docs/evidence/results/files.md): at `1f6303b`, a push makes 1,270 to 1,840 MiB/s and a restore 1,460 to 1,890. Of a plain S3 copy, where 80% is wanted, a push has 83 to 91% for noise (79.8% in one earlier run) and 95 to 102% for compressible data, and a restore 114 to 139%.
-- [Clients without the SDK](../docs/evidence/results/stock-clients.md): what gRPC and JSON calls cost.
-- [The first block of a lazy restore](../docs/evidence/results/first-block.md): 52 ms at depth 1 and 62 to 69 ms at depth 60, with 20 ms to the store.
+- [PostgreSQL as the engine, plain PostgreSQL, and containerd](runs/results/peers.md).
+- [Push and restore](runs/results/files.md): at `1f6303b`, a push makes 1,270 to 1,840 MiB/s and a restore 1,460 to 1,890. Of a plain S3 copy, where 80% is wanted, a push has 83 to 91% for noise (79.8% in one earlier run) and 95 to 102% for compressible data, and a restore 114 to 139%.
+- [Clients without the SDK](runs/results/stock-clients.md): what gRPC and JSON calls cost.
+- [The first block of a lazy restore](runs/results/first-block.md): 52 ms at depth 1 and 62 to 69 ms at depth 60, with 20 ms to the store.

@@ -3,7 +3,7 @@
 ## The problem
 
 Faults of disks, networks and CPUs had been tried only on lent clusters, by hand. A script measured kills and restarts on one machine.
-`make grid` replaces that script, and adds the slow faults. [docs/evidence/workload.md](../docs/evidence/workload.md#the-grid-of-faults) says how to use it.
+`make grid` replaces that script, and adds the slow faults. [docs/evidence/workload.md](../lab/bench/README.md#the-grid-of-faults) says how to use it.
 
 ## Choices
 
@@ -33,7 +33,7 @@ node is forgotten when its callers slow down with it, and its delay then fell fr
 
 ## Results
 
-[One run](../docs/evidence/results/grid.tsv) of cf6b062, while other work kept the load average of the 32 cores between 50 and 480. There was no miss and no violation.
+[One run](runs/results/grid.tsv) of cf6b062, while other work kept the load average of the 32 cores between 50 and 480. There was no miss and no violation.
 All eight slow faults met their goal, with a worst p99 of 35 ms from 5 s. From 1 s, only the two kinds of loss and `cpu-mild` stayed under 50 ms.
 `frozen` missed its goal (627 ms), and has not been profiled. With no fault at all the p99 was just under 50 ms, so repeat it on a quiet machine.
 

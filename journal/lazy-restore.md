@@ -8,7 +8,7 @@ A VM must resume now, and its disk is in up to 60 objects, each a round trip awa
 
 ## All the indexes at once
 
-The catalog has each index's length and checksum, in the layer's `kind`. So `layer.Open` asks for all of them together, and from then on finding a block needs no I/O. The first block takes 62 to 69 ms at depth 60, and 52 ms at depth 1 ([the results](../docs/evidence/results/first-block.md)).
+The catalog has each index's length and checksum, in the layer's `kind`. So `layer.Open` asks for all of them together, and from then on finding a block needs no I/O. The first block takes 62 to 69 ms at depth 60, and 52 ms at depth 1 ([the results](runs/results/first-block.md)).
 
 Not tried: a merged index in each layer. It would turn 60 requests into one, but the same two round trips would remain, and each small checkpoint would store the index of the whole disk. It is the thing to try if S3's slowest-of-60 turns out to hurt.
 

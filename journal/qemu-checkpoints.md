@@ -6,7 +6,7 @@ Without an agent, a VM stands still while `push` reads its whole memory and disk
 
 ## What was chosen
 
-QEMU maps the memory file privately, so the kernel already knows the answer: a page that the guest has written is anonymous, and every other is the file's. `PAGEMAP_SCAN` lists those, and `process_vm_readv` copies them. [docs/evidence/vm-benchmark.md](../docs/evidence/vm-benchmark.md) has the pauses.
+QEMU maps the memory file privately, so the kernel already knows the answer: a page that the guest has written is anonymous, and every other is the file's. `PAGEMAP_SCAN` lists those, and `process_vm_readv` copies them. [docs/evidence/vm-benchmark.md](runs/vm.md) has the pauses.
 
 | Option | Why not |
 |---|---|

@@ -110,7 +110,7 @@ A cell has a typical second's pin p99 from 5 s after the fault began, the worst 
 | Cut off | the same | | slowest 485 |
 | Two clean restarts, 10 s apart | | | slowest **618** |
 
-![The p99 of each second](../docs/evidence/results/slow.svg)
+![The p99 of each second](runs/results/slow.svg)
 
 No call missed its deadline during these faults, and no answer was wrong. The slow node handed over 1 to 2 s after a severe fault began, and no shard went back to it while the fault lasted, in the logs that I read.
 **The target, a p99 under 50 ms in every 10 s from 5 s on, is not met.** A slow machine is no longer felt in seconds, but this cluster had little room. With no fault its p99 was already

@@ -5,7 +5,7 @@
 Every benchmark used the SDK, which has a trunk, packed chains and a map of the leaders. Nobody had loaded the
 ways in that others take. I drove them with a throwaway program: grpc-go, and protobuf or JSON over Go's HTTP
 client. The machine was busy (load 60 to 280), so I trust CPU for a call and little else.
-[The results](../docs/evidence/results/stock-clients.md) have the runs before and after.
+[The results](runs/results/stock-clients.md) have the runs before and after.
 
 ## One HTTP/2 connection is slow, and still is
 

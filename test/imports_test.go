@@ -10,7 +10,7 @@ import (
 )
 
 func TestImportsRunDownTheTableInTheArchitecture(t *testing.T) {
-	text, err := os.ReadFile("../ARCHITECTURE.md")
+	text, err := os.ReadFile("../docs/internals/packages.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -67,7 +67,7 @@ type Options struct {
 	// NoEncryption stores new layers unencrypted, unless they lie on encrypted ones.
 	//
 	// It gains little: with encryption, cold resumes and checkpoints took from 10% less to 4% more time
-	// (docs/evidence/vm-benchmark.md). It is off because whoever can read the bucket could read the guests'
+	// (journal/runs/vm.md). It is off because whoever can read the bucket could read the guests'
 	// memory. Turn it on only for data that is public, or to measure. See journal/encryption-keys.md.
 	NoEncryption bool
 	// NoResend makes the server behave as on a kernel before 6.9.

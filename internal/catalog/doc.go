@@ -1,7 +1,7 @@
 // Package catalog has the rules that keep a layer from being deleted while anything uses it.
 // It does no I/O of its own, reads no clock and starts no goroutine. Each rule is a method
 // of [Tx], and a shard's arbiter runs them one at a time and answers only after the commit.
-// Comments cite the invariants of ARCHITECTURE.md as I1 to I16.
+// Comments cite the invariants of ARCHITECTURE.md as I1 to I18.
 //
 // The catalog is divided into shards, and every row is on exactly one. A shard's arbiter
 // (package arbiter) is the one process that may change its rows, and it commits them to a

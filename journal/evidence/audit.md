@@ -240,7 +240,7 @@ The audit has no rule for these. Apart from torture's, the tests were written wi
 | The local store keeps what it has confirmed through a power cut. | [guarantees.md](../../docs/reference/guarantees.md#what-it-assumes), which assumes it of any store | `make power-cut` |
 | A new node hears of a dead one, and can remove it. One that is no founder is forgotten after `replace_after`. | [operations.md](../../docs/how-to/operations.md#a-majority-is-lost) | `TestANewNodeHearsOfADeadOne`, `TestNodesDoNotRemindEachOtherOfADeadOneForEver` |
 | `status` objects to a shard with too few copies. A replica with no vote is not ready. | [monitoring.md](../../docs/how-to/monitoring.md#is-it-well) | `test/force_test.go`, `TestAReplicaWithNoVoteIsNotReady` |
-| A VM under QEMU is paused for milliseconds, resumes in a fraction of a second, and has the memory, devices and disks of one moment. Mixing two moments is refused. | The README; [qemu.md](../../docs/how-to/qemu.md) | [The agent's tests](../../internal/agent), `make demo-vm`, and [vm-benchmark.md](../../docs/evidence/vm-benchmark.md). The audit runs no VM. |
+| A VM under QEMU is paused for milliseconds, resumes in a fraction of a second, and has the memory, devices and disks of one moment. Mixing two moments is refused. | The README; [qemu.md](../../docs/how-to/qemu.md) | [The agent's tests](../../internal/agent), `make demo-vm`, and [vm-benchmark.md](../runs/vm.md). The audit runs no VM. |
 | Firecracker is checkpointed and resumed in the same way. | [firecracker.md](../../docs/how-to/firecracker.md) | `TestFirecracker` against a stand-in, and `make firecracker` |
 | A mapped memory file refuses writes. Forks share its pages and fetch them once. A working set changes no byte. A waiting reader can be killed. | [agent.md](../../docs/how-to/agent.md#the-memory-file), [resume.md](../../docs/internals/resume.md) | `internal/agent`, `volume/cache`. The audit reads that file, and does not map it. |
 | A full disk gives `ENOSPC` and loses nothing. A real power cut shows no earlier snapshot. The agent's memory and cache stay within their bounds. | [volumes.md](../../docs/internals/volumes.md#what-is-promised) | `make volumes`, `make power-cut`, `make bench-agent` |

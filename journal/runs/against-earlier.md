@@ -10,7 +10,7 @@ We have not looked for the cause of the loss.
 Two recent commits were measured. `cf67bd0` was built without cgo. `ad0b50d` went back to cgo, and changed how a client repeats abandoned requests.
 It came too late for a search, and has only [the runs at 18,000/s](#at-18000-references-a-second).
 
-These runs are smaller than [the standard workload](../../docs/evidence/workload.md): the catalog had 2 million layers, 20,000 of them real, and the store kept its objects in
+These runs are smaller than [the standard workload](../../lab/bench/README.md): the catalog had 2 million layers, 20,000 of them real, and the store kept its objects in
 memory. Do not compare their figures with those in [one-machine.md](one-machine.md). Times are in ms. "Waited" is how long the machine's 32 processors together
 waited for the host's, during the whole run. For `8dea747` and `cf67bd0`, it covers a run at 8,000/s and the search after it.
 

@@ -1,7 +1,7 @@
 # The catalog's benchmarks
 
-[workload.md](../../docs/evidence/workload.md) says what is sent, and what it means for a rate to be **held**. Every run went through the public API, with three replicas and real syncs, and every answer was checked.
-No run that finished reported a wrong answer. All but 100,033 of each catalog's rows were synthetic. [vm-benchmark.md](../../docs/evidence/vm-benchmark.md) has the times of resuming and checkpointing a VM, and
+[workload.md](../../lab/bench/README.md) says what is sent, and what it means for a rate to be **held**. Every run went through the public API, with three replicas and real syncs, and every answer was checked.
+No run that finished reported a wrong answer. All but 100,033 of each catalog's rows were synthetic. [vm-benchmark.md](vm.md) has the times of resuming and checkpointing a VM, and
 [the journal](../earlier-benchmarks.md) has the results of earlier commits.
 
 **Read the figures for separate machines as single runs on noisy hardware.** The machines were virtual, and their traffic went through tunnels that use their own cores. Their hosts took up to 4.5 of a machine's 8 cores
@@ -130,21 +130,21 @@ There were 18 shards, with full marks back to back, four stores in memory, and s
 
 This is every severe fault in turn, at 1a0a8f6 and 16,000 a second. The hosts took 1 to 4 cores from one machine for most of the run, and the frozen machine led no shard at that moment.
 
-![Pin latency through each fault](../../docs/evidence/results/six-faults.svg)
+![Pin latency through each fault](results/six-faults.svg)
 
 These are failovers at ac70e17 and 20,000 a second, after that machine had been replaced.
 
-![Pin latency through restarts, a partition and a kill](../../docs/evidence/results/six-failovers.svg)
+![Pin latency through restarts, a partition and a kill](results/six-failovers.svg)
 
 The second run of all faults was of 527849f, a build without cgo that was then given up. It fell into an overload that outlasted its load, so it has no merged result, and its figures are those of one load machine in six.
 The SDK has since been changed to prevent that. The third run, of ffa6397 on fresh machines at 16,000 a second, recovered from every fault within about 15 s. It left out the mild faults and the crash of all nodes.
 Its p99 before the first fault was already over 40 ms, with the hosts taking 1 to 3 cores from half of the machines.
 
-![Pin latency through each fault, at ffa6397](../../docs/evidence/results/six-final.svg)
+![Pin latency through each fault, at ffa6397](results/six-final.svg)
 
 The same cluster then lost a machine for good, at 21,000 a second. That rate was not held before the kill either, and the run ended without checking that all rebuilds had finished.
 
-![Pin latency through a kill and its rebuilds](../../docs/evidence/results/six-lost.svg)
+![Pin latency through a kill and its rebuilds](results/six-lost.svg)
 
 ### What limits it
 
@@ -174,7 +174,7 @@ Fencing all 20,000 holders at once takes a call from each to each shard, and had
 ## Elsewhere
 
 - [The final commit against 8dea747, the baseline and PostgreSQL](against-earlier.md), alternately on one machine.
-- [The grid of faults on one machine](../../docs/evidence/workload.md#the-grid-of-faults), which `make grid` repeats.
+- [The grid of faults on one machine](../../lab/bench/README.md#the-grid-of-faults), which `make grid` repeats.
 - [What TLS, grants and quotas cost, and floods by another tenant](tenants.md).
-- [PostgreSQL as the engine, and containerd](peers.md), [push and restore](files.md), [clients without the SDK](../../docs/evidence/results/stock-clients.md) and
-  [the first block of a lazy restore](../../docs/evidence/results/first-block.md). Each names the earlier commit that it measured.
+- [PostgreSQL as the engine, and containerd](peers.md), [push and restore](files.md), [clients without the SDK](results/stock-clients.md) and
+  [the first block of a lazy restore](results/first-block.md). Each names the earlier commit that it measured.

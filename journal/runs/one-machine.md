@@ -3,7 +3,7 @@
 Measured on 2027-01-04, on otherwise idle virtual machines with 32 AMD EPYC cores and one disk, on shared
 hosts. One machine ran everything: three nodes with four shards and real syncs, one store and the load. The catalog had
 20 million layers, all but 100,033 of them filler. No run that ended had a violation.
-[runs.jsonl](../../docs/evidence/results/runs.jsonl) has the lines, cut down to the fields that were kept.
+[runs.jsonl](results/runs.jsonl) has the lines, cut down to the fields that were kept.
 
 ## Capacity against the baseline
 

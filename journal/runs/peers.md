@@ -10,7 +10,7 @@ needs up to 50 GB in `TMPDIR` for PostgreSQL's log, and ends with a line of JSON
 ## Capacity
 
 Commit `16b66de`, with the default flags: 2 million layers, 20,000 of them real, and long steps of 20 s. Raft, the plain design and
-the PostgreSQL engine took turns, three times. [runs.jsonl](../../docs/evidence/results/runs.jsonl) has every step of each.
+the PostgreSQL engine took turns, three times. [runs.jsonl](results/runs.jsonl) has every step of each.
 
 | | First | Second | Third | Median | Cores busy |
 |---|--:|--:|--:|--:|--:|

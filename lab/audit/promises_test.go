@@ -137,7 +137,7 @@ func during(r record, span event, op string) record {
 	return r.where(func(e event) bool { return e.Op == op && e.Start >= span.Start && e.Start < span.End })
 }
 
-// grantsAreFast is for the calm after the faults. Its limits are those of a held rate (docs/evidence/workload.md).
+// grantsAreFast is for the calm after the faults. Its limits are those of a held rate (lab/bench/README.md).
 func grantsAreFast(r record) (broken record) {
 	for _, span := range r.of("calm") {
 		for op, limit := range map[string]time.Duration{"hold": 50 * time.Millisecond, "add": 50 * time.Millisecond, "reclaimed": time.Minute} {

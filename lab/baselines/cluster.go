@@ -36,7 +36,7 @@ func (o options) runCluster(ctx context.Context, system string) (summary, error)
 		}
 	}
 	shape := local.Options{Binary: o.tidemark, Dir: dir, Engine: system, Stores: o.stores, Shards: o.shards,
-		Configure: func(_ int, c *config.Node) { // as docs/evidence/workload.md asks
+		Configure: func(_ int, c *config.Node) { // as lab/bench/README.md asks
 			c.Testing.Filler = true
 			c.Collector.TokenWindow = worker.Standard().TokenWindow
 			c.Collector.MarkRest = 0

@@ -1,6 +1,6 @@
 // Package bench measures a cluster under the standard workload. It loads a catalog, starts worker
 // processes, sets their rate, and decides from their reports whether the cluster sustained that
-// rate. The code and its output call such a rate "held". docs/evidence/workload.md describes the
+// rate. The code and its output call such a rate "held". lab/bench/README.md describes the
 // method.
 package bench
 

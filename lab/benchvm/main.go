@@ -1,5 +1,5 @@
 // Benchvm measures resumes and checkpoints of a real VM, beside the same VM on
-// local files. `make bench-vm` runs it, and docs/evidence/vm-benchmark.md explains its results.
+// local files. `make bench-vm` runs it, and lab/benchvm/README.md explains its results.
 package main
 
 import (
@@ -114,7 +114,7 @@ func choose(names []string) ([]scenario, error) {
 	for _, name := range names {
 		i := slices.IndexFunc(scenarios, func(s scenario) bool { return s.name == name })
 		if i < 0 {
-			return nil, fmt.Errorf("there is no scenario %q; docs/evidence/vm-benchmark.md lists them", name)
+			return nil, fmt.Errorf("there is no scenario %q; lab/benchvm/README.md lists them", name)
 		}
 		chosen = append(chosen, scenarios[i])
 	}

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures what callers feel while the leader of the hottest shard suffers one fault after another.
 
-docs/evidence/workload.md explains the faults and the table. The command fails if a promise was
+lab/bench/README.md explains the faults and the table. The command fails if a promise was
 broken. A goal that was missed, or a fault that was not run, is only a result.
 """
 import argparse

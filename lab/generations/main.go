@@ -1,7 +1,7 @@
 // Command generations measures a sandbox that is checkpointed thousands of times and
 // keeps only its newest snapshots: what it stores, what it uploads, and what its last
 // resume costs beside its first. It starts a cluster of its own, and checks every
-// byte of the last snapshot. docs/evidence/generations.md has results; `make bench-generations` runs it.
+// byte of the last snapshot. journal/runs/generations.md has results; `make bench-generations` runs it.
 package main
 
 import (

@@ -31,7 +31,7 @@ func benchCommand() *cobra.Command {
 		Short: "Measure a cluster under the standard workload",
 		Long: `Bench loads a catalog, and has worker processes pin, publish, release and delete
 at a fixed rate while the collector runs. Every answer is checked. It starts a
-cluster of its own unless --cluster names one. docs/evidence/workload.md has the method.
+cluster of its own unless --cluster names one. lab/bench/README.md has the method.
 It refuses a cluster that anything but bench has used.
 
 It fails if a promise was broken, or a process that it started has crashed.

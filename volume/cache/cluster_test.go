@@ -141,7 +141,7 @@ func (s *inTurn) ReadRange(ctx context.Context, i int, p []byte, offset int64) e
 	return s.Source.ReadRange(ctx, i, p, offset)
 }
 
-// BenchmarkFirstBlock makes the table in docs/evidence/results/first-block.md.
+// BenchmarkFirstBlock makes the table in journal/runs/results/first-block.md.
 func BenchmarkFirstBlock(b *testing.B) {
 	var delay atomic.Int64
 	d := newDeep(b, 3, 1<<30, func(*http.Request) { time.Sleep(time.Duration(delay.Load())) })

@@ -72,7 +72,7 @@ type Options struct {
 	// NoEncryption stores new layers unencrypted, unless they lie on encrypted ones.
 	//
 	// It gains little: with encryption, cold resumes and checkpoints took from 10% less to 4% more time
-	// (docs/evidence/vm-benchmark.md). It is off because whoever can read the bucket could read the volumes. Turn
+	// (journal/runs/vm.md). It is off because whoever can read the bucket could read the volumes. Turn
 	// it on only for data that is public, or to measure. See journal/encryption-keys.md.
 	NoEncryption bool
 	// KeepImage, if set, is asked about each Image that an earlier Manager left.

@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark/tidemark/lab/bench/forest"
 )
 
-// The fixed parts of the workload. docs/evidence/workload.md explains them.
+// The fixed parts of the workload. lab/bench/README.md explains them.
 const (
 	templateShare = 0.30 // of pins
 	templateZipf  = 1.1

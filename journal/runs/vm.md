@@ -1,7 +1,7 @@
 # Resuming and checkpointing a real VM
 
 Unless a table says otherwise, the results are from commit c9eb123, on a machine that ran nothing but the benchmark. Layers were encrypted, as they are by default. The figures are medians of
-paired rounds, with their ranges. [results/vm.md](results/vm.md) has every value, and [the journal](../../journal/cold-resumes.md) has earlier results and says where the time goes.
+paired rounds, with their ranges. [results/vm.md](results/vm.md) has every value, and [the journal](../cold-resumes.md) has earlier results and says where the time goes.
 
 ## A long-running VM
 

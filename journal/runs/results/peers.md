@@ -1,6 +1,6 @@
 # Against others
 
-`make bench-peers` runs these comparisons. They ran on one otherwise idle virtual machine with 32 cores and one disk. [The journal](../../../journal/runs/peers.md) has every run.
+`make bench-peers` runs these comparisons. They ran on one otherwise idle virtual machine with 32 cores and one disk. [The journal](../peers.md) has every run.
 
 ## Capacity
 

@@ -1,6 +1,6 @@
 # Raw results of `make bench-vm`
 
-[vm-benchmark.md](../vm-benchmark.md) explains them. All but the uploads at the end are from commit c9eb123, on 2027-01-05, on a virtual machine with 32 AMD EPYC cores and Linux 6.18 that ran nothing else.
+[vm-benchmark.md](../vm.md) explains them. All but the uploads at the end are from commit c9eb123, on 2027-01-05, on a virtual machine with 32 AMD EPYC cores and Linux 6.18 that ran nothing else.
 Each line has a measure, its median, its range, and the value of each round. A bar separates one run from the next. No round was left out.
 
 There were six runs, with the seeds 1000 to 6000. In each, several copies of `bin/benchvm` ran side by side. Each copy had its own cores for the host (`-first-core`), and `taskset` gave it others for its cluster and store.

@@ -1,6 +1,6 @@
 # Tenants: floods, and what security costs
 
-These figures are from commit ffa6397, on 8-core virtual machines. [The journal](../../journal/runs/tenants.md) has every run.
+These figures are from commit ffa6397, on 8-core virtual machines. [The journal](tenants.md) has every run.
 
 ## Floods
 

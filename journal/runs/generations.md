@@ -1,6 +1,6 @@
 # Thousands of checkpoints
 
-This measures whether a sandbox that lives for long stays cheap to store and quick to resume. [Volumes](../internals/volumes.md) explains the merging that it depends on.
+This measures whether a sandbox that lives for long stays cheap to store and quick to resume. [Volumes](../../docs/internals/volumes.md) explains the merging that it depends on.
 
 `make bench-generations` takes 2,500 checkpoints of a synthetic guest, one straight after another, and keeps only the newest. The
 guest has 256 MiB of memory and 512 MiB of disk, starts from a shared template, and writes 2.2 MiB between checkpoints on
@@ -47,11 +47,11 @@ in front of the store. These are ratios of the medians.
 | Bytes fetched for that (14 MiB for the first) | | | 2.2, 1.3, 2.5 | 2.0, 2.4, 1.7 |
 
 So every target was reached, and the aims for uploads and for the last resume were missed. **The last resume has little margin.** Its cost does not grow with the number of
-checkpoints, but it depends on how long ago the last large merge was, and [earlier runs](../../journal/checkpoints.md#2500-checkpoints) on a busy machine gave up to 1.9.
+checkpoints, but it depends on how long ago the last large merge was, and [earlier runs](../checkpoints.md#2500-checkpoints) on a busy machine gave up to 1.9.
 
 ## A real VM
 
-`make bench-vm ARGS="-checkpoints 1000 age"` does the same with [the real guest](vm-benchmark.md#how-it-is-measured), which moves to a new host after every hundred
+`make bench-vm ARGS="-checkpoints 1000 age"` does the same with [the real guest](vm.md#how-it-is-measured), which moves to a new host after every hundred
 checkpoints. This is one run of 1,000 checkpoints, at the same commit. A run of 2,500 was not made. The figures are medians and ranges of ten samples or paired rounds.
 
 | | |
@@ -63,5 +63,5 @@ checkpoints. This is one run of 1,000 checkpoints, at the same commit. A run of 
 | The last snapshot's cold first answer, over the first's | 1.08 (0.86 to 1.57) |
 | The same, until a new command is done | 1.10 (1.05 to 1.22) |
 
-The journal has [the speed of cached reads and writes](../../journal/overlay.md#reading-blocks-that-are-in-layers), and
-[the memory that twenty volumes take](../../journal/checkpoints.md#memory).
+The journal has [the speed of cached reads and writes](../overlay.md#reading-blocks-that-are-in-layers), and
+[the memory that twenty volumes take](../checkpoints.md#memory).

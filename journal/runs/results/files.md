@@ -2,7 +2,7 @@
 
 `make throughput` copies 2 GiB files to and from the local store. It compares the whole command with a plain copy in 16 parallel parts, which checks nothing. The target is 80% of that copy.
 
-This is commit `1f6303b`, with version 1 of the layer format, on 32 cores over loopback. The journal has [every run](../../../journal/runs/files.md), and [what version 2 cost](../../../journal/layer-format-2.md#what-it-cost-push-and-restore).
+This is commit `1f6303b`, with version 1 of the layer format, on 32 cores over loopback. The journal has [every run](../files.md), and [what version 2 cost](../../layer-format-2.md#what-it-cost-push-and-restore).
 Each figure is the median of one run, in MiB/s.
 
 | Data | | Plain copy | Tidemark | Share |

@@ -16,7 +16,7 @@ CPU of all three nodes in µs, for three runs of 3 s each, old and new alternate
 \* Most of this gain is the cheaper presigning of `d90e70b`, which landed between the two.
 
 A lone JSON caller's pin takes 1.5 to 1.6 ms at the median. **One HTTP/2 connection carried only 3,000 to 7,000 gRPC calls a
-second**, before and after, so a busy client should open several ([why](../../../journal/stock-clients.md)).
+second**, before and after, so a busy client should open several ([why](../../stock-clients.md)).
 
 ## The conditions
 
