@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"oras.land/oras-go/v2/registry"
 	"oras.land/oras-go/v2/registry/remote"
 	"oras.land/oras-go/v2/registry/remote/auth"
 	"oras.land/oras-go/v2/registry/remote/credentials"
@@ -41,22 +42,22 @@ func fullName(name string) string {
 }
 
 func openInRegistry(ctx context.Context, name string, from *api.ImageSource, wanted platform) (*Image, error) {
-	repository, err := remote.NewRepository(fullName(name))
+	parsed, err := registry.ParseReference(fullName(name))
 	if err != nil {
 		return nil, invalid("%w", err)
 	}
-	registry := repository.Reference.Registry
-	login, err := loginFor(registry, from)
+	login, err := loginFor(parsed.Registry, from)
 	if err != nil {
 		return nil, err
 	}
-	host := (&url.URL{Host: registry}).Hostname()
+	host := (&url.URL{Host: parsed.Registry}).Hostname()
+	repository := &remote.Repository{Reference: parsed}
 	repository.PlainHTTP = host == "localhost" || net.ParseIP(host).IsLoopback()
 	repository.Client = &auth.Client{Client: retry.DefaultClient, Cache: auth.NewCache(), Credential: login}
 
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	manifest, err := repository.Resolve(ctx, repository.Reference.Reference)
+	manifest, err := repository.Resolve(ctx, parsed.ReferenceOrDefault())
 	if err != nil {
 		return nil, err
 	}
@@ -64,9 +65,9 @@ func openInRegistry(ctx context.Context, name string, from *api.ImageSource, wan
 }
 
 // loginFor returns the caller's password, or else what `docker login` has stored. It may return nil.
-func loginFor(registry string, from *api.ImageSource) (auth.CredentialFunc, error) {
+func loginFor(host string, from *api.ImageSource) (auth.CredentialFunc, error) {
 	if from.Password != "" {
-		return auth.StaticCredential(registry, auth.Credential{Username: from.Username, Password: from.Password}), nil
+		return auth.StaticCredential(host, auth.Credential{Username: from.Username, Password: from.Password}), nil
 	}
 	if os.Getenv("DOCKER_CONFIG") == "" && os.Getenv("HOME") == "" { // as under systemd
 		return nil, nil
