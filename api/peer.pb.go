@@ -868,7 +868,9 @@ type ShardLoad struct {
 	Layers  int64                  `protobuf:"varint,2,opt,name=layers,proto3" json:"layers,omitempty"`
 	Backlog float64                `protobuf:"fixed64,3,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// How long ago shard 0 heard this.
-	AgeMs         int64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs int64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// In a request, the loads of the other sleeping shards that the same node leads.
+	Others        []*ShardLoad `protobuf:"bytes,280,rep,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +931,13 @@ func (x *ShardLoad) GetAgeMs() int64 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *ShardLoad) GetOthers() []*ShardLoad {
+	if x != nil {
+		return x.Others
+	}
+	return nil
 }
 
 type CompareLoadsResponse struct {
@@ -4824,12 +4833,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x18WriteFinalRecordResponse\"\x14\n" +
 	"\x12CountShardsRequest\"-\n" +
 	"\x13CountShardsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\rR\x06shards\"j\n" +
+	"\x06shards\x18\x01 \x01(\rR\x06shards\"\x9b\x01\n" +
 	"\tShardLoad\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06layers\x18\x02 \x01(\x03R\x06layers\x12\x18\n" +
 	"\abacklog\x18\x03 \x01(\x01R\abacklog\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\x03R\x05ageMs\"\\\n" +
+	"\x06age_ms\x18\x04 \x01(\x03R\x05ageMs\x12/\n" +
+	"\x06others\x18\x98\x02 \x03(\v2\x16.tidemark.v1.ShardLoadR\x06others\"\\\n" +
 	"\x14CompareLoadsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12,\n" +
 	"\x05loads\x18\x02 \x03(\v2\x16.tidemark.v1.ShardLoadR\x05loads\"K\n" +
@@ -5291,149 +5301,150 @@ var file_peer_proto_depIdxs = []int32{
 	86,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
 	87,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
 	87,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
-	15,  // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	88,  // 4: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
-	89,  // 5: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
-	42,  // 6: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	90,  // 7: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	91,  // 8: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	85,  // 9: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	0,   // 10: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	92,  // 11: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
-	56,  // 12: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	57,  // 13: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	59,  // 14: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	61,  // 15: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	60,  // 16: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	61,  // 17: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	93,  // 18: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	94,  // 19: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	77,  // 20: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	95,  // 21: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	77,  // 22: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	48,  // 23: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	96,  // 24: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	97,  // 25: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	98,  // 26: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	84,  // 27: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
-	99,  // 28: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	1,   // 29: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	6,   // 30: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 31: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 32: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	100, // 33: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	101, // 34: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	102, // 35: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	103, // 36: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	104, // 37: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	105, // 38: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	106, // 39: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 40: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 41: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	17,  // 42: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	23,  // 43: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	19,  // 44: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
-	21,  // 45: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
-	25,  // 46: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	50,  // 47: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	107, // 48: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	108, // 49: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 50: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 51: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	27,  // 52: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
-	29,  // 53: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	31,  // 54: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	33,  // 55: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	36,  // 56: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	38,  // 57: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	35,  // 58: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	40,  // 59: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	43,  // 60: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	45,  // 61: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	47,  // 62: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 63: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 64: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 65: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	48,  // 66: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	48,  // 67: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	92,  // 68: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	52,  // 69: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	109, // 70: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	53,  // 71: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	55,  // 72: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	62,  // 73: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	64,  // 74: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	66,  // 75: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	68,  // 76: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	74,  // 77: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	70,  // 78: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	72,  // 79: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	76,  // 80: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	79,  // 81: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	81,  // 82: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	83,  // 83: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	82,  // 84: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	110, // 85: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 86: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	111, // 87: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	112, // 88: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 89: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	113, // 90: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	113, // 91: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	114, // 92: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	115, // 93: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	116, // 94: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	111, // 95: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 96: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	16,  // 97: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	18,  // 98: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	24,  // 99: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	20,  // 100: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
-	22,  // 101: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
-	26,  // 102: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	51,  // 103: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	117, // 104: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	118, // 105: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	119, // 106: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 107: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	28,  // 108: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	30,  // 109: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	32,  // 110: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	34,  // 111: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	37,  // 112: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	39,  // 113: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	120, // 114: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	41,  // 115: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	44,  // 116: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	46,  // 117: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	121, // 118: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	95,  // 119: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	95,  // 120: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 121: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	49,  // 122: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	49,  // 123: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	122, // 124: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	122, // 125: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	123, // 126: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	54,  // 127: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	58,  // 128: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	63,  // 129: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	65,  // 130: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	67,  // 131: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	69,  // 132: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	75,  // 133: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	71,  // 134: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	73,  // 135: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	78,  // 136: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	80,  // 137: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	124, // 138: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	125, // 139: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	126, // 140: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	85,  // [85:141] is the sub-list for method output_type
-	29,  // [29:85] is the sub-list for method input_type
-	29,  // [29:29] is the sub-list for extension type_name
-	29,  // [29:29] is the sub-list for extension extendee
-	0,   // [0:29] is the sub-list for field type_name
+	15,  // 3: tidemark.v1.ShardLoad.others:type_name -> tidemark.v1.ShardLoad
+	15,  // 4: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
+	88,  // 5: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
+	89,  // 6: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	42,  // 7: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	90,  // 8: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	91,  // 9: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	85,  // 10: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	0,   // 11: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
+	92,  // 12: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	56,  // 13: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	57,  // 14: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	59,  // 15: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	61,  // 16: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	60,  // 17: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	61,  // 18: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	93,  // 19: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	94,  // 20: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	77,  // 21: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	95,  // 22: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	77,  // 23: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	48,  // 24: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	96,  // 25: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	97,  // 26: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	98,  // 27: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	84,  // 28: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	99,  // 29: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	1,   // 30: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	6,   // 31: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 32: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 33: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	100, // 34: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	101, // 35: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	102, // 36: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	103, // 37: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	104, // 38: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	105, // 39: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	106, // 40: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 41: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 42: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	17,  // 43: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	23,  // 44: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	19,  // 45: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
+	21,  // 46: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
+	25,  // 47: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	50,  // 48: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	107, // 49: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	108, // 50: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 51: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 52: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	27,  // 53: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	29,  // 54: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	31,  // 55: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	33,  // 56: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	36,  // 57: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	38,  // 58: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	35,  // 59: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	40,  // 60: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	43,  // 61: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	45,  // 62: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	47,  // 63: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 64: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 65: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 66: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	48,  // 67: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	48,  // 68: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	92,  // 69: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	52,  // 70: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	109, // 71: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	53,  // 72: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	55,  // 73: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	62,  // 74: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	64,  // 75: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	66,  // 76: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	68,  // 77: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	74,  // 78: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	70,  // 79: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	72,  // 80: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	76,  // 81: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	79,  // 82: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	81,  // 83: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	83,  // 84: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	82,  // 85: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	110, // 86: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 87: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	111, // 88: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	112, // 89: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 90: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	113, // 91: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	113, // 92: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	114, // 93: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	115, // 94: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	116, // 95: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	111, // 96: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 97: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	16,  // 98: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	18,  // 99: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	24,  // 100: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	20,  // 101: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	22,  // 102: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	26,  // 103: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	51,  // 104: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	117, // 105: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	118, // 106: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	119, // 107: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 108: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	28,  // 109: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	30,  // 110: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	32,  // 111: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	34,  // 112: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	37,  // 113: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	39,  // 114: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	120, // 115: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	41,  // 116: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	44,  // 117: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	46,  // 118: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	121, // 119: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	95,  // 120: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	95,  // 121: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 122: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	49,  // 123: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	49,  // 124: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	122, // 125: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	122, // 126: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	123, // 127: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	54,  // 128: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	58,  // 129: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	63,  // 130: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	65,  // 131: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	67,  // 132: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	69,  // 133: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	75,  // 134: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	71,  // 135: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	73,  // 136: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	78,  // 137: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	80,  // 138: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	124, // 139: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	125, // 140: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	126, // 141: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	86,  // [86:142] is the sub-list for method output_type
+	30,  // [30:86] is the sub-list for method input_type
+	30,  // [30:30] is the sub-list for extension type_name
+	30,  // [30:30] is the sub-list for extension extendee
+	0,   // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -4739,8 +4739,10 @@ func (x *ListNamesResponse) GetHasHidden() bool {
 type GetTopologyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leaves out `nodes` and `leaders`, which are long in a large cluster, and names only the leaders of `shards`.
-	Brief         bool     `protobuf:"varint,50,opt,name=brief,proto3" json:"brief,omitempty"`
-	Shards        []uint32 `protobuf:"varint,51,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Brief  bool     `protobuf:"varint,50,opt,name=brief,proto3" json:"brief,omitempty"`
+	Shards []uint32 `protobuf:"varint,51,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The `version` of an earlier reply. The reply is brief if `nodes` and `leaders` are still the same.
+	KnownVersion  string `protobuf:"bytes,280,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4789,6 +4791,13 @@ func (x *GetTopologyRequest) GetShards() []uint32 {
 	return nil
 }
 
+func (x *GetTopologyRequest) GetKnownVersion() string {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return ""
+}
+
 type GetTopologyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Repository    string                 `protobuf:"bytes,1,opt,name=repository,proto3" json:"repository,omitempty"`
@@ -4798,6 +4807,7 @@ type GetTopologyResponse struct {
 	LeaderOf      map[uint32]string      `protobuf:"bytes,50,rep,name=leader_of,json=leaderOf,proto3" json:"leader_of,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only in a brief reply, and only those that are known
 	Protocol      uint32                 `protobuf:"varint,67,opt,name=protocol,proto3" json:"protocol,omitempty"`                                                                                           // the one that the node speaks; 0 if that is the first
 	IssuesTickets bool                   `protobuf:"varint,70,opt,name=issues_tickets,json=issuesTickets,proto3" json:"issues_tickets,omitempty"`                                                            // whether TakeTicket is of any use
+	Version       string                 `protobuf:"bytes,280,opt,name=version,proto3" json:"version,omitempty"`                                                                                             // identifies `nodes` and `leaders`; empty if the request was brief
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4879,6 +4889,13 @@ func (x *GetTopologyResponse) GetIssuesTickets() bool {
 		return x.IssuesTickets
 	}
 	return false
+}
+
+func (x *GetTopologyResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 // The typed detail on every error.
@@ -5365,10 +5382,11 @@ const file_repository_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\v2\x11.tidemark.v1.NameR\x05names\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1d\n" +
 	"\n" +
-	"has_hidden\x18\x03 \x01(\bR\thasHidden\"B\n" +
+	"has_hidden\x18\x03 \x01(\bR\thasHidden\"h\n" +
 	"\x12GetTopologyRequest\x12\x14\n" +
 	"\x05brief\x182 \x01(\bR\x05brief\x12\x16\n" +
-	"\x06shards\x183 \x03(\rR\x06shards\"\xd2\x02\n" +
+	"\x06shards\x183 \x03(\rR\x06shards\x12$\n" +
+	"\rknown_version\x18\x98\x02 \x01(\tR\fknownVersion\"\xed\x02\n" +
 	"\x13GetTopologyResponse\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -5378,7 +5396,8 @@ const file_repository_proto_rawDesc = "" +
 	"\vnow_unix_ms\x18\x0e \x01(\x03R\tnowUnixMs\x12K\n" +
 	"\tleader_of\x182 \x03(\v2..tidemark.v1.GetTopologyResponse.LeaderOfEntryR\bleaderOf\x12\x1a\n" +
 	"\bprotocol\x18C \x01(\rR\bprotocol\x12%\n" +
-	"\x0eissues_tickets\x18F \x01(\bR\rissuesTickets\x1a;\n" +
+	"\x0eissues_tickets\x18F \x01(\bR\rissuesTickets\x12\x19\n" +
+	"\aversion\x18\x98\x02 \x01(\tR\aversion\x1a;\n" +
 	"\rLeaderOfEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\";\n" +

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
@@ -29,6 +30,10 @@ type Settings struct {
 	TokenWindow  time.Duration
 	FullMarkOnly bool
 	Others       schema.OthersPolicy
+	// Rest is stirred by each decision that changes anything, except housekeeping. It may be nil.
+	Rest *task.Rest
+	// CatchUp is housekeeping that comes before the decisions of a shard that has slept. It may be nil.
+	CatchUp func(*catalog.Tx)
 }
 
 // An Order is the arbiter of one shard, for one epoch. It is not safe for concurrent use. Once a
@@ -81,6 +86,11 @@ func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, 
 // group has been committed. That is so even if the decision wrote nothing, because the commit
 // proves that what it read was current (I2).
 func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
+	o.catchUp()
+	o.decide(decide, answer)
+}
+
+func (o *Order) decide(decide func(*catalog.Tx), answer func(error)) {
 	if o.failed != nil {
 		answer(o.failed)
 		return
@@ -115,6 +125,9 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 		return
 	}
 	tx.NoteWrites(&before)
+	if tx.HasChanged(&before) {
+		o.settings.Rest.Stir()
+	}
 	o.uncommitted += tx.Issued()
 	o.open.serials += tx.Issued()
 	o.rows.Keep()

@@ -14,7 +14,7 @@ import (
 func (c *Collector) Brake() task.Task {
 	return task.Task{Name: "heed alarms", Step: func(ctx context.Context) (time.Duration, error) {
 		if c.Trouble() == nil {
-			return pollInterval, nil
+			return task.Idle(ctx, pollInterval), nil
 		}
 		return slowInterval / 4, c.do(ctx, c.heed)
 	}}

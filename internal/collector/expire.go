@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/store/s3"
@@ -12,7 +13,7 @@ import (
 
 // advance moves the horizon, and updates which layers count as recent.
 func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
-	return slowInterval / 4, arbiter.Housekeep(ctx, c.Arbiter, func(tx *catalog.Tx) {
+	return task.Idle(ctx, slowInterval/4), arbiter.Housekeep(ctx, c.Arbiter, func(tx *catalog.Tx) {
 		tx.AdvanceHorizon()
 		tx.AgeRecent(s3.TransferLife.Milliseconds())
 	})
@@ -28,7 +29,10 @@ func (c *Collector) expire(ctx context.Context) (time.Duration, error) {
 		settings := tx.ExpireSettings(c.Sizes.Batch)
 		return tokens || tombstones || settings
 	})
-	return pauseUnless(more, slowInterval/4), err
+	if more {
+		return 0, err
+	}
+	return task.Idle(ctx, slowInterval/4), err
 }
 
 // refundRevoked ends the charge for abandoned uploads whose credential has been revoked, in one pass after another.
@@ -46,7 +50,7 @@ func (r *refundRevoked) step(ctx context.Context) (time.Duration, error) {
 	r.after = next
 	pause := pageInterval
 	if next == nil {
-		pause = 2 * slowInterval
+		pause = task.Idle(ctx, 2*slowInterval)
 	}
 	if len(keys) == 0 {
 		return pause, nil

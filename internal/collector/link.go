@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -28,14 +29,19 @@ type unlink struct {
 
 func (u *unlink) step(ctx context.Context) (time.Duration, error) {
 	view := u.Arbiter.Committed()
+	counting := u.recount.isBusy()
 	page := view.DyingLinks(u.recount.proofs(), schema.From(u.after), u.Sizes.Batch)
 	if page.Uncovered {
 		u.Owner.Ask()
 	}
 	if page.Last == 0 {
 		maps.DeleteFunc(u.failedAt, func(shard ids.Shard, _ uint64) bool { return !slices.Contains(u.down, shard) })
+		mayHaveWork := counting || page.Uncovered || u.after != 0
 		u.after = 0
 		u.down = nil
+		if !mayHaveWork {
+			return task.Idle(ctx, 4*pollInterval), view.Err()
+		}
 		return 4 * pollInterval, view.Err()
 	}
 	u.after = page.Last

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -99,7 +100,7 @@ func (l *lookAgain) step(ctx context.Context) (time.Duration, error) {
 	view := l.Arbiter.Committed()
 	losses := view.State().Losses
 	if losses.Missing+losses.Alarms == 0 || view.Err() != nil {
-		return slowInterval, view.Err()
+		return task.Idle(ctx, slowInterval), view.Err()
 	}
 	if losses != l.known {
 		l.known = losses

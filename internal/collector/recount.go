@@ -46,6 +46,12 @@ func (r *recount) wake() {
 	}
 }
 
+func (r *recount) isBusy() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.busy
+}
+
 // proofs returns what may be deleted now. It may be called by any task.
 func (r *recount) proofs() catalog.Proofs {
 	covered := r.Owner.Covered()
@@ -80,7 +86,7 @@ func (r *recount) step(ctx context.Context) (time.Duration, error) {
 	case view.Err() != nil, more:
 		return 0, view.Err()
 	case !hadWork:
-		return slowInterval / 4, nil // Orphan objects and some links are condemned without a notice.
+		return task.Idle(ctx, slowInterval/4), nil // Orphan objects and some links are condemned without a notice.
 	}
 	return pause, nil
 }

@@ -40,7 +40,7 @@ func (s *sweep) condemn(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
 	proposals := view.Proposals(schema.From(s.checked), s.Sizes.Batch)
 	if len(proposals) == 0 || view.Err() != nil {
-		return pollInterval, view.Err()
+		return task.Idle(ctx, pollInterval), view.Err()
 	}
 	type outcome struct{ done, proposedParents bool }
 	result, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (outcome, error) {
@@ -121,10 +121,14 @@ func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
 	page := view.Doomed(s.recount.proofs(), s.again, s.Sizes.Batch)
 	if page.Last == 0 {
 		s.mu.Lock()
+		allGone := s.again.After == 0 && s.again.Through == s.taken
 		s.again = schema.Span{Through: s.aged}
 		s.aged = s.taken
 		s.mu.Unlock()
 		s.condemned.Notify() // A pause may have ended, or an orphan object may have been queued.
+		if allGone {
+			return task.Idle(ctx, slowInterval), view.Err()
+		}
 		return slowInterval, view.Err()
 	}
 	s.again.After = page.Last

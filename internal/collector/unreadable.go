@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
@@ -60,7 +61,7 @@ func (u *unreadable) next(l unreadableLayer, stays bool) {
 func (s *Scrubber) retryUnreadable(ctx context.Context) (time.Duration, error) {
 	l, found := s.unreadable.first()
 	if !found {
-		return slowInterval, nil
+		return task.Idle(ctx, slowInterval), nil
 	}
 	view := s.Arbiter.Committed()
 	row, err := view.Layer(l.layer.ID)

@@ -27,6 +27,9 @@ import (
 
 const bucket = "tidemark"
 
+// A start calls every shard through every node, or through as many nodes as this many calls allow.
+const mostStartCalls = 512
+
 // Options describe a cluster. A number left at 0 means what the directory's
 // cluster was made with, or for a new one 3 nodes, 4 shards, 1 store and free ports.
 type Options struct {
@@ -133,7 +136,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.startNodes(ctx); err != nil {
 		return err
 	}
-	for _, node := range c.nodes {
+	for _, node := range c.nodes[:min(len(c.nodes), max(mostStartCalls/c.plan.Shards, 1))] {
 		if err := c.AwaitShards(ctx, node); err != nil {
 			return err
 		}

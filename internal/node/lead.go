@@ -50,7 +50,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	settings := arbiter.Settings{
 		Shard: id, Clock: &n.clock, StoreTime: n.layers.Time, StoreLag: n.layers.TimeLag,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
-		Others: othersPolicies[n.config.WaitForStore],
+		Others: othersPolicies[n.config.WaitForStore], Rest: new(task.Rest), CatchUp: n.sleepers.tellLoads,
 	}
 	if replicated, ok := rows.(engine.Crowdable); ok {
 		settings.Crowding = replicated.Crowding
@@ -83,7 +83,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			ID: id, Arbiter: loop, Owner: owner, Store: n.layers, Proofs: n.router.Proofs, Keys: n.keys.Ring(), Peers: n.router.Peers(),
 			ColdStart: rows.ColdStart(), KeptSince: rows.KeptSince(), Announce: owner.EnsureRecord,
 			StoreTime: n.layers.EarliestTime, Admission: shard.OpenAdmission(), SideBySide: task.SideBySide,
-			Batches: n.batches, Sleep: clock.Sleep,
+			Batches: n.batches, Sleep: clock.Sleep, Rest: settings.Rest,
 		},
 		Loop: loop, Owner: owner,
 		Collector: &collector.Collector{
@@ -115,11 +115,12 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		n.serveTenants(ctx, group, local, log)
 		defer n.question.lead(id, owner)()
 		defer n.router.Lead(local)()
-		task.Run(ctx, log, slices.Concat(
+		defer n.sleepers.lead(local)()
+		local.Rest.Run(ctx, log, slices.Concat(
 			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.DoubtTasks(collector.DefaultSizes.Batch), []task.Task{local.Dropping(collector.DefaultSizes.Batch, log)},
 			local.SandboxTasks(n.router.Clocks().Now, n.config.Collector.TokenWindow),
 			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.Migration(), local.KeyScan(), local.LossReports()},
-			[]task.Task{local.FinishUpgrade(heads{n}, log), shipper.ReadBack()},
+			[]task.Task{local.FinishUpgrade(heads{n}, log), shipper.ReadBack()}, n.sleepTasks(local),
 		))
 		return nil
 	})

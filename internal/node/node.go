@@ -50,6 +50,7 @@ type node struct {
 
 	comparison *store.Comparison
 	question   *questionPoll
+	sleepers   sleepers
 	// shardsWithBases is how many shards, from the first, are known to have a base in the bucket.
 	shardsWithBases atomic.Int32
 
@@ -149,7 +150,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		return nil
 	})
 	group.Go(func() error {
-		task.Run(ctx, log, append(followHosts, n.comparison.Task()))
+		task.Run(ctx, log, append(followHosts, n.comparison.Task(), n.sleepers.task(n.router.Peers())))
 		return nil
 	})
 	return group.Wait()

@@ -20,13 +20,14 @@ import (
 // serveTenants gives a shard its quotas and its retention, and starts their work.
 func (n *node) serveTenants(ctx context.Context, group *errgroup.Group, local *server.Local, log *slog.Logger) {
 	local.Accountant = quota.New(local.Arbiter, n.router.Peers())
+	local.Accountant.Rest = local.Rest
 	local.Reserver = local.Accountant
 	local.HostOf = n.hostOf
 	local.KnownHosts = n.hosts
 	local.Retention = &retention.Worker{
 		Shard: local.ID, Arbiter: local.Arbiter, Cluster: n.router.Peers(), Now: n.router.Clocks().Now,
 		Sizes: retention.DefaultSizes, Interval: n.config.Collector.RetentionRest, TokenWindow: n.config.Collector.TokenWindow, Log: log,
-		SideBySide: task.SideBySide,
+		SideBySide: task.SideBySide, Rest: local.Rest,
 	}
 	group.Go(func() error {
 		local.Accountant.Run(ctx, log)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -49,7 +50,10 @@ func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 	if lowest, due := state.WantsHolders(); due && o.Shard == 0 && o.hasBlock {
 		return 0, o.claimHolders(ctx, lowest)
 	}
-	return interval, nil
+	if !o.hasBlock {
+		return interval, nil
+	}
+	return task.Idle(ctx, interval), nil
 }
 
 func (o *Owner) claimSerials(ctx context.Context, lowest uint64) error {

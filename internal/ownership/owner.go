@@ -335,7 +335,7 @@ func (o *Owner) confirmLatest(ctx context.Context) (time.Duration, error) {
 	write := o.unconfirmed
 	o.mu.Unlock()
 	if write.Number == 0 {
-		return o.Period, nil
+		return task.Idle(ctx, o.Period), nil
 	}
 	covered, err := o.confirm(ctx, write)
 	o.mu.Lock()

@@ -37,6 +37,8 @@ func (s *Shard) endDoubt(ctx context.Context, batch int) (time.Duration, error) 
 		return doubtInterval, err
 	case state.Doubt.Unvoided != 0:
 		return 0, s.voidLostLinks(ctx, batch)
+	default:
+		return task.Idle(ctx, doubtInterval), nil
 	}
 	return doubtInterval, view.Err()
 }
@@ -137,7 +139,7 @@ func (s *Shard) tidyAfterDoubt(ctx context.Context, batch int) (time.Duration, e
 	case doubt.OthersHaveLeft(&state):
 		step = doubt.ApplyOthersPolicy
 	default:
-		return doubtInterval, view.Err()
+		return task.Idle(ctx, doubtInterval), view.Err()
 	}
 	return 0, s.Arbiter.Do(ctx, arbiter.Background, step)
 }

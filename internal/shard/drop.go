@@ -51,7 +51,7 @@ func (d *dropper) step(ctx context.Context) (time.Duration, error) {
 	hasNames := state.Drop.UnderWay && len(recovery.NamedSnapshots(view.View, 1)) > 0
 	switch {
 	case view.Err() != nil, state.Serving() != nil, state.Drop.Version == 0:
-		return lossInterval, view.Err()
+		return task.Idle(ctx, lossInterval), view.Err()
 	case hasDescendants:
 		return 0, d.dropDescendants(ctx)
 	case state.Drop.UnderWay && !d.holdsEnded:

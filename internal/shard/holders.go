@@ -160,11 +160,11 @@ func (s *Shard) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.
 func (s *Shard) Tasks(batch int) []task.Task {
 	drain := task.Task{Name: "release fenced holds", Step: func(ctx context.Context) (time.Duration, error) {
 		if view := s.Arbiter.Committed(); !view.Draining() {
-			return 100 * time.Millisecond, view.Err()
+			return task.Idle(ctx, 100*time.Millisecond), view.Err()
 		}
 		return 0, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.Drain(batch) })
 	}}
-	compare := task.Task{Name: "compare loads", Step: s.compareLoads}
+	compare := task.Task{Name: "compare loads", Step: s.compareLoadsWhileAwake()}
 	trash := task.Task{Name: "empty the trash", Step: s.emptyTrash}
 	rename := task.Task{Name: "give names back", Step: s.DriveRenamings}
 	if s.ID != 0 {

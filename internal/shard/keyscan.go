@@ -40,7 +40,7 @@ func (s *Shard) KeyScan() task.Task {
 // scanKeys stays with a suspect until that opens or is deleted, and then goes on from there,
 // because the snapshots under one root key have neighbouring serials. A pass over a large shard
 // takes hours, so each step also tries a random place, which soon finds the loss of a root key that was in use for long.
-func (s *Shard) scanKeys(context.Context) (time.Duration, error) {
+func (s *Shard) scanKeys(ctx context.Context) (time.Duration, error) {
 	scan := &s.keyScan
 	view := s.Arbiter.Committed()
 	random := inspect.RandomSerial(view.View, schema.Table(schema.TableSnapshot), view.State(), rand.Uint64N)
@@ -71,6 +71,9 @@ func (s *Shard) scanKeys(context.Context) (time.Duration, error) {
 		}
 	}
 	scan.suspect.CompareAndSwap(suspect, found)
+	if scan.after == 0 && found == 0 {
+		return task.Idle(ctx, keyScanInterval), nil
+	}
 	return keyScanInterval, nil
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
@@ -13,21 +14,47 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// CompareLoads records one shard's load, and returns the loads of all shards. It runs on shard 0.
+// CompareLoads records some shards' loads, and returns the loads of all shards. It runs on shard 0.
 func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
-	if err := checkListable(req.Shard); err != nil {
-		return nil, err
+	reported := append([]*api.ShardLoad{req}, req.Others...)
+	for _, l := range reported {
+		if err := checkListable(l.Shard); err != nil {
+			return nil, err
+		}
 	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.CompareLoadsResponse, error) {
 		tx.Housekeeping()
-		registry.ListShard(tx, ids.Shard(req.Shard)) // in case a salvage has lost the record of its joining
-		policy.HearLoad(&tx.Tx, parseLoad(req))
+		for _, l := range reported {
+			registry.ListShard(tx, ids.Shard(l.Shard)) // in case a salvage has lost the record of its joining
+			policy.HearLoad(&tx.Tx, parseLoad(l))
+		}
 		reply := &api.CompareLoadsResponse{Shards: uint32(tx.State.Shards)}
 		for _, l := range policy.Loads(&tx.Tx) {
 			reply.Loads = append(reply.Loads, loadMessage(l))
 		}
 		return reply, nil
 	})
+}
+
+// compareLoadsWhileAwake returns a step that leaves the exchange to the node while the shard sleeps. The two overlap by one turn.
+func (s *Shard) compareLoadsWhileAwake() func(context.Context) (time.Duration, error) {
+	var reportedAsleep bool
+	return func(ctx context.Context) (time.Duration, error) {
+		asleep := s.Rest.Resting()
+		if asleep && reportedAsleep {
+			return task.Idle(ctx, time.Millisecond), nil
+		}
+		reportedAsleep = asleep
+		return s.compareLoads(ctx)
+	}
+}
+
+// IdleLoad returns the load of a shard that sleeps.
+func (s *Shard) IdleLoad() *api.ShardLoad {
+	if s.Healthy != nil && !s.Healthy() {
+		return loadMessage(policy.Unwell(s.ID))
+	}
+	return &api.ShardLoad{Shard: uint32(s.ID), Layers: s.Arbiter.Committed().State().Counts.Layers}
 }
 
 // compareLoads exchanges loads with shard 0. That tells this shard where it may forward to: which
@@ -56,12 +83,17 @@ func (s *Shard) compareLoads(ctx context.Context) (time.Duration, error) {
 	if err != nil || s.ID == 0 {
 		return interval, err
 	}
-	return interval, arbiter.Housekeep(ctx, s.Arbiter, func(tx *catalog.Tx) {
-		registry.LearnShards(tx, int(all.Shards))
-		for _, l := range all.Loads {
-			policy.HearLoad(&tx.Tx, parseLoad(l))
-		}
-	})
+	return interval, arbiter.Housekeep(ctx, s.Arbiter, func(tx *catalog.Tx) { HearLoads(tx, all, 0) })
+}
+
+// HearLoads notes a reply that shard 0 gave some time ago.
+func HearLoads(tx *catalog.Tx, all *api.CompareLoadsResponse, age time.Duration) {
+	registry.LearnShards(tx, int(all.Shards))
+	for _, l := range all.Loads {
+		load := parseLoad(l)
+		load.Age += age.Milliseconds()
+		policy.HearLoad(&tx.Tx, load)
+	}
 }
 
 func parseLoad(l *api.ShardLoad) schema.ShardLoad {

@@ -117,6 +117,10 @@ func (s *Shard) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest
 // LossReports returns the task that tells the other shards of this one's missing layers, and asks them about theirs.
 func (s *Shard) LossReports() task.Task {
 	step := func(ctx context.Context) (time.Duration, error) {
+		view := s.Arbiter.Committed()
+		if own := view.State().Losses; own.Missing+own.Alarms == 0 && !s.hasForeignLosses.Load() {
+			return task.Idle(ctx, lossInterval), view.Err()
+		}
 		telling := s.TellLosses(ctx)
 		asking := s.forgetEndedLosses(ctx)
 		return lossInterval, cmp.Or(telling, asking)

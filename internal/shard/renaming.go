@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -70,5 +71,5 @@ func (s *Shard) DriveRenamings(ctx context.Context) (time.Duration, error) {
 			return time.Second, err
 		}
 	}
-	return time.Second, view.Err()
+	return task.Idle(ctx, time.Second), view.Err()
 }

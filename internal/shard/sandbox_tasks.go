@@ -31,13 +31,16 @@ func (s *Shard) SandboxTasks(now func(context.Context) (int64, error), tokenWind
 		{Name: "expire and purge sandboxes", Step: func(ctx context.Context) (_ time.Duration, err error) {
 			due, err = s.tidySandboxes(ctx, due, now, tokenWindow)
 			if due == (sandbox.Due{}) {
-				return tidyEvery, err
+				return task.Idle(ctx, tidyEvery), err
 			}
 			return 0, err
 		}},
 		{Name: "purge the sandboxes that yield to a full bucket", Step: s.yieldSandboxes},
 		{Name: "drop the pointers to deleted sandboxes", Step: func(ctx context.Context) (_ time.Duration, err error) {
 			pointer, err = s.dropPointers(ctx, pointer)
+			if pointer == "" {
+				return task.Idle(ctx, pointerPagesEvery), err
+			}
 			return pointerPagesEvery, err
 		}},
 	}
@@ -74,7 +77,7 @@ func (s *Shard) tidySandboxes(ctx context.Context, after sandbox.Due, clocks fun
 
 func (s *Shard) yieldSandboxes(ctx context.Context) (time.Duration, error) {
 	if s.BucketFull == nil || !s.BucketFull() {
-		return tidyEvery, nil
+		return task.Idle(ctx, tidyEvery), nil
 	}
 	view := s.Arbiter.Committed()
 	if state := view.State(); len(sandbox.Yielding(view.View, "", state.Horizon+state.Trail)) == 0 {

@@ -84,6 +84,8 @@ type Shard struct {
 	Sleep func(context.Context, time.Duration) bool
 	// BucketFull reports whether a bucket refuses uploads for lack of room. It may be nil.
 	BucketFull func() bool
+	// Rest is that of the shard's tasks. It is nil if the shard never sleeps.
+	Rest *task.Rest
 
 	knownSigner atomic.Pointer[ticket.Signer]
 	// rollCall is what shard 0 has last said about this shard's doubt.

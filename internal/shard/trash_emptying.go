@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
@@ -27,7 +28,7 @@ func (s *Shard) emptyTrash(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
 	state := view.State()
 	if expiry.MayRetain(&state) != nil {
-		return time.Second, view.Err()
+		return task.Idle(ctx, time.Second), view.Err()
 	}
 	passed := state.Horizon + state.Trail
 	needRoom := s.BucketFull != nil && s.BucketFull()
@@ -36,7 +37,7 @@ func (s *Shard) emptyTrash(ctx context.Context) (time.Duration, error) {
 		serials = catalog.YieldingTrash(view.View, "", passed, emptyingBatch)
 	}
 	if len(serials) == 0 {
-		return time.Second, view.Err()
+		return task.Idle(ctx, time.Second), view.Err()
 	}
 	return arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (time.Duration, error) {
 		// A shard that has gone back in time may have forgotten an undeletion, so the trash waits whenever retention does.

@@ -41,10 +41,13 @@ const (
 )
 
 // Run runs each task in a goroutine, and returns when ctx has ended and they all have.
-func Run(ctx context.Context, log *slog.Logger, tasks []Task) {
+func Run(ctx context.Context, log *slog.Logger, tasks []Task) { new(Rest).Run(ctx, log, tasks) }
+
+// Run is the function Run, for tasks that rest together.
+func (r *Rest) Run(ctx context.Context, log *slog.Logger, tasks []Task) {
 	var wg sync.WaitGroup
 	for _, c := range tasks {
-		wg.Go(func() { c.repeat(ctx, log) })
+		wg.Go(func() { c.repeat(ctx, log, r) })
 	}
 	wg.Wait()
 }
@@ -58,9 +61,13 @@ func (c Task) step(ctx context.Context) (interval time.Duration, err error) {
 	return c.Step(ctx)
 }
 
-func (c Task) repeat(ctx context.Context, log *slog.Logger) {
+func (c Task) repeat(ctx context.Context, log *slog.Logger, rest *Rest) {
 	var logged time.Time
+	var idle bool
+	ctx = context.WithValue(ctx, idleKey{}, &idle)
 	for ctx.Err() == nil {
+		idle = false
+		restEnds := rest.Ends()
 		interval, err := c.step(ctx)
 		notifier := c.Notifier
 		if err != nil {
@@ -71,12 +78,32 @@ func (c Task) repeat(ctx context.Context, log *slog.Logger) {
 				logged = time.Now()
 			}
 		}
-		if interval > 0 {
-			select {
-			case <-time.After(interval):
-			case <-notifier:
-			case <-ctx.Done():
-			}
+		if err != nil || !idle {
+			restEnds = nil
+		}
+		Wait(ctx, interval, restEnds, notifier)
+	}
+}
+
+// Wait waits both for an interval and for the end of a rest, or else for a notification. Either channel may be nil.
+// It reports whether ctx is still alive.
+func Wait(ctx context.Context, interval time.Duration, restEnds <-chan struct{}, notifier Notifier) bool {
+	if restEnds != nil {
+		began := time.Now()
+		select {
+		case <-restEnds:
+			interval -= time.Since(began)
+		case <-notifier:
+			interval = 0
+		case <-ctx.Done():
 		}
 	}
+	if interval > 0 {
+		select {
+		case <-time.After(interval):
+		case <-notifier:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
 }

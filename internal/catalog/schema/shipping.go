@@ -135,6 +135,14 @@ func (tx *Tx) NoteWrites(before *State) (awaited uint64) {
 	return tx.restsOn
 }
 
+// HasChanged reports whether a decision that has ended was neither a read nor housekeeping.
+func (tx *Tx) HasChanged(before *State) bool {
+	if tx.IsHousekeeping() {
+		return false
+	}
+	return tx.wrote || tx.State.Shipping.Watermark != before.Shipping.Watermark
+}
+
 // A stamped row is one on which early answers rest. PutRow sets its stamp.
 type stamped interface {
 	setStamp(uint64)

@@ -35,6 +35,9 @@ type Ledger interface {
 // flight at a time. It remembers refusals until the end of the next sweep (a pass that reports all
 // changed accounts), so a tenant who keeps asking costs shard 0 little.
 type Accountant struct {
+	// Rest is that of the shard's tasks. It may be set before Run.
+	Rest *task.Rest
+
 	arbiter  arbiter.Arbiter
 	ledger   Ledger
 	notifier task.Notifier
@@ -43,6 +46,7 @@ type Accountant struct {
 	// Only Run uses these.
 	reporter  *tenants.Reporter
 	nextSweep time.Time
+	reported  bool            // the last report had an account
 	inSweep   []chan struct{} // the calls of Sync that the sweep under way will answer
 
 	mu           sync.Mutex
@@ -75,7 +79,7 @@ func New(a arbiter.Arbiter, ledger Ledger) *Accountant {
 // Run reports until ctx ends.
 func (a *Accountant) Run(ctx context.Context, log *slog.Logger) {
 	defer close(a.ended)
-	task.Run(ctx, log, []task.Task{{Name: "report usage", Step: a.step, Notifier: a.notifier}})
+	a.Rest.Run(ctx, log, []task.Task{{Name: "report usage", Step: a.step, Notifier: a.notifier}})
 }
 
 // Reserve implements shard.Reserver.
@@ -187,6 +191,9 @@ func (a *Accountant) step(ctx context.Context) (time.Duration, error) {
 	if outcome.More || a.hasWaiting() {
 		return 0, nil
 	}
+	if !a.reported && outcome.EndsSweep {
+		return task.Idle(ctx, time.Until(a.nextSweep)), nil
+	}
 	return time.Until(a.nextSweep), nil
 }
 
@@ -244,6 +251,7 @@ func (a *Accountant) round(ctx context.Context, wants []tenants.Want, syncs int)
 	if err != nil {
 		return tenants.Outcome{}, a.startOver(err)
 	}
+	a.reported = len(round.Report.Accounts) > 0
 	if round.BeginsSweep {
 		a.beginSweep(syncs)
 	}

@@ -42,6 +42,7 @@ type Worker struct {
 	TokenWindow time.Duration
 	Log         *slog.Logger
 	SideBySide  task.Runner // runs the calls to shards; it may be nil
+	Rest        *task.Rest  // that of the shard's tasks; it may be nil
 
 	watches map[string]*watch // by namespace; only the passes over the rules use it
 
@@ -65,7 +66,9 @@ func (w *Worker) Run(ctx context.Context) {
 func (w *Worker) keepExpiring(ctx context.Context) {
 	var after expiry.Position
 	began := time.Now()
-	for clock.Sleep(ctx, min(expireEvery, w.Interval)) {
+	var restEnds <-chan struct{}
+	for task.Wait(ctx, min(expireEvery, w.Interval), restEnds, nil) {
+		restEnds = w.Rest.Ends()
 		if time.Since(began) > w.Interval {
 			after = expiry.Position{}
 			began = time.Now()
