@@ -52,7 +52,8 @@ type Router struct {
 	resumed    time.Time // when the first answer came after all nodes had been silent
 
 	reconnected time.Time
-	listed      time.Time // when the whole topology last came
+	listed      time.Time                // when the whole topology last came, or was found unchanged
+	topology    *api.GetTopologyResponse // the last whole one, or nil
 }
 
 // An attempt is one try of a call. It is also that try's context, so that the HTTP client can find

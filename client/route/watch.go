@@ -186,10 +186,10 @@ func (r *Router) probe(n *node, now time.Time) {
 // for, unless a refresh of the whole topology is due. In a large cluster the whole topology is many
 // times longer, and during a stall every host would fetch it again and again.
 func (r *Router) question(now time.Time) *api.GetTopologyRequest {
-	if now.Sub(r.listed) >= refreshEvery/2 {
-		return &api.GetTopologyRequest{}
-	}
 	question := &api.GetTopologyRequest{Brief: true}
+	if now.Sub(r.listed) >= refreshEvery/2 {
+		question = &api.GetTopologyRequest{KnownVersion: r.topology.GetVersion()}
+	}
 	for e := r.waiting.Front(); e != nil; e = e.Next() {
 		shard := e.Value.(*attempt).shard
 		if shard >= 0 && !slices.Contains(question.Shards, uint32(shard)) {
@@ -201,11 +201,16 @@ func (r *Router) question(now time.Time) *api.GetTopologyRequest {
 
 func (r *Router) learn(topology *api.GetTopologyResponse) {
 	r.tickets.learn(topology)
-	if len(topology.Nodes) > 0 {
-		r.listed = time.Now()
-		r.setNodes(topology.Nodes)
+	whole := topology
+	if topology.Version != "" && topology.Version == r.topology.GetVersion() {
+		whole = r.topology
 	}
-	for shard, url := range topology.Leaders {
+	if len(whole.Nodes) > 0 {
+		r.listed = time.Now()
+		r.topology = whole
+		r.setNodes(slices.Clone(whole.Nodes))
+	}
+	for shard, url := range whole.Leaders {
 		if url != "" {
 			r.leaders[shard] = r.node(url)
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -118,32 +117,6 @@ func (c calls) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetNa
 
 func (c calls) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.ListNamesResponse, error) {
 	return via((*Local).ListNames, (*peer).ListNames).on(ctx, c, 0, req)
-}
-
-func (c calls) GetTopology(_ context.Context, req *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
-	now := time.Now()
-	if c.Buckets != nil { // a writer begins at this time, and its host may have the same clock as this node
-		now = c.Buckets.EarliestTime()
-	}
-	topology := &api.GetTopologyResponse{Repository: string(c.repository), NowUnixMs: now.UnixMilli(), Protocol: api.Protocol}
-	topology.IssuesTickets = true
-	if req.GetBrief() {
-		topology.LeaderOf = map[uint32]string{}
-		for _, shard := range req.Shards {
-			if shard >= ids.MaxShards {
-				continue
-			}
-			if leader := c.engine.Leader(ids.Shard(shard)); leader != "" {
-				topology.LeaderOf[shard] = leader
-			}
-		}
-		return topology, nil
-	}
-	topology.Nodes = c.engine.Nodes()
-	for id := range c.engine.Shards() {
-		topology.Leaders = append(topology.Leaders, c.engine.Leader(ids.Shard(id)))
-	}
-	return topology, nil
 }
 
 // The operator's calls.
