@@ -3,7 +3,6 @@ package cluster
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -146,8 +145,8 @@ func (v View) fill(urls []string, replicas int) []string {
 	return urls
 }
 
-// Changes returns the next change for each shard that needs one. Every leader
-// plans for all shards and carries out its own part, so that they do not all
+// Changes returns the next change for each shard that needs one. Every node
+// plans for all shards and its leaders carry out their parts, so that they do not all
 // pick the same spare node.
 func (v View) Changes(replaceAfter time.Duration) map[ids.Shard]Change {
 	p := planner{View: v, load: v.loads(), replaceAfter: replaceAfter}
@@ -158,11 +157,11 @@ func (v View) Changes(replaceAfter time.Duration) map[ids.Shard]Change {
 		if change, ok := p.repair(shard); ok {
 			changes[shard] = change
 		}
-		calm = calm && p.allReady(shard) && len(v.Members[shard].Learners) == 0
+		calm = calm && p.allReady(shard) && changes[shard].Action != Add
 	}
-	// A move for the sake of balance is never urgent, so there is one at a time.
-	if calm && len(changes) == 0 {
-		return p.bestMove()
+	// A move for the sake of balance is never urgent, so it waits for repairs.
+	if calm {
+		p.beginMoves(changes)
 	}
 	return changes
 }
@@ -208,45 +207,6 @@ func (p planner) surplus(voters []string) string {
 	return slices.MaxFunc(voters, func(a, b string) int {
 		return cmp.Or(p.compareHomes(a, b, voters, p.load), cmp.Compare(a, b))
 	})
-}
-
-// bestMove returns the first step of the move that does most to spread a shard over zones, or else
-// that closes the widest gap between two nodes' loads. It predicts which voter shrink will then
-// remove, so that no move is undone, and prefers a move that does not remove a leader.
-func (p planner) bestMove() (move map[ids.Shard]Change) {
-	best := []int{0, 1, 1}
-	least := math.MaxInt
-	for _, url := range p.spares(Members{}) {
-		least = min(least, p.load[url])
-	}
-	for _, shard := range sortedKeys(p.Members) {
-		members := p.Members[shard]
-		if p.wellPlaced(members, least) {
-			continue
-		}
-		for _, spare := range p.spares(members) {
-			voters := append(slices.Collect(maps.Values(members.Voters)), spare)
-			p.load[spare]++
-			victim := p.surplus(voters)
-			p.load[spare]--
-			gain := []int{p.crowd(victim, voters) - p.crowd(spare, voters), p.load[victim] - p.load[spare], 1}
-			if p.Nodes[victim].Hosted[shard].Leads {
-				gain[2] = 0
-			}
-			if slices.Compare(gain, best) > 0 {
-				best = gain
-				move = map[ids.Shard]Change{shard: {Add, members.NextID(), spare}}
-			}
-		}
-	}
-	return move
-}
-
-// wellPlaced reports whether no move could spread a shard better, given the least
-// load of any spare. It saves a balanced cluster from trying every move.
-func (p planner) wellPlaced(members Members, least int) bool {
-	voters := slices.Collect(maps.Values(members.Voters))
-	return !slices.ContainsFunc(voters, func(url string) bool { return p.crowd(url, voters) > 1 || p.load[url]-1 > least })
 }
 
 // repair returns the next step towards the wanted number of voters that work
