@@ -109,7 +109,7 @@ func (c *claimer) tell(why error, claiming bool) {
 // try reads the head, and claims it if that becomes possible within one poll.
 func (c *claimer) try(ctx context.Context) {
 	k, e := c.k, c.k.e
-	if changed := e.peers.Changed(); e.peers.View().Quorate(k.shard) {
+	if changed := e.peers.Changed(); k.view().Quorate(k.shard) {
 		pause(ctx, changed)
 		return
 	}
@@ -123,7 +123,7 @@ func (c *claimer) try(ctx context.Context) {
 	k.learnFrom(head)
 	for read := time.Now(); ctx.Err() == nil && time.Since(read) < e.opts.PollEvery; {
 		changed := e.peers.Changed()
-		if c.isDue(e.peers.View(), head) {
+		if c.isDue(k.view(), head) {
 			c.claim(ctx, stored)
 			clock.Sleep(ctx, e.opts.PollEvery)
 			return

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 const (
@@ -67,14 +68,14 @@ func (st *leaderController) work(view cluster.View) {
 		if stopping {
 			why = "the node is stopping"
 		}
-		st.handOver(s, view.Successor(st.k.shard, self), resignRetry, why)
+		st.handOver(s, st.successor(), resignRetry, why)
 		return
 	}
 	if stopping {
 		return
 	}
 	if st.diskHangs(s) {
-		leaving := st.leaveHungDisk(s, view)
+		leaving := st.leaveHungDisk(s)
 		if leaving {
 			return
 		}
@@ -86,7 +87,7 @@ func (st *leaderController) work(view cluster.View) {
 		return
 	}
 	if view.MustHandOver(st.k.shard, self) {
-		handingOver := st.handOver(s, view.Leaders()[st.k.shard], unfitRetry, view.Fitness(self).Why)
+		handingOver := st.handOver(s, st.k.e.plan().leaders[st.k.shard], unfitRetry, view.Fitness(self).Why)
 		if handingOver {
 			return
 		}
@@ -98,14 +99,17 @@ func (st *leaderController) work(view cluster.View) {
 	if status := st.log.Status(); status.Shipped.Index < status.Version {
 		st.k.e.opts.Archive.Ship(st.k.shard)
 	}
-	change, changing := view.Changes(st.k.e.opts.Config.ReplaceAfter)[st.k.shard]
+	plan := st.k.e.plan()
+	change, changing := plan.changes[st.k.shard]
 	switch {
+	case plan.members[st.k.shard].Version != view.Members[st.k.shard].Version:
+		st.planned = time.Time{} // The next plan will know of the last change.
 	case changing && change.URL == self:
-		st.handOver(s, view.Successor(st.k.shard, self), resignRetry, "its replica is to be removed")
+		st.handOver(s, st.successor(), resignRetry, "its replica is to be removed")
 	case changing:
 		st.change(s, view.Members[st.k.shard].Version, change)
 	default:
-		handingOver := st.balance(s, view.Leaders()[st.k.shard])
+		handingOver := st.balance(s, plan.leaders[st.k.shard])
 		if handingOver {
 			return
 		}
@@ -115,6 +119,10 @@ func (st *leaderController) work(view cluster.View) {
 		st.digested = time.Now()
 		s.start(rows.TakeDigest(st.digestCheck.next(st.rows.Digests()))) // if it fails, the next one makes up for it
 	}
+}
+
+func (st *leaderController) successor() string {
+	return st.k.e.peers.View().Successor(st.k.shard, st.k.e.self.URL)
 }
 
 // balance hands over for the sake of balance, unless this replica has tried that recently. A try in
@@ -147,8 +155,8 @@ func (st *leaderController) diskHangs(s *shard) bool {
 
 // leaveHungDisk hands over to a voter that has synced the whole log. If the disks hang everywhere
 // there is none, and a new leader would do no better.
-func (st *leaderController) leaveHungDisk(s *shard, view cluster.View) bool {
-	to := view.Successor(st.k.shard, st.k.e.self.URL)
+func (st *leaderController) leaveHungDisk(s *shard) bool {
+	to := st.successor()
 	id := st.k.members().At(to)
 	if id == 0 || st.progress(id).acked.Load() < st.log.Status().Log.Index {
 		return false
@@ -221,7 +229,10 @@ func (st *leaderController) change(s *shard, version uint64, c cluster.Change) {
 
 // bootstrapConfig places the shards that have no members yet. Each bootstrap configuration goes through
 // shard 0's log, so that a shard cannot be founded in two places.
+// The other nodes hear of several at once, because each piece of news costs a report between every two nodes.
 func (st *leaderController) bootstrapConfig(s *shard, view cluster.View) {
+	placed := map[ids.Shard]cluster.Members{}
+	defer st.k.e.peers.LearnAll(placed)
 	for {
 		shard, members, ok := view.NextBootstrapConfig()
 		if !ok {
@@ -240,7 +251,8 @@ func (st *leaderController) bootstrapConfig(s *shard, view cluster.View) {
 		if err != nil {
 			return
 		}
-		st.k.e.peers.Learn(shard, stored)
-		view = st.k.e.peers.View()
+		placed[shard] = stored
+		view.Members = maps.Clone(view.Members)
+		view.Members[shard] = stored
 	}
 }

@@ -122,6 +122,7 @@ type Engine struct {
 	checkpointing chan struct{} // has a value while a replica takes a large checkpoint
 	memory        memory
 	throttle      throttle
+	plans         plans
 	room          atomic.Int32
 	usable        atomic.Uint64 // how much can be written before the disk is exhausted
 	stopping      atomic.Bool
@@ -186,7 +187,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	e.network = newNetwork(wire.Dialer{Header: e.self.Header(), TLS: opts.Credential.ClientTLS()})
 	e.peers, err = gossip.Open(gossip.Options{
 		Self: e.self, Seeds: slices.Concat(opts.Config.Founders, opts.Config.Join), File: filepath.Join(opts.Dir, "members"),
-		ForgetAfter: opts.Config.ReplaceAfter, Report: e.report, Log: opts.Log,
+		ForgetAfter: opts.Config.ReplaceAfter, Report: e.report, ShardReport: e.shardReport, Log: opts.Log,
 	})
 	if err == nil {
 		err = e.findReplicas()
@@ -293,6 +294,29 @@ func (e *Engine) running(shard ids.Shard) *replica {
 }
 
 func (e *Engine) report() cluster.Report {
+	report := e.nodeReport()
+	for _, k := range *e.supervisors.Load() {
+		k.addTo(report)
+	}
+	return report
+}
+
+func (e *Engine) shardReport(shard ids.Shard) cluster.Report {
+	report := e.nodeReport()
+	if k := e.supervisor(shard); k != nil {
+		k.addTo(report)
+	}
+	return report
+}
+
+func (k *supervisor) addTo(report cluster.Report) {
+	if status := k.status(); status.ID != 0 {
+		report.Hosted[k.shard] = status
+	}
+}
+
+// nodeReport returns a report with no replicas yet.
+func (e *Engine) nodeReport() cluster.Report {
 	report := cluster.Report{
 		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low, Crowding: e.crowding(),
 		Stopping: e.stopping.Load(), Failing: e.failing(), Zone: e.opts.Config.Zone, Hosted: map[ids.Shard]cluster.Replica{},
@@ -302,11 +326,6 @@ func (e *Engine) report() cluster.Report {
 	report.Speed = e.speed
 	report.Claims = e.recentClaims()
 	e.mu.Unlock()
-	for shard, k := range *e.supervisors.Load() {
-		if status := k.status(); status.ID != 0 {
-			report.Hosted[shard] = status
-		}
-	}
 	return report
 }
 

@@ -45,7 +45,7 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 			break
 		}
 		// To report a group is to promise that this run enters no earlier one (G5).
-		waiting.group = k.group.hear(k.e.peers.View().Group(k.shard))
+		waiting.group = k.group.hear(k.view().Group(k.shard))
 		waiting.claiming = claimer.news.Load().claiming
 		k.enter(waiting)
 		if err := d.breaker.Err(); err != nil && k.damage == nil {
@@ -84,7 +84,7 @@ func (k *supervisor) tryPass(ctx context.Context, d *disk, c *claimer, confirmat
 	if k.members().At(k.e.self.URL) != k.id {
 		return cluster.Pass{}, errors.New("waiting to hear the shard's member list")
 	}
-	view := k.e.peers.View()
+	view := k.view()
 	if claim, id := view.Admitting(k.shard, k.runID); id == k.id && claim.Head.Group == k.group.latest() {
 		if d.log != nil {
 			d.log.MarkShipped(claim.Head.End)
@@ -112,7 +112,7 @@ func (k *supervisor) tryPass(ctx context.Context, d *disk, c *claimer, confirmat
 // pollWarm lets a replica into a group that serves, if that cannot change its leader for a quorum
 // confirmation, as when it has only one voter.
 func (k *supervisor) pollWarm(since time.Time) (cluster.Pass, error) {
-	view := k.e.peers.View()
+	view := k.view()
 	pass, err := view.PollVoters(k.shard, since)
 	if err != nil {
 		return cluster.Pass{}, err

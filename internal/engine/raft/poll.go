@@ -16,7 +16,7 @@ import (
 
 // pollCold returns the pass of a replica that starts without a claim. It founds the shard if that is due.
 func (k *supervisor) pollCold(ctx context.Context, d *disk, since time.Time) (cluster.Pass, error) {
-	view := k.e.peers.View()
+	view := k.view()
 	pass, err := k.pollVoters(ctx, view, since)
 	if !errors.Is(err, cluster.ErrBlank) {
 		return pass, err
@@ -35,7 +35,7 @@ func (k *supervisor) pollCold(ctx context.Context, d *disk, since time.Time) (cl
 	if err := d.log.Found(view.Members[k.shard]); err != nil {
 		return cluster.Pass{}, err
 	}
-	return k.pollVoters(ctx, k.e.peers.View(), since)
+	return k.pollVoters(ctx, k.view(), since)
 }
 
 // pollVoters polls all voters, and returns a pass whose term also records whether this is a cold

@@ -164,7 +164,7 @@ func (r *replica) tend(ctx context.Context) error {
 		if r.k.removed() || r.k.e.room.Load() == exhausted {
 			return errRestart
 		}
-		view := r.k.e.peers.View()
+		view := r.k.view()
 		now := time.Now()
 		heardLeader := r.heardLeader.Swap(false)
 		if heardLeader || r.leading.Load() != nil {
@@ -247,7 +247,10 @@ func (r *replica) lags(view cluster.View) bool {
 // successor by gossip first.
 func (r *replica) leadsIn() uint64 {
 	id, term := r.follows()
-	if _, highest := r.k.e.peers.View().Leader(r.k.shard); id != r.id || term < highest {
+	if id != r.id {
+		return 0
+	}
+	if _, highest := r.k.view().Leader(r.k.shard); term < highest {
 		return 0
 	}
 	return term

@@ -114,6 +114,9 @@ func (k *supervisor) status() (status cluster.Replica) {
 
 func (k *supervisor) members() cluster.Members { return k.e.peers.Members()[k.shard] }
 
+// view is only for questions about the supervisor's own shard.
+func (k *supervisor) view() cluster.View { return k.e.peers.ShardView(k.shard) }
+
 // removed reports whether a committed list has dropped the replica on disk.
 func (k *supervisor) removed() bool {
 	members := k.members()
@@ -131,7 +134,7 @@ func (k *supervisor) obsolete() bool {
 	if members.At(k.e.self.URL) != 0 {
 		return true
 	}
-	shipped := k.e.peers.View().Shipped(k.shard).Index
+	shipped := k.view().Shipped(k.shard).Index
 	unshipped := shipped > 0 && shipped < members.Version
 	return k.e.Leader(k.shard) != "" && (!unshipped || k.e.room.Load() != ample)
 }

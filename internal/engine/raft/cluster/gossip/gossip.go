@@ -50,7 +50,9 @@ type Options struct {
 	ForgetAfter time.Duration
 	// Report describes this node, all but its URL and Members.
 	Report func() cluster.Report
-	Log    *slog.Logger
+	// ShardReport is Report with only one shard's replica.
+	ShardReport func(ids.Shard) cluster.Report
+	Log         *slog.Logger
 }
 
 // Peers is what one node knows of all the others.
@@ -60,15 +62,17 @@ type Peers struct {
 	lists   atomic.Pointer[map[ids.Shard]cluster.Members] // the same map as members, for readers that take no lock
 	hinting sync.Mutex                                    // keeps an older set of leaders from replacing a newer
 
-	mu      sync.Mutex
-	peers   map[string]*peer
-	members map[ids.Shard]cluster.Members // replaced, never changed
-	orders  map[string]cluster.Order      // replaced, never changed
-	serial  uint64                        // changes whenever our own report does
-	roster  uint64                        // changes whenever members, or the set of live peers, does
-	news    chan struct{}                 // closed when serial changes
-	changed chan struct{}                 // closed when the view does
-	ended   chan struct{}                 // closed when Run ends
+	mu          sync.Mutex
+	peers       map[string]*peer
+	members     map[ids.Shard]cluster.Members // replaced, never changed
+	orders      map[string]cluster.Order      // replaced, never changed
+	serial      uint64                        // changes whenever our own report does
+	roster      uint64                        // changes whenever members, or the set of live peers, does
+	firstRoster uint64
+	learnedAt   map[ids.Shard]uint64 // how far roster was past firstRoster when each list last changed
+	news        chan struct{}        // closed when serial changes
+	changed     chan struct{}        // closed when the view does
+	ended       chan struct{}        // closed when Run ends
 }
 
 type peer struct {
@@ -87,6 +91,8 @@ type message struct {
 	// cluster and seldom change, so they are left out for a caller that already has this version.
 	Roster uint64
 	Live   []string `json:",omitempty"`
+	// OnlyChanges says that Members has only the lists that have changed since the roster which the caller named.
+	OnlyChanges bool `json:",omitempty"`
 	// Missed has the silent nodes, and how much longer each stays known. Without it, a new node
 	// would never hear of a node that a recovery took off the member lists.
 	Missed map[string]time.Duration `json:",omitempty"`
@@ -100,6 +106,7 @@ func Open(opts Options) (*Peers, error) {
 		orders: map[string]cluster.Order{},
 		serial: rand.Uint64(), roster: rand.Uint64(), news: make(chan struct{}), changed: make(chan struct{}), ended: make(chan struct{}),
 	}
+	p.firstRoster, p.learnedAt = p.roster, map[ids.Shard]uint64{}
 	p.leaders.Store(new(map[ids.Shard]string))
 	p.lists.Store(new(p.members))
 	p.meet(opts.Seeds...)
@@ -163,12 +170,22 @@ func (p *Peers) Learn(shard ids.Shard, members cluster.Members) {
 	p.learn(shard, members)
 }
 
+// LearnAll is Learn for several shards.
+func (p *Peers) LearnAll(lists map[ids.Shard]cluster.Members) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for shard, members := range lists {
+		p.learn(shard, members)
+	}
+}
+
 func (p *Peers) learn(shard ids.Shard, members cluster.Members) {
 	if members.Supersedes(p.members[shard]) {
 		p.members = maps.Clone(p.members)
 		p.members[shard] = members
 		p.lists.Store(new(p.members))
 		p.roster++
+		p.learnedAt[shard] = p.roster - p.firstRoster
 		p.meet(slices.Collect(maps.Values(members.Voters))...)
 		p.meet(slices.Collect(maps.Values(members.Learners))...)
 		p.announce()
@@ -209,10 +226,18 @@ func (p *Peers) URLs() []string {
 }
 
 // View returns what is known now.
-func (p *Peers) View() cluster.View {
+func (p *Peers) View() cluster.View { return p.view(p.opts.Report) }
+
+// ShardView is View for questions about one shard. It leaves out this node's other replicas, since every
+// replica would otherwise keep asking all the others.
+func (p *Peers) ShardView(shard ids.Shard) cluster.View {
+	return p.view(func() cluster.Report { return p.opts.ShardReport(shard) })
+}
+
+func (p *Peers) view(report func() cluster.Report) cluster.View {
 	// The lists are read second, so that they are no older than the replicas.
 	now := time.Now()
-	own := p.opts.Report()
+	own := report()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	own.URL = p.opts.Self.URL
@@ -297,7 +322,7 @@ func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	p.mu.Lock()
 	m.Roster = p.roster
 	if r.FormValue("roster") != strconv.FormatUint(p.roster, 10) {
-		m.Members = p.members
+		m.Members, m.OnlyChanges = p.listsSince(r.FormValue("since"))
 		m.Live = []string{m.URL}
 		for url, peer := range p.peers {
 			if peer.node.Live {
@@ -309,12 +334,43 @@ func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	Answer(w, m, nil)
 }
 
+// listsSince returns the member lists that have changed since one of this run's rosters, or else all. The caller has locked mu.
+func (p *Peers) listsSince(roster string) (_ map[ids.Shard]cluster.Members, onlyChanges bool) {
+	number, err := strconv.ParseUint(roster, 10, 64)
+	since := number - p.firstRoster
+	if err != nil || since > p.roster-p.firstRoster {
+		return p.members, false
+	}
+	changed := map[ids.Shard]cluster.Members{}
+	for shard, at := range p.learnedAt {
+		if at > since {
+			changed[shard] = p.members[shard]
+		}
+	}
+	return changed, true
+}
+
+// allLists returns the sender's member lists, given those from its last message.
+func (m message) allLists(last map[ids.Shard]cluster.Members) map[ids.Shard]cluster.Members {
+	if len(m.Live) > 0 && !m.OnlyChanges {
+		return m.Members
+	}
+	if len(m.Members) == 0 {
+		return last
+	}
+	all := make(map[ids.Shard]cluster.Members, len(last))
+	maps.Copy(all, last)
+	maps.Copy(all, m.Members)
+	return all
+}
+
 func (p *Peers) watch(ctx context.Context, url string) {
 	var last message
 	for pause := minInterval; ; {
 		// Two nodes that have forgotten each other meet again through a third one's roster.
+		roster := last.Roster
 		if rand.N(rosterEvery) == 0 {
-			last.Roster = 0
+			roster = 0
 		}
 		var m message
 		asked := time.Now()
@@ -324,7 +380,8 @@ func (p *Peers) watch(ctx context.Context, url string) {
 			hold = p.refreshOf(last.Hosted)
 		}
 		call, cancel := context.WithTimeout(ctx, hold+timeout)
-		err := p.opts.Self.Call(call, http.MethodGet, fmt.Sprint(url, Path, "?after=", last.Serial, "&roster=", last.Roster, "&hold=", hold.Milliseconds(), "ms"), &m)
+		query := fmt.Sprintf("?after=%d&roster=%d&since=%d&hold=%dms", last.Serial, roster, last.Roster, hold.Milliseconds())
+		err := p.opts.Self.Call(call, http.MethodGet, url+Path+query, &m)
 		cancel()
 		if err == nil && m.URL != url {
 			err = fmt.Errorf("it calls itself %s", m.URL)
@@ -390,9 +447,7 @@ func (p *Peers) heard(m message, asked time.Time, news bool) {
 		p.roster++
 	}
 	report := m.Report
-	if len(m.Live) == 0 { // the roster was left out
-		report.Members = peer.node.Members
-	}
+	report.Members = m.allLists(peer.node.Members)
 	peer.node = cluster.Node{Report: report, Asked: asked, Live: true}
 	peer.silentSince = time.Time{}
 	peer.forgetAt = time.Time{}

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,22 +66,32 @@ func (p *Peers) recall() error {
 // remember saves the memory whenever it changes, and a last time when ctx ends.
 func (p *Peers) remember(ctx context.Context) {
 	var saved []byte
+	var lists *map[ids.Shard]cluster.Members
+	var last memory
 	for {
 		changed := p.Changed()
-		last := ctx.Err() != nil
+		ending := ctx.Err() != nil
 		var retry <-chan time.Time
-		line, err := json.Marshal(memory{p.opts.Self, p.URLs(), p.Members(), p.allOrders()})
+		latest := p.lists.Load()
+		now := memory{p.opts.Self, p.URLs(), *latest, p.allOrders()}
+		sameNodes := slices.Equal(now.Nodes, last.Nodes) && maps.Equal(now.Orders, last.Orders)
+		line := saved
+		var err error
+		if latest != lists || !sameNodes { // Most news changes neither, and the lists are long.
+			line, err = json.Marshal(now)
+		}
+		lists, last = latest, now
 		if err == nil && !bytes.Equal(line, saved) {
 			err = dirs.WriteFile(p.opts.File, withChecksum(line))
 		}
 		saved = line
 		if err != nil {
 			p.opts.Log.Warn("cannot save the member lists", "error", err)
-			saved = nil
+			saved, lists = nil, nil
 			changed = nil
 			retry = time.After(5 * time.Second)
 		}
-		if last {
+		if ending {
 			return
 		}
 		select {
