@@ -208,7 +208,7 @@ func (r *Router) learn(topology *api.GetTopologyResponse) {
 	if len(whole.Nodes) > 0 {
 		r.listed = time.Now()
 		r.topology = whole
-		r.setNodes(slices.Clone(whole.Nodes))
+		r.setNodes(whole.Nodes)
 	}
 	for shard, url := range whole.Leaders {
 		if url != "" {

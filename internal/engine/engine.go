@@ -124,3 +124,9 @@ type Engine interface {
 // NewColdStart returns a value for Shard.ColdStart that no other start has had.
 // It also fits a signed integer.
 func NewColdStart() uint64 { return rand.Uint64N(math.MaxInt64) + 1 }
+
+// A Sleeper is a shard whose replicas cost less while they are told that it is idle. A commit wakes them at once.
+type Sleeper interface {
+	// SleepWhile is given a function that must not block.
+	SleepWhile(idle func() bool)
+}

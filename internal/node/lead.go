@@ -55,6 +55,10 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	if replicated, ok := rows.(engine.Crowdable); ok {
 		settings.Crowding = replicated.Crowding
 	}
+	if sleeper, ok := rows.(engine.Sleeper); ok {
+		sleeper.SleepWhile(settings.Rest.Resting)
+	}
+	defer settings.Rest.Stir()
 	order, err := arbiter.Begin(ctx, rows, settings)
 	if err != nil {
 		return err

@@ -51,6 +51,8 @@ func Check(model, changed string) Result {
 		return explore(fences{listed: 1}, fencesNext, fencesClean)
 	case "copies":
 		return explore(copies{}, copiesNext, copiesClean)
+	case "sleep":
+		return explore(sleep{}, sleepNext, sleepClean)
 	case "name":
 		return explore(name{}, nameNext, nameClean)
 	case "horizon":

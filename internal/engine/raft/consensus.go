@@ -85,6 +85,7 @@ func (r *replica) startRaft() error {
 	r.commit = status.Commit
 	r.version = status.Version
 	r.rebuilding = map[uint64]bool{}
+	r.sleep.willing = map[uint64]*pulse{}
 	r.leader.Store(&leadership{term: status.Term})
 	r.log.Listen(r)
 	r.mu.Lock()
@@ -114,6 +115,7 @@ func (r *replica) stopRaft() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.node = nil
+	r.breakPromise()
 }
 
 // drive calls event under the replica's lock, unless Raft has stopped, and then does what Raft asks for.
@@ -151,6 +153,7 @@ func (r *replica) receive(m *pb.Message) {
 		if m.GetTo() != r.id {
 			return
 		}
+		r.stir()
 		allowed := r.allow(m)
 		if allowed {
 			r.quiet = m.GetType() == pb.MsgAppResp && !m.GetReject()
@@ -380,6 +383,7 @@ func (r *replica) propose(term uint64, entry *pb.Entry) (<-chan rows.Result, err
 		if *r.leader.Load() != (leadership{r.id, term}) {
 			return
 		}
+		r.stir()
 		done = make(chan rows.Result, 1)
 		if r.handover != nil {
 			r.handover.waiting = append(r.handover.waiting, task{&pb.Entry{Type: entry.Type, Data: bytes.Clone(entry.GetData())}, done})
@@ -420,6 +424,7 @@ type handover struct {
 func (r *replica) transfer(to uint64) {
 	r.drive(func() {
 		if leader, _ := r.follows(); leader == r.id && r.handover == nil {
+			r.stir()
 			r.handover = &handover{to: to, began: time.Now()}
 			r.node.TransferLeader(to)
 		}
@@ -462,10 +467,12 @@ func (r *replica) assumeCommitted(members cluster.Members) {
 }
 
 func (r *replica) noteLeadership(now leadership) {
-	previous := r.leader.Swap(&now)
-	if *previous == now {
+	if *r.leader.Load() == now {
 		return
 	}
+	r.stir()
+	r.breakPromise()
+	r.leader.Store(&now)
 	r.hadQuorum = time.Now()
 	r.handover = nil
 	r.proposals = nil // their callers are about to be told that the term is over

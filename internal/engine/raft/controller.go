@@ -40,6 +40,8 @@ const (
 	changeTimeout = time.Second
 	planEvery     = 500 * time.Millisecond
 	digestEvery   = time.Second
+	// An idle shard slows its digests down, once it has compared all of its rows.
+	idleDigestEvery = 10 * time.Second
 )
 
 // A leaderController does the work that only a shard's leader does: handovers, changes of members,
@@ -51,6 +53,7 @@ type leaderController struct {
 	leftDisk   time.Time // when it last began a handover because its disk hung
 	planned    time.Time
 	digested   time.Time
+	idlePasses int // how many passes of digests have begun since the shard became idle
 	applied    uint64
 	appliedAt  time.Time // when the rows were first seen at that index
 }
@@ -114,11 +117,27 @@ func (st *leaderController) work(view cluster.View) {
 			return
 		}
 	}
-	// Do not wait for this commit, because a slow node must stay free to hand over.
-	if time.Since(st.digested) > digestEvery && st.k.e.room.Load() == ample {
-		st.digested = time.Now()
-		s.start(rows.TakeDigest(st.digestCheck.next(st.rows.Digests()))) // if it fails, the next one makes up for it
+	st.digestIfDue(s)
+}
+
+func (st *leaderController) digestIfDue(s *shard) {
+	if !st.leadsIdly() {
+		st.idlePasses = 0
 	}
+	every := digestEvery
+	if st.idlePasses > 1 {
+		every = idleDigestEvery
+	}
+	if time.Since(st.digested) <= every || st.k.e.room.Load() != ample {
+		return
+	}
+	st.digested = time.Now()
+	from := st.digestCheck.next(st.rows.Digests())
+	if len(from) == 0 {
+		st.idlePasses++
+	}
+	// Do not wait for this commit, because a slow node must stay free to hand over.
+	s.start(rows.TakeDigest(from)) // if it fails, the next one makes up for it
 }
 
 func (st *leaderController) successor() string {
@@ -174,6 +193,7 @@ func (st *leaderController) handOver(s *shard, to string, retry time.Duration, w
 	if id == 0 || id == st.id || st.handedOver.After(s.began) && time.Since(st.handedOver) < retry {
 		return false
 	}
+	st.drive(st.stir) // A sleeping follower is heard too seldom.
 	// Check its progress too. A node that has just been unfrozen answers at once, and its old
 	// report still says that it is ready.
 	if p := st.progress(id); p.silence() > targetHeard || p.acked.Load()+readyLag < st.log.Status().Commit {

@@ -35,6 +35,21 @@ const (
 // silenceBounds limit how long a follower waits for a silent leader.
 type silenceBounds struct{ shortest, longest time.Duration }
 
+// gaps remembers the longest recent time between two signs of life.
+type gaps struct {
+	longest time.Duration
+	at      time.Time
+}
+
+func (g *gaps) note(now time.Time, gap time.Duration, bounds silenceBounds) {
+	if gap >= 2*bounds.longest {
+		return // That was an outage, and says nothing of how busy the machines are.
+	}
+	if gap > g.longest || now.Sub(g.at) > silenceMemory {
+		*g = gaps{gap, now}
+	}
+}
+
 // A detector decides when a follower asks for pre-votes. Raft's own clock would have to
 // tick for every shard, and could not adapt. A mistake here costs little, because a
 // leader is deposed only if a majority suspects it.
@@ -45,8 +60,8 @@ type detector struct {
 	leader, term uint64
 	lastSign     time.Time
 	hungUp       bool // the leader's process has been found to have stopped since lastSign
-	longestGap   time.Duration
-	longestGapAt time.Time
+	gaps         gaps
+	pulse        *pulse // stands in for the heartbeats of a leader that may sleep, or is nil
 
 	notBefore time.Time
 	retry     time.Duration
@@ -65,13 +80,10 @@ func (d *detector) heard(now time.Time, leader, term uint64) {
 	if term < max(d.term, d.ownTerm) {
 		return
 	}
-	// A much longer gap was an outage, and says nothing of how busy the machines are.
-	gap := now.Sub(d.lastSign)
-	usual := term == d.term && !d.hungUp && gap < 2*d.bounds.longest
-	if usual && (gap > d.longestGap || now.Sub(d.longestGapAt) > silenceMemory) {
-		d.longestGap = gap
-		d.longestGapAt = now
+	if term == d.term && !d.hungUp && d.pulse == nil {
+		d.gaps.note(now, now.Sub(d.lastSign), d.bounds)
 	}
+	d.pulse = nil
 	d.leader = leader
 	d.term = term
 	d.lastSign = now
@@ -79,6 +91,15 @@ func (d *detector) heard(now time.Time, leader, term uint64) {
 	d.notBefore = time.Time{}
 	d.retry = firstPreVoteRetry
 	d.elections = 0
+}
+
+// countOn takes a pulse for the leader's sign of life, until the leader itself is heard again.
+func (d *detector) countOn(p *pulse, term uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if term == d.term {
+		d.pulse = p
+	}
 }
 
 // leads records that this replica is the leader. After it steps down, it then gives the others time
@@ -100,11 +121,17 @@ func (d *detector) hangUp(replica uint64) {
 	}
 }
 
-func (d *detector) timeout() time.Duration {
-	if d.hungUp {
-		return 0
+// silence returns for how long the leader has been silent, and for how long it may be.
+func (d *detector) silence(now time.Time) (silent, timeout time.Duration) {
+	silent, longestGap := now.Sub(d.lastSign), d.gaps.longest
+	if d.pulse != nil && d.term >= d.ownTerm {
+		at, gap := d.pulse.last()
+		silent, longestGap = min(silent, now.Sub(at)), gap
 	}
-	return min(max(2*d.longestGap, d.bounds.shortest), d.bounds.longest)
+	if d.hungUp {
+		return silent, 0
+	}
+	return silent, min(max(2*longestGap, d.bounds.shortest), d.bounds.longest)
 }
 
 // suspects reports whether the replica would grant another's pre-vote. It does so a little before
@@ -112,7 +139,8 @@ func (d *detector) timeout() time.Duration {
 func (d *detector) suspects(now time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return now.Sub(d.lastSign) >= d.timeout()*4/5
+	silent, timeout := d.silence(now)
+	return silent >= timeout*4/5
 }
 
 // overdue returns how far past its timeout the leader's silence is, and the leader's ID, or 0 if
@@ -120,7 +148,8 @@ func (d *detector) suspects(now time.Time) bool {
 func (d *detector) overdue(now time.Time) (by time.Duration, leader uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return now.Sub(d.lastSign) - d.timeout(), d.leader
+	silent, timeout := d.silence(now)
+	return silent - timeout, d.leader
 }
 
 // postpone keeps the replica from standing before a time.
@@ -142,7 +171,8 @@ func (d *detector) untilStanding(now time.Time, ownTerm uint64) time.Duration {
 		d.notBefore = now.Add(timeout + rand.N(timeout))
 	}
 	d.ownTerm = ownTerm
-	wait := max(d.lastSign.Add(d.timeout()).Sub(now), d.notBefore.Sub(now))
+	silent, timeout := d.silence(now)
+	wait := max(timeout-silent, d.notBefore.Sub(now))
 	if wait > 0 {
 		return min(wait, shortestSilence)
 	}

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -114,6 +115,8 @@ type Engine struct {
 	lock          *os.File
 	wal           *wal.WAL
 	network       *network
+	pulses        pulses
+	generation    atomic.Uint64 // of this node's pulses
 	opened        time.Time
 	peers         *gossip.Peers
 	cache         *pebble.Cache
@@ -182,6 +185,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 		rebuilds: rate.NewLimiter(tuning.rebuildRate, int(tuning.rebuildRate/8)),
 	}
 	e.memory.room.Store(tuning.memoryRoom())
+	e.generation.Store(rand.Uint64())
 	e.usable.Store(math.MaxUint64)
 	e.supervisors.Store(&map[ids.Shard]*supervisor{})
 	e.network = newNetwork(wire.Dialer{Header: e.self.Header(), TLS: opts.Credential.ClientTLS()})
@@ -222,6 +226,7 @@ func (e *Engine) runReplicas(ctx context.Context, lead engine.Lead) error {
 	workers.Go(func() { e.peers.Run(ctx) })
 	workers.Go(func() { e.measureSpeed(ctx) })
 	workers.Go(func() { e.beat(ctx) })
+	workers.Go(func() { e.tendSleepers(ctx) })
 	started := map[ids.Shard]bool{}
 	watched := time.Now()
 	for ctx.Err() == nil {

@@ -16,8 +16,8 @@ import (
 
 // Raft's own clock never ticks here. Instead the node has one timer, and at each beat of it sends
 // one frame to each node that follows any of its leaders. The frame has a heartbeat for each such
-// replica. The receiver passes a heartbeat on to Raft only if it has new information, so an idle
-// shard costs almost nothing. journal/failure-detector.md has the reasons.
+// replica. The receiver passes a heartbeat on to Raft only if it has new information. A shard that
+// sleeps sends none (see sleep.go). journal/failure-detector.md has the reasons.
 const (
 	beatEvery = 30 * time.Millisecond
 	// Followers answer once in beatsPerAnswer beats, and idle connections get an empty frame once
@@ -42,18 +42,37 @@ type heartbeat struct {
 	from, to, term uint64
 	fromLeader     bool
 	commit         uint64 // the commit index, but no further than the follower's log is known to match
+	// sleepy offers sleep, or agrees to it. A follower states its commit index only to agree.
+	sleepy bool
 }
 
+// isPulse reports whether the heartbeat is from the node itself. Its term is then the node's generation.
+func (p heartbeat) isPulse() bool { return p.to == 0 }
+
+// These say who sends a heartbeat.
+const (
+	sentByFollower = iota
+	sentByLeader
+	sentBySleepyLeader
+)
+
 func (p heartbeat) append(frame []byte) []byte {
-	var fromLeader uint64
-	if p.fromLeader {
-		fromLeader = 1
+	var sender uint64 = sentByFollower
+	if p.fromLeader && p.sleepy {
+		sender = sentBySleepyLeader
+	} else if p.fromLeader {
+		sender = sentByLeader
 	}
-	return codec.AppendNumbers(frame, uint64(p.shard), p.from, p.to, p.term, fromLeader, p.commit)
+	return codec.AppendNumbers(frame, uint64(p.shard), p.from, p.to, p.term, sender, p.commit)
 }
 
 func readHeartbeat(in *codec.Reader) heartbeat {
-	return heartbeat{shard: ids.Shard(in.Number()), from: in.Number(), to: in.Number(), term: in.Number(), fromLeader: in.Number() != 0, commit: in.Number()}
+	p := heartbeat{shard: ids.Shard(in.Number()), from: in.Number(), to: in.Number(), term: in.Number()}
+	sender := in.Number()
+	p.commit = in.Number()
+	p.fromLeader = sender != sentByFollower
+	p.sleepy = sender == sentBySleepyLeader || sender == sentByFollower && p.commit != 0
+	return p
 }
 
 // A beat is one turn of the node's timer.
@@ -61,18 +80,45 @@ type beat struct {
 	now    time.Time
 	late   bool          // this process has been paused
 	lost   time.Duration // for how long
-	answer bool
-	frames map[string][]byte // by URL
+	count  int
+	frames map[string]*frame // by URL
+
+	generation    uint64 // the node's, from before any replica had its turn
+	newGeneration bool
+}
+
+// A frame is what a beat has for one node.
+type frame struct {
+	heartbeats []byte
+	due        bool
+	leads      bool // this node leads one of that node's replicas
+}
+
+func (b *beat) frameFor(url string) *frame {
+	if b.frames[url] == nil {
+		b.frames[url] = new(frame)
+	}
+	return b.frames[url]
+}
+
+func (b *beat) send(n *network) {
+	for url, f := range b.frames {
+		if f.due {
+			pulse := heartbeat{term: b.generation, fromLeader: f.leads}
+			n.peer(url).heartbeats.Send(func(out []byte) []byte { return append(pulse.append(out), f.heartbeats...) })
+		}
+		*f = frame{heartbeats: f.heartbeats[:0]}
+	}
 }
 
 // beat runs the node's timer until ctx ends.
 func (e *Engine) beat(ctx context.Context) {
 	ticker := time.NewTicker(beatEvery)
 	defer ticker.Stop()
-	b := beat{now: time.Now(), frames: map[string][]byte{}}
+	b := beat{now: time.Now(), frames: map[string]*frame{}}
 	const warnEvery = 5 * time.Second
 	var warned time.Time
-	for count := 0; ; count++ {
+	for ; ; b.count++ {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -86,17 +132,15 @@ func (e *Engine) beat(ctx context.Context) {
 		b.late = gap > beatEvery+ownPause
 		b.lost = gap - beatEvery
 		b.now = time.Now()
-		b.answer = count%beatsPerAnswer == 0
+		generation := e.generation.Load()
+		b.generation, b.newGeneration = generation, generation != b.generation
 		for _, r := range e.replicas() {
-			r.drive(func() { r.onBeat(&b) })
-		}
-		for url, heartbeats := range b.frames {
-			if len(heartbeats) > 0 {
-				e.network.peer(url).heartbeats.Send(func(frame []byte) []byte { return append(frame, heartbeats...) })
-				b.frames[url] = heartbeats[:0]
+			if asleep := r.sleepsThrough(&b); !asleep {
+				r.drive(func() { r.onBeat(&b) })
 			}
 		}
-		if count%beatsPerKeepAlive == 0 {
+		b.send(e.network)
+		if b.count%beatsPerKeepAlive == 0 {
 			e.network.keep(e.partners())
 		}
 	}
@@ -129,7 +173,10 @@ func (r *replica) onBeat(b *beat) {
 		r.beatAsLeader(b, term)
 		return
 	}
-	if leader != 0 && b.answer {
+	if asleep := r.agreesToSleep(b, leader, term); asleep {
+		return
+	}
+	if leader != 0 && b.count%beatsPerAnswer == 0 {
 		r.addHeartbeat(b, heartbeat{to: leader, term: term})
 	}
 	if b.late {
@@ -142,7 +189,8 @@ func (r *replica) addHeartbeat(b *beat, p heartbeat) {
 	p.shard = r.k.shard
 	p.from = r.id
 	if url := r.urlOf(p.to); url != "" {
-		b.frames[url] = p.append(b.frames[url])
+		f := b.frameFor(url)
+		*f = frame{heartbeats: p.append(f.heartbeats), due: true, leads: f.leads || p.fromLeader}
 	}
 }
 
@@ -153,13 +201,18 @@ func (r *replica) beatAsLeader(b *beat, term uint64) {
 		// starved and cut off would never step down.
 		r.hadQuorum = r.hadQuorum.Add(min(b.lost, b.now.Sub(r.hadQuorum)))
 	}
+	sleepy, allAgree := r.offersSleep()
+	if allAgree {
+		r.beginNap(b, true)
+		return
+	}
 	commit := r.node.BasicStatus().GetCommit()
 	halfTimeout := r.k.e.tuning.quorumTimeout / 2
 	voters := 0
 	heard := 0
 	r.node.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
 		if id != r.id {
-			r.addHeartbeat(b, heartbeat{to: id, term: term, fromLeader: true, commit: min(commit, p.Match)})
+			r.addHeartbeat(b, heartbeat{to: id, term: term, fromLeader: true, sleepy: sleepy, commit: min(commit, p.Match)})
 		}
 		if kind == raft.ProgressTypeLearner {
 			return
@@ -191,12 +244,16 @@ func (r *replica) stepOwn(kind pb.MessageType) {
 	_ = r.node.Step(&pb.Message{Type: &kind, From: new(raft.LocalAppendThread)}) // Raft accepts any type of message from this sender
 }
 
-func (r *replica) receiveHeartbeat(p heartbeat) {
+// receiveHeartbeat is also given the pulse with which the frame began.
+func (r *replica) receiveHeartbeat(p heartbeat, from *pulse) {
 	if p.to != r.id || cluster.Group(p.term) != r.group {
 		return
 	}
 	if p.fromLeader {
 		r.detector.heard(time.Now(), p.from, p.term)
+		if p.sleepy {
+			r.detector.countOn(from, p.term)
+		}
 	}
 	r.drive(func() {
 		leader, term := r.follows()
@@ -208,7 +265,11 @@ func (r *replica) receiveHeartbeat(p heartbeat) {
 			if leader != p.from || term != p.term || p.commit > r.commit {
 				r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &p.from, To: &p.to, Term: &p.term, Commit: &p.commit})
 			}
+			if leader == p.from && term == p.term {
+				r.hearSleepiness(p, from)
+			}
 		case leader == r.id && term == p.term:
+			r.hearSleepiness(p, from)
 			r.progress(p.from).answered.Store(new(time.Now()))
 			r.resend(p.from)
 		}
@@ -266,5 +327,8 @@ func (r *replica) stand() {
 
 func (r *replica) leaderHungUp(leader uint64) {
 	r.detector.hangUp(leader)
-	r.drive(func() { r.standIfDue(time.Now()) })
+	r.drive(func() {
+		r.stir()
+		r.standIfDue(time.Now())
+	})
 }

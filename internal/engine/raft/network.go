@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -116,10 +117,17 @@ func (e *Engine) serveMessages(w http.ResponseWriter, req *http.Request) {
 // the node, because a proxy or a firewall can end connections too.
 func (e *Engine) serveHeartbeats(w http.ResponseWriter, req *http.Request) {
 	from := gossip.CallerOf(req).URL
+	var sender *pulse // nil for a version that sends none
 	frames := e.serveFrames(w, req, func(frame *codec.Reader) {
 		p := readHeartbeat(frame)
-		if r := e.running(p.shard); r != nil && frame.Err() == nil {
-			r.receiveHeartbeat(p)
+		if frame.Err() != nil {
+			return
+		}
+		p.sleepy = p.sleepy && sender != nil
+		if p.isPulse() {
+			sender = e.pulses.hear(time.Now(), from, p, e.tuning.silence)
+		} else if r := e.running(p.shard); r != nil {
+			r.receiveHeartbeat(p, sender)
 		}
 	})
 	if frames == 0 {

@@ -56,6 +56,7 @@ type replica struct {
 	backlog     backlog
 	hang        hang
 	stall       stall
+	sleep       sleep
 }
 
 func (k *supervisor) start(ctx context.Context, d *disk, pass cluster.Pass) (*replica, error) {
@@ -101,6 +102,7 @@ func (r *replica) describe(status *cluster.Replica) {
 	}
 	status.Consents = r.leaderless.Load() && !status.Leads
 	status.Ready = r.ready.Load() && !r.hang.hung()
+	status.Asleep = r.asleep()
 	status.Demoted = r.stall.demoted.Load()
 	status.Load = int(r.meter.rate.Load())
 	if digests := r.rows.Digests(); len(digests) > 0 {
@@ -152,7 +154,14 @@ func (r *replica) tend(ctx context.Context) error {
 	started := time.Now()
 	behind := started
 	leaderController := leaderController{replica: r}
-	for {
+	for ticking := true; ; {
+		if r.asleep() {
+			ticker.Stop()
+			ticking = false
+		} else if !ticking {
+			ticker.Reset(tick)
+			ticking = true
+		}
 		select {
 		case <-ticker.C:
 		case <-r.nudged:

@@ -37,6 +37,7 @@ type shard struct {
 
 	coldStart atomic.Uint64
 	keptSince atomic.Uint64
+	idle      atomic.Pointer[func() bool] // see SleepWhile
 	commits   delay.Stopwatch
 	tenure    time.Duration // see cluster.Tenure
 

@@ -21,7 +21,7 @@ const (
 
 // A stall is the one test of whether a replica gets its work done, whatever the fault may be: its
 // rows must move while there are entries to apply. An idle shard has such entries too, because its
-// leader commits a digest every second. Only a read that hangs can hold up the arbiter while the rows
+// leader commits digests. Only a read that hangs can hold up the arbiter while the rows
 // move, so that counts as standing still too.
 type stall struct {
 	stalled atomic.Bool // the rows have stood still for hangAfter

@@ -187,6 +187,8 @@ type Replica struct {
 
 	Leads bool `json:",omitempty"`
 	Ready bool `json:",omitempty"` // it has kept up with the leader for a while
+	// Asleep says that it has no work, so that its report is unlikely to change.
+	Asleep bool `json:",omitempty"`
 	// Demoted says that it has lately led and got nothing done, so that others should lead instead.
 	Demoted bool `json:",omitempty"`
 	// WarmedUp says that it has led for long enough to have warmed up.

@@ -23,13 +23,15 @@ import (
 const Path = "/cluster/report"
 
 const (
-	// A node that shares a shard with the caller reports this often even if nothing changed.
+	// A node that shares a shard with the caller reports this often, unless that shard sleeps.
 	refresh = 500 * time.Millisecond
-	// From a node that shares no shard with it, the caller needs only changes promptly. It asks
+	// From any other node, the caller needs only changes promptly. It asks
 	// such nodes for routine reports so seldom that together they send ten a second, however large
 	// the cluster is.
 	refreshPerPeer = 100 * time.Millisecond
 	longestRefresh = 10 * time.Second
+	// A node whose replicas all sleep is asked less often still.
+	refreshPerSleepingPeer = 400 * time.Millisecond
 
 	timeout      = 1500 * time.Millisecond // a node whose reply is this late counts as silent
 	minInterval  = 20 * time.Millisecond   // the pause between two requests, so that changes are batched
@@ -415,14 +417,22 @@ func (p *Peers) watch(ctx context.Context, url string) {
 // refreshOf returns how long a node with these replicas may hold a request while it has no news.
 func (p *Peers) refreshOf(hosted map[ids.Shard]cluster.Replica) time.Duration {
 	members := p.Members()
-	for shard := range hosted {
+	perPeer := refreshPerSleepingPeer
+	if len(hosted) == 0 {
+		perPeer = refreshPerPeer // It may be about to get some.
+	}
+	for shard, replica := range hosted {
+		if replica.Asleep {
+			continue
+		}
+		perPeer = refreshPerPeer
 		if members[shard].At(p.opts.Self.URL) != 0 {
 			return refresh
 		}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return min(max(refresh, time.Duration(len(p.peers))*refreshPerPeer), longestRefresh)
+	return min(max(refresh, time.Duration(len(p.peers))*perPeer), longestRefresh)
 }
 
 // pauseAfter bounds the rate of requests while all nodes have news, as they do in an overload. In a

@@ -3,6 +3,7 @@ package gossip
 import (
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
@@ -27,6 +28,29 @@ func TestNodesThatShareNoShardSendTenReportsASecondBetweenThem(t *testing.T) {
 		}
 		if got := p.refreshOf(map[ids.Shard]cluster.Replica{1: {}}); got != time.Duration(others)*time.Second/10 {
 			t.Errorf("each of %d others reports every %v", others, got)
+		}
+	}
+}
+
+func TestOnlyTheListsThatHaveChangedAreSent(t *testing.T) {
+	p, err := Open(Options{Self: Caller{URL: "self"}, File: filepath.Join(t.TempDir(), "members")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for shard := range ids.Shard(100) {
+		p.Learn(shard, cluster.BootstrapConfig([]string{"a"}))
+	}
+	known, roster := p.Members(), p.roster
+	p.Learn(7, cluster.Members{Version: 5, Voters: map[uint64]string{101: "b"}})
+	// The last three are from another run of the sender, and from a version that names no roster.
+	for since, want := range map[any]int{p.roster: 0, roster: 1, p.firstRoster - 1: 100, p.roster + 1: 100, "": 100} {
+		m := message{Live: []string{"self"}}
+		m.Members, m.OnlyChanges = p.listsSince(fmt.Sprint(since))
+		if len(m.Members) != want {
+			t.Errorf("%d lists were sent, want %d", len(m.Members), want)
+		}
+		if want > 0 && !reflect.DeepEqual(m.allLists(known), p.Members()) {
+			t.Errorf("after %d lists, the caller lacks the sender's", want)
 		}
 	}
 }
