@@ -65,7 +65,7 @@ var cases = []struct {
 	{"copies", "noFloorForCopies", "stale name", 0},
 	{"copies", "oneCopyWillDo", "stale name", 0},
 	{"copies", "anyVersionsWillDo", "stale name", 0},
-	{"sleep", "", "", 0},
+	{"sleep", "", "", 5298},
 	{"sleep", "anyPulseWillDo", "hidden failure", 0},
 	{"sleep", "wakingEndsThePromise", "hidden failure", 0},
 	{"sleep", "followerPromisesNothing", "hidden failure", 0},

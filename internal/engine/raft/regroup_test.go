@@ -136,7 +136,7 @@ func TestAReplicaTakesNothingFromAnotherGroup(t *testing.T) {
 	c.awaitBalance(3)
 	r := c.nodes[0].engine.Load().running(0)
 	term, from := cluster.FirstTerm(r.group+1)+1, c.nodes[1].hosted(0).ID
-	r.receiveHeartbeat(heartbeat{from: from, to: r.id, term: term, fromLeader: true})
+	r.receiveHeartbeat(heartbeat{from: from, to: r.id, term: term, fromLeader: true}, nil)
 	r.receive(&pb.Message{Type: pb.MsgApp.Enum(), From: &from, To: &r.id, Term: &term})
 	if now := r.log.Status().Term; now >= term {
 		t.Errorf("it has entered term %d without a pass", now)
