@@ -1,52 +1,77 @@
-# An idle shard writes nothing
+# Idle shards
 
 ## The problem
 
-Each shard read and replaced its record in every bucket each second, and a witness read it again. At Amazon's prices that works out to $15 a month for a shard that does nothing,
-or $2,700 for 180. A cluster is meant to be founded with enough shards to grow, so an idle one must be nearly free. With several buckets, each answer also waited for one PUT after another.
+Shards are never split, so a cluster that is to grow needs many from the start. But an idle shard committed 15 times a second, and three nodes with 180 shards did not start on three cores.
+The target was 0.05 cores for an idle node among 48, with 256 shards.
 
-## What relied on the regular write
+Nine nodes with 48 shards give each node as many replicas. Their profile was flat: Go's scheduler 20%, reading Raft's frames 15%, writing them 8%, each replica's tick 15%, the tasks 10%.
+Half of the tick was a view of the cluster, for which each replica asked all the others on its node. That grows with the square of a node's replicas.
 
-| What | Without the write | Now |
-|---|---|---|
-| A cold start with no claim, as with PostgreSQL, watched the record for 3 s | A copy deposes an idle original. | It asks the question first, and no time counts before that. |
-| A leader that cannot read the question | The same, if its log is in another bucket. | A poll that fails, or takes a period, counts as a question. |
-| Calls fail at once in an outage, after two failed writes | An idle shard learns of the outage only after 10 s. | The failed poll makes it try within a second. If only writes fail, the first caller still finds out. |
-| Noticing a rival, or a lost record | Never | A read every 10 s. Any difference starts a whole round. |
-| DELETEs are dated from before the last record | A DELETE that fails for 15 minutes is refused for ever. | Each retry asks for a record. |
-| The witnesses saw only the rounds' records | A head in a copy of the bucket is never noticed. | Once a second they get the last record that is in every bucket, which takes no write. |
-| A node took a stale bucket for mended once all its records had changed | With two buckets, the sound one never changes. | Only the stale ones must change. |
-| The head's flag for callers with no ticket, and its mark as complete | They stay as they were. | A change of either starts a write. |
-| The lag in `status` and its alert, and `record_unwritten` | An idle hour counts as delay. | Both count from the last moment at which nothing was owed. |
-| Where all answers wait, shards' exchanges of loads did too | Shard 0 still writes each second. | Housekeeping waits only for the stamps on which it rests. |
-| There, each read proved by a write that no rival had the head | Retention's passes and the nodes' polls keep the shards writing. | If every decision is shipped, a read of the head after the commit proves the same. |
+## What each step gained
 
-I found these by reading each user of the record, but for the last, which `TestAnIdleClusterWritesNothing` showed on one node.
-The simulation finds the first within ten seeds. The model `ship` already lets a head be written at any time or never, so it could not fail on this change.
-The new model `idle` adds periods. It has 1,656 states, and fails without the first, second and fifth row's cure.
+`go run ./lab/idle -nodes 9 -shards 48`, on three cores of a machine that others kept at a load of 150. Each row is one run of 5 or 10 s, and has the steps above it.
+The second ran beside a compiler, and the last two beside each other, so trust the commits more than the cores.
 
-I missed one more, which `TestAStaleBucketIsUsedOnlyOnAnOperatorsWord` found. A bucket was copied, one snapshot was published, and the node stopped at once and started on the copy.
-No record had been confirmed since the copy, so it passed for the original. A clean stop now has its final record confirmed. After a crash, a copy that lacks only the last second's publishes still passes, as it always has.
+| | Cores of the median node | Of the busiest | Commits a second |
+|---|--:|--:|--:|
+| Before | 0.245 | 0.337 | 720 |
+| The tasks sleep | 0.169 | 0.218 | 105 |
+| A view for one shard, one plan for each node, and gossip of changed lists only | 0.148 | 0.191 | 106 |
+| The replicas sleep, and digests and gossip slow down | 0.094 | 0.160 | 68 |
+LASTROW
 
-## Further buckets
+Three nodes with 180 shards now start in 11 s, and idle at 0.17 cores each. The store's bill for them is $36 a month.
 
-| Option | PUTs in each further bucket | What it costs |
-|---|---|---|
-| Every head, as before | One for each head | Each answer waits for all buckets in turn. |
-| Only before a deletion | None without garbage | A shard's layers are in all buckets. A copy of one that lacks days of them would have the latest record, and pass for the original. |
-| **Before a deletion, and every 10 s while heads are written** | At most 0.1 a second without garbage | A copy passes if it lacks up to 10 s. |
+**The target is not shown to be met.** Forty-eight nodes had founded only shard 0 after 35 s on three cores, when the run was stopped. While all nodes have news, gossip still costs a report between every two of them.
+What is left of an idle node is flat again: the scheduler 24%, frames 20%, gossip 9%, the node's own timers, and five reads of the store a second.
+Most of the commits that do not come from rounds are shard 0's, which every node asks for new holders twice a second.
 
-## What it gains
+## The tasks
 
-`TestAnIdleClusterWritesNothing` counts the requests of two shards in 12 s, with a rule that runs every second.
+| Option | |
+|---|---|
+| Slow every timer down | It delays a busy shard's work too. An earlier trial took twelve nodes from 0.22 to 0.135 cores, and made failovers ten times slower. |
+| Stretch every wait while the shard is idle | A pass of the mark waits between its pages, and would take a thousand times as long. Not built. |
+| Notify each task of its own events | There are thirty tasks, and one forgotten event would lose work for ever. Not built. |
+| **A step says that it found nothing, and any write wakes all tasks** | Built. A task that says nothing polls as before, and a forgotten event costs one round of 10 s. |
 
-| | PUTs of heads | GETs of heads |
-|---|--:|--:|
-| Before, on three nodes, counted from the code | 24 | 48 |
-| Three nodes | 0 | 4 |
-| One node, where all answers wait | 0 | 23 |
+Three things broke in my first design, on paper:
 
-## What is left
+- The horizon stood still, so the first request was decided up to 10 s in the past. That would shorten the grace after an undeletion. The arbiter now catches up before it decides.
+- A shard that reports no load for 3 s is taken for dead, so nothing would have been forwarded to a sleeping one. Its node now reports for it, and keeps the reply for its first request.
+- An expiry would have been a round late. A shard now stays awake while one is less than two rounds away.
 
-The horizon moves four times a second, so even an idle shard's log grows. It is shipped at 1 MiB, because no replica may drop it before.
-Each node still polls the question every second and probes its buckets every minute. Those costs grow with the nodes, and not with the shards.
+Reads do not wake the tasks, or `status` would keep every shard awake. Two timers of each leader still fire once a second, and commit nothing: the ownership record's, and the engine's look at the head.
+
+## The heartbeats
+
+| Option | |
+|---|---|
+| Send none, and let a caller wake the followers | The first caller after a freeze would pay its own timeout and then the election's. Not built. |
+| Two watchers for each node, who raise an alarm | It needs the fewest frames, but misses a partial cut, and a node that dies with its watchers. Not built. |
+| **One pulse between two nodes, with a generation** | Built. It takes the same path as the heartbeats did, and has the same timeout. |
+
+I had expected each shard's work to be the cost. It is mostly the frames, and the wake-ups that they cause. So pulses come at half the heartbeats' rate, and a quarter of the answers'.
+Without the generation, a node's pulses would hide the failure of one of its replicas. `lab/model/sleep.go` has that and four other broken variants.
+
+With no caller, a sleeping shard had a new leader 17 to 170 ms after its leader stopped, was cut off, froze, failed or stepped down. That is one run of each, in one process.
+
+A large shard that stays idle compares its unchanged rows ten times more slowly than before. It first finishes one whole pass at the old pace.
+
+## Moves
+
+One replica moved at a time in the whole cluster. Now each node may receive one, and the plan counts the moves under way as done.
+In the planner's tests, a returning zone of four nodes gets four at once. Growth from 3 nodes to 60 begins 57 at once, and under a tenth of its moves are needless. Neither was timed on real nodes.
+
+## The default stays at four shards
+
+To grow twentyfold, three nodes would need 64 shards. `tidemark-lab bench --large-bucket=false --working-set 1000 --rate 600` ran for 6 s on the same three cores.
+
+| Shards | The nodes' CPU for a reference |
+|--:|--:|
+| 4 | FOUR |
+| 64 | 3,802 µs |
+
+Hosts and roots are spread over all shards, so none sleeps, and few calls share a commit. A shard that deletes all the time also costs $5 a month at the store, which is $320 against $20.
+Many shards could be the default if a small cluster placed its hosts and roots on only a few of them. That is not built.
