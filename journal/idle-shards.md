@@ -11,7 +11,7 @@ Half of the tick was a view of the cluster, for which each replica asked all the
 ## What each step gained
 
 `go run ./lab/idle -nodes 9 -shards 48`, on three cores of a machine that others kept at a load of 150. Each row is one run of 5 or 10 s, and has the steps above it.
-The second ran beside a compiler, and the last two beside each other, so trust the commits more than the cores.
+The second ran beside a compiler, and the next two beside each other. The first and the last ran alone, so part of the last step's gain is due to that.
 
 | | Cores of the median node | Of the busiest | Commits a second |
 |---|--:|--:|--:|
@@ -19,12 +19,12 @@ The second ran beside a compiler, and the last two beside each other, so trust t
 | The tasks sleep | 0.169 | 0.218 | 105 |
 | A view for one shard, one plan for each node, and gossip of changed lists only | 0.148 | 0.191 | 106 |
 | The replicas sleep, and digests and gossip slow down | 0.094 | 0.160 | 68 |
-LASTROW
+| A node whose replicas all sleep is asked for its report a quarter as often | 0.069 | 0.130 | 67 |
 
 Three nodes with 180 shards now start in 11 s, and idle at 0.17 cores each. The store's bill for them is $36 a month.
 
-**The target is not shown to be met.** Forty-eight nodes had founded only shard 0 after 35 s on three cores, when the run was stopped. While all nodes have news, gossip still costs a report between every two of them.
-What is left of an idle node is flat again: the scheduler 24%, frames 20%, gossip 9%, the node's own timers, and five reads of the store a second.
+**The target is missed with nine nodes, and was not measured with 48.** Forty-eight nodes had founded only shard 0 after 35 s on three cores, when the run was stopped. While all nodes have news, gossip still costs a report between every two of them.
+What is left of an idle node is flat again. Before the last step it was the scheduler 24%, frames 20%, gossip 9%, the node's own timers, and five reads of the store a second.
 Most of the commits that do not come from rounds are shard 0's, which every node asks for new holders twice a second.
 
 ## The tasks
@@ -70,8 +70,9 @@ To grow twentyfold, three nodes would need 64 shards. `tidemark-lab bench --larg
 
 | Shards | The nodes' CPU for a reference |
 |--:|--:|
-| 4 | FOUR |
+| 4 | 2,987 µs |
 | 64 | 3,802 µs |
 
-Hosts and roots are spread over all shards, so none sleeps, and few calls share a commit. A shard that deletes all the time also costs $5 a month at the store, which is $320 against $20.
+Each is one run. Another with four shards gave 1,558 µs, but other processes then filled the cores. Capacity was not compared, and should suffer more, since fewer calls share a commit.
+Hosts and roots are spread over all shards, so hardly any sleeps. A shard that deletes all the time costs $5 a month at the store, which is $320 against $20.
 Many shards could be the default if a small cluster placed its hosts and roots on only a few of them. That is not built.

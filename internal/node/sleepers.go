@@ -94,7 +94,9 @@ func (s *sleepers) standIn(ctx context.Context, peers api.PeerServiceClient) err
 	ctx, cancel := context.WithTimeout(ctx, loadsLast)
 	defer cancel()
 	report := loads[0]
-	report.Others = loads[1:]
+	for _, l := range loads[1:] {
+		report.Others = append(report.Others, &api.SleepingLoad{Shard: l.Shard, Layers: l.Layers, Backlog: l.Backlog})
+	}
 	reply, err := peers.CompareLoads(ctx, report)
 	if err == nil {
 		s.heard.Store(&heardLoads{reply, time.Now()})

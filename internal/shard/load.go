@@ -16,7 +16,10 @@ import (
 
 // CompareLoads records some shards' loads, and returns the loads of all shards. It runs on shard 0.
 func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
-	reported := append([]*api.ShardLoad{req}, req.Others...)
+	reported := []*api.ShardLoad{req}
+	for _, l := range req.Others {
+		reported = append(reported, &api.ShardLoad{Shard: l.Shard, Layers: l.Layers, Backlog: l.Backlog})
+	}
 	for _, l := range reported {
 		if err := checkListable(l.Shard); err != nil {
 			return nil, err
