@@ -193,7 +193,7 @@ func (st *leaderController) handOver(s *shard, to string, retry time.Duration, w
 	if id == 0 || id == st.id || st.handedOver.After(s.began) && time.Since(st.handedOver) < retry {
 		return false
 	}
-	st.drive(st.stir) // A sleeping follower is heard too seldom.
+	st.drive(st.stayAwakeForHandover)
 	// Check its progress too. A node that has just been unfrozen answers at once, and its old
 	// report still says that it is ready.
 	if p := st.progress(id); p.silence() > targetHeard || p.acked.Load()+readyLag < st.log.Status().Commit {

@@ -235,6 +235,7 @@ func (e *Engine) runReplicas(ctx context.Context, lead engine.Lead) error {
 		e.measureMemory()
 		e.watchReplicas(time.Since(watched))
 		watched = time.Now()
+		e.attendToPartners()
 		for shard, members := range e.peers.Members() {
 			if members.At(e.self.URL) != 0 {
 				e.addSupervisor(shard, 0)

@@ -25,17 +25,23 @@ const (
 	beatsBeforeSleep = 3
 	// A node tends its sleeping replicas this often, and whenever gossip has news.
 	tendSleepersEvery = time.Second
+	// A replica that wakes only for its periodic work is asleep again within this time.
+	briefWaking = time.Second
+	// A leader that wants to hand over stays awake for this long, which covers its next try.
+	awakeForHandover = 2 * planEvery
 )
 
 // sleep is a replica's part in that.
 type sleep struct {
 	nap        atomic.Pointer[nap] // nil while it is awake
 	promised   atomic.Bool
-	owesAnswer atomic.Bool // to an offer
+	owesAnswer atomic.Bool               // to an offer
+	woke       atomic.Pointer[time.Time] // nil if it has never slept
 
 	// The replica's lock guards the remaining fields.
 	willing    map[uint64]*pulse // the leader if it has offered, or the followers that have agreed
 	quietBeats int
+	notBefore  time.Time
 }
 
 // A nap lasts while these pulses do.
@@ -58,6 +64,28 @@ func (r *replica) leadsIdly() bool {
 }
 
 func (r *replica) asleep() bool { return r.sleep.nap.Load() != nil }
+
+// dormant reports whether the replica runs, and is asleep or has only just woken.
+func (k *supervisor) dormant() bool {
+	r := k.phase.Load().replica
+	if r == nil {
+		return false
+	}
+	if r.asleep() {
+		return true
+	}
+	woke := r.sleep.woke.Load()
+	return woke != nil && time.Since(*woke) < briefWaking
+}
+
+// attendToPartners keeps the reports fresh on which the node's waking replicas act.
+func (e *Engine) attendToPartners() {
+	for _, k := range *e.supervisors.Load() {
+		if k.phase.Load().id != 0 && !k.dormant() {
+			e.peers.Attend(k.members())
+		}
+	}
+}
 
 // tendSleepers gives the sleeping replicas their turns until ctx ends.
 func (e *Engine) tendSleepers(ctx context.Context) {
@@ -137,11 +165,18 @@ func (r *replica) stir() {
 	r.sleep.quietBeats = 0
 }
 
+// stayAwakeForHandover has the followers answer often. One that sleeps is heard too seldom to be chosen.
+func (r *replica) stayAwakeForHandover() {
+	r.stir()
+	r.sleep.notBefore = time.Now().Add(awakeForHandover)
+}
+
 func (r *replica) endNap() {
 	n := r.sleep.nap.Load()
 	if n == nil {
 		return
 	}
+	r.sleep.woke.Store(new(time.Now()))
 	r.sleep.nap.Store(nil)
 	r.nudge()
 	if !n.leads {
@@ -185,7 +220,8 @@ func (r *replica) hasNothingToDo() bool {
 // offersSleep is called at each beat of a leader that is awake.
 func (r *replica) offersSleep() (offers, allAgree bool) {
 	r.sleep.quietBeats++
-	quiet := r.sleep.quietBeats > beatsBeforeSleep && r.handover == nil
+	handingOver := r.handover != nil || time.Now().Before(r.sleep.notBefore)
+	quiet := r.sleep.quietBeats > beatsBeforeSleep && !handingOver
 	if !quiet || !r.leadsIdly() || !r.hasNothingToDo() {
 		clear(r.sleep.willing)
 		return false, false

@@ -4,6 +4,7 @@ package gossip
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -23,16 +24,6 @@ import (
 const Path = "/cluster/report"
 
 const (
-	// A node that shares a shard with the caller reports this often, unless that shard sleeps.
-	refresh = 500 * time.Millisecond
-	// From any other node, the caller needs only changes promptly. It asks
-	// such nodes for routine reports so seldom that together they send ten a second, however large
-	// the cluster is.
-	refreshPerPeer = 100 * time.Millisecond
-	longestRefresh = 10 * time.Second
-	// A node whose replicas all sleep is asked less often still.
-	refreshPerSleepingPeer = 400 * time.Millisecond
-
 	timeout      = 1500 * time.Millisecond // a node whose reply is this late counts as silent
 	minInterval  = 20 * time.Millisecond   // the pause between two requests, so that changes are batched
 	pausePerPeer = 2 * time.Millisecond    // the pause after a change, for each node in the cluster
@@ -83,6 +74,9 @@ type peer struct {
 	silentSince time.Time
 	forgetAt    time.Time // when to forget it, if it stays silent and has no replicas
 	watched     bool
+
+	attendedUntil time.Time
+	giveUp        context.CancelCauseFunc // ends a request that it may hold for long, or is nil
 }
 
 // A message is a report as it is sent to another node.
@@ -376,15 +370,13 @@ func (p *Peers) watch(ctx context.Context, url string) {
 		}
 		var m message
 		asked := time.Now()
-		// A node that has not answered yet will answer at once, so its hold time does not matter.
-		hold := refresh
-		if last.URL != "" {
-			hold = p.refreshOf(last.Hosted)
-		}
-		call, cancel := context.WithTimeout(ctx, hold+timeout)
+		wanted, giveUp := context.WithCancelCause(ctx)
+		hold := p.nextHold(last, giveUp)
+		call, cancel := context.WithTimeout(wanted, hold+timeout)
 		query := fmt.Sprintf("?after=%d&roster=%d&since=%d&hold=%dms", last.Serial, roster, last.Roster, hold.Milliseconds())
 		err := p.opts.Self.Call(call, http.MethodGet, url+Path+query, &m)
 		cancel()
+		giveUp(nil)
 		if err == nil && m.URL != url {
 			err = fmt.Errorf("it calls itself %s", m.URL)
 		}
@@ -400,6 +392,8 @@ func (p *Peers) watch(ctx context.Context, url string) {
 			}
 			last = m
 			pause = p.pauseAfter(news)
+		case errors.Is(context.Cause(wanted), errNeededSooner):
+			continue
 		case p.missed(url, err):
 			p.hint()
 			return
@@ -412,27 +406,6 @@ func (p *Peers) watch(ctx context.Context, url string) {
 		}
 		time.Sleep(pause)
 	}
-}
-
-// refreshOf returns how long a node with these replicas may hold a request while it has no news.
-func (p *Peers) refreshOf(hosted map[ids.Shard]cluster.Replica) time.Duration {
-	members := p.Members()
-	perPeer := refreshPerSleepingPeer
-	if len(hosted) == 0 {
-		perPeer = refreshPerPeer // It may be about to get some.
-	}
-	for shard, replica := range hosted {
-		if replica.Asleep {
-			continue
-		}
-		perPeer = refreshPerPeer
-		if members[shard].At(p.opts.Self.URL) != 0 {
-			return refresh
-		}
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return min(max(refresh, time.Duration(len(p.peers))*perPeer), longestRefresh)
 }
 
 // pauseAfter bounds the rate of requests while all nodes have news, as they do in an overload. In a

@@ -2,9 +2,14 @@ package gossip
 
 import (
 	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"reflect"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
@@ -53,4 +58,48 @@ func TestOnlyTheListsThatHaveChangedAreSent(t *testing.T) {
 			t.Errorf("after %d lists, the caller lacks the sender's", want)
 		}
 	}
+}
+
+// A freezingNode answers one request, with a replica that sleeps.
+type freezingNode struct{ answered atomic.Bool }
+
+func (n *freezingNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host != "node0" || n.answered.Swap(true) {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	reply := httptest.NewRecorder()
+	Answer(reply, message{Report: cluster.Report{URL: "http://node0", Hosted: map[ids.Shard]cluster.Replica{1: {Asleep: true}}}}, nil)
+	return reply.Result(), nil
+}
+
+func TestAFrozenNodeIsSoonMissedOnceItsShardWakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opts := Options{
+			Self: Caller{URL: "self", HTTP: &http.Client{Transport: new(freezingNode)}}, File: filepath.Join(t.TempDir(), "members"),
+			Report: func() cluster.Report { return cluster.Report{} }, Log: slog.New(slog.DiscardHandler),
+		}
+		for i := range 47 {
+			opts.Seeds = append(opts.Seeds, fmt.Sprint("http://node", i))
+		}
+		p, err := Open(opts)
+		if err != nil {
+			t.Fatal(err)
+		}
+		go p.Run(t.Context())
+		time.Sleep(refresh + 2*timeout)
+		members := cluster.BootstrapConfig([]string{"self", "http://node0"})
+		p.Attend(members)
+		synctest.Wait()
+		if !p.View().Nodes["http://node0"].Live {
+			t.Fatal("a request that was given up has made the node silent")
+		}
+		woke := time.Now()
+		for ; p.View().Nodes["http://node0"].Live; time.Sleep(100 * time.Millisecond) {
+			p.Attend(members)
+		}
+		if took := time.Since(woke); took > 2*refresh+timeout {
+			t.Errorf("it counted as live for %v", took)
+		}
+	})
 }
