@@ -628,6 +628,8 @@ export interface GetTopologyRequest {
   /** Leaves out `nodes` and `leaders`, which are long in a large cluster, and names only the leaders of `shards`. */
   brief: boolean;
   shards: number[];
+  /** The `version` of an earlier reply. The reply is brief if `nodes` and `leaders` are still the same. */
+  knownVersion: string;
 }
 
 export interface GetTopologyResponse {
@@ -644,6 +646,8 @@ export interface GetTopologyResponse {
   protocol: number;
   /** whether TakeTicket is of any use */
   issuesTickets: boolean;
+  /** identifies `nodes` and `leaders`; empty if the request was brief */
+  version: string;
 }
 
 /** Heartbeats are optional. A holder that has sent one is expected to keep sending them, and becomes

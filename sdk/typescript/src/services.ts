@@ -590,6 +590,7 @@ const schema: Schema = {
   GetTopologyRequest: {
     brief: { type: "boolean" },
     shards: { type: "number", shape: "list" },
+    knownVersion: { type: "string" },
   },
   GetTopologyResponse: {
     repository: { type: "string" },
@@ -599,6 +600,7 @@ const schema: Schema = {
     leaderOf: { type: "string", shape: "map" },
     protocol: { type: "number" },
     issuesTickets: { type: "boolean" },
+    version: { type: "string" },
   },
   HeartbeatRequest: {
     holder: { type: "string" },

@@ -663,6 +663,8 @@ class GetTopologyRequest:
     brief: bool = False
     """Leaves out `nodes` and `leaders`, which are long in a large cluster, and names only the leaders of `shards`."""
     shards: list[int] = field(default_factory=list)
+    known_version: str = ""
+    """The `version` of an earlier reply. The reply is brief if `nodes` and `leaders` are still the same."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -680,6 +682,8 @@ class GetTopologyResponse:
     """the one that the node speaks; 0 if that is the first"""
     issues_tickets: bool = False
     """whether TakeTicket is of any use"""
+    version: str = ""
+    """identifies `nodes` and `leaders`; empty if the request was brief"""
 
 
 @dataclass(frozen=True, kw_only=True)

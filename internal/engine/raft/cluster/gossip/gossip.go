@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -404,7 +405,7 @@ func (p *Peers) watch(ctx context.Context, url string) {
 			last = message{}
 			pause = min(2*pause, maxInterval)
 		}
-		time.Sleep(pause)
+		clock.Sleep(ctx, pause)
 	}
 }
 
