@@ -116,11 +116,15 @@ func askBeside(ctx context.Context, bucket s3.Bucket, key string) error {
 	return err
 }
 
-// putBeside returns an error if the store denies a PUT beside a key. Its condition keeps it from storing anything.
+// putBeside returns an error if the store denies a PUT beside a key. It leaves nothing there.
 func putBeside(ctx context.Context, bucket s3.Bucket, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	_, err := bucket.Replace(ctx, path.Dir(key)+"/unwritten", []byte("probe\n"), "none")
+	beside := path.Dir(key) + "/unwritten"
+	_, err := bucket.Replace(ctx, beside, []byte("probe\n"), "none")
+	if err == nil { // Some releases of MinIO ignore the condition if there is no object.
+		bucket.Delete(ctx, []string{beside})
+	}
 	return onlyDenial(err)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,7 +54,7 @@ type guard struct {
 	// recognised says that the bucket has no marker, but is fit and has other objects of this repository.
 	recognised atomic.Bool
 	ballast    ballast
-	deletes    hedge.Hedger
+	deletes    [6]hedge.Hedger // see deletesOf
 	heads      hedge.Hedger
 	records    hedge.Transfers
 
@@ -222,6 +223,11 @@ func (g *guard) Replace(ctx context.Context, key string, data []byte, version st
 		return g.notice(err)
 	})
 	return newVersion, err
+}
+
+// deletesOf returns the Hedger for batches of about so many keys, because a large batch takes far longer than a small one.
+func (g *guard) deletesOf(keys int) *hedge.Hedger {
+	return &g.deletes[min(bits.Len(uint(keys))/2, len(g.deletes)-1)]
 }
 
 func (g *guard) Delete(ctx context.Context, keys []string) []error {

@@ -186,7 +186,7 @@ func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []ca
 		done := 0
 		for some := range slices.Chunk(b.keys, s3.PageSize) {
 			request := func(ctx context.Context) []error { return l.buckets[bucket].Delete(ctx, some) }
-			answer := hedge.Do(datedFor(ctx, bucket), &l.guards[bucket].deletes, request)
+			answer := hedge.Do(datedFor(ctx, bucket), l.guards[bucket].deletesOf(len(some)), request)
 			for k, err := range answer {
 				owner := b.owners[done+k]
 				if err != nil {

@@ -70,12 +70,28 @@ func (g *guard) probe(ctx context.Context) error {
 	p.Races = g.racesDue()
 	err := p.Run(ctx)
 	if err == nil && p.Races > 0 {
+		err = g.probeChecksums(ctx)
+	}
+	if err == nil && p.Races > 0 {
 		g.raced.Store(new(time.Now()))
 	}
 	if err == nil || errors.Is(err, s3.ErrUnfit) {
 		g.unfit.set(err)
 	}
 	return err
+}
+
+// probeChecksums finds out whether seals may go by the store's checksums.
+func (g *guard) probeChecksums(ctx context.Context) error {
+	inner := g.Bucket
+	if patient, isWrapped := inner.(patientBucket); isWrapped {
+		inner = patient.Bucket
+	}
+	bucket, isS3 := inner.(*s3.Client)
+	if !isS3 {
+		return nil
+	}
+	return g.writeScratch(ctx, func() error { return bucket.ProbeChecksums(ctx, probe.Prefix+rand.Text()) })
 }
 
 // racesDue returns how many races a node's next probe runs.

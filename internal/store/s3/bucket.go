@@ -52,7 +52,7 @@ type Head struct {
 	ETag string
 	// Written is in Unix milliseconds, by the store's clock. It is 0 if the store does not say.
 	Written int64
-	// SHA256 is the object's checksum if HasChecksum is set. Not every store keeps one.
+	// SHA256 is the object's checksum if HasChecksum is set. Not every store checks and keeps one.
 	SHA256      [32]byte
 	HasChecksum bool
 }

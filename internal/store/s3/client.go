@@ -37,7 +37,7 @@ type Client struct {
 	core        *minio.Core
 	transport   *datedTransport
 	credentials *credentialCache
-	place       func() (bucketURL, error)
+	place       bucketURL
 	presigner   atomic.Pointer[presigner] // the presigner for the latest credentials
 	bucket      string
 	prefix      string // of every key; it is empty, or ends with a slash
@@ -49,6 +49,8 @@ type Client struct {
 
 	etagForm  atomic.Int32 // the form of If-Match that the store has accepted
 	suspended atomic.Bool  // CheckVersioning has accepted suspended versioning
+
+	ignoresChecksums atomic.Bool // see ProbeChecksums
 }
 
 // New returns a bucket of an S3-compatible store. It does not use the network.
@@ -57,8 +59,8 @@ func New(c config.Store) (Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("store: %w", err)
 	}
-	if s3utils.IsGoogleEndpoint(*u) {
-		return nil, fmt.Errorf("store %s: %w", c.URL, errGoogle)
+	if err := refuseByName(u, c.Bucket); err != nil {
+		return nil, fmt.Errorf("store %s: %w", c.URL, err)
 	}
 	region, err := regionOf(c, u)
 	if err != nil {
@@ -86,28 +88,15 @@ func New(c config.Store) (Bucket, error) {
 		Transport:    transport,
 		BucketLookup: lookups[c.Addressing],
 	}
-	s.core, err = minio.NewCore(u.Host, &options)
+	s.core, err = newCore(u, options, c.Bucket)
+	if err == nil {
+		s.place, err = locate(u, options, c.Bucket)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("store %s: %w", c.URL, err)
 	}
-	s.place = sync.OnceValues(func() (bucketURL, error) { return locate(u.Host, options, c.Bucket) })
 	s.glances.origin = sync.OnceValue(s.directOrigin)
 	return s, nil
-}
-
-// locate finds a bucket's URL by having the S3 client sign one, because the client knows which
-// stores want the bucket in the host name.
-func locate(host string, options minio.Options, bucket string) (bucketURL, error) {
-	options.Creds = credentials.NewStaticV4("any", "any", "")
-	client, err := minio.New(host, &options)
-	if err != nil {
-		return bucketURL{}, err
-	}
-	u, err := client.PresignedGetObject(context.Background(), bucket, "key", time.Hour, nil)
-	if err != nil {
-		return bucketURL{}, err
-	}
-	return bucketURL{origin: u.Scheme + "://" + u.Host, host: u.Host, path: strings.TrimSuffix(u.Path, "key")}, nil
 }
 
 // signer returns the presigner of the present credentials.
@@ -120,11 +109,7 @@ func (s *Client) signer() (*presigner, error) {
 	if signer != nil && signer.credentials == present {
 		return signer, nil
 	}
-	place, err := s.place()
-	if err != nil {
-		return nil, err
-	}
-	signer = &presigner{bucketURL: place, credentials: present, region: s.region}
+	signer = &presigner{bucketURL: s.place, credentials: present, region: s.region}
 	s.presigner.Store(signer)
 	return signer, nil
 }
@@ -241,6 +226,9 @@ func (s *Client) Head(ctx context.Context, key string) (Head, error) {
 	head := Head{Size: resp.ContentLength, ETag: strings.Trim(resp.Header.Get("ETag"), `"`)}
 	if written, err := http.ParseTime(resp.Header.Get("Last-Modified")); err == nil {
 		head.Written = written.UnixMilli()
+	}
+	if s.ignoresChecksums.Load() {
+		return head, nil
 	}
 	stored, err := base64.StdEncoding.DecodeString(resp.Header.Get(checksumHeader))
 	if err == nil && len(stored) == sha256.Size {

@@ -83,6 +83,10 @@ func (s *Client) put(ctx context.Context, key string, data []byte, headers map[s
 	if err != nil {
 		return "", err
 	}
+	return s.sendPut(ctx, t, data)
+}
+
+func (s *Client) sendPut(ctx context.Context, t Transfer, data []byte) (version string, _ error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPut, t.URL, bytes.NewReader(data))
 	if err != nil {
 		return "", err

@@ -31,6 +31,9 @@ func Glance(ctx context.Context, bucket Bucket, keys []string) []*Head {
 	found := make([]*Head, len(keys))
 	if client, ok := bucket.(*Client); ok && client.glances.origin() != nil {
 		client.glance(ctx, keys, found)
+		if client.ignoresChecksums.Load() {
+			dropChecksums(found)
+		}
 		return found
 	}
 	for i, key := range keys {
@@ -39,6 +42,15 @@ func Glance(ctx context.Context, bucket Bucket, keys []string) []*Head {
 		}
 	}
 	return found
+}
+
+func dropChecksums(heads []*Head) {
+	for _, head := range heads {
+		if head != nil {
+			head.SHA256 = [sha256.Size]byte{}
+			head.HasChecksum = false
+		}
+	}
 }
 
 // RunLength returns how many keys one Glance should have.

@@ -48,11 +48,7 @@ type glanceConn struct {
 }
 
 func (s *Client) directOrigin() *url.URL {
-	place, err := s.place()
-	if err != nil {
-		return nil
-	}
-	origin, err := url.Parse(place.origin)
+	origin, err := url.Parse(s.place.origin)
 	if err != nil {
 		return nil
 	}

@@ -61,15 +61,11 @@ func (s *Client) askBucket(ctx context.Context, method string, query url.Values,
 }
 
 func (s *Client) signedRequest(ctx context.Context, method string, query url.Values, body []byte) (*http.Request, error) {
-	place, err := s.place()
-	if err != nil {
-		return nil, err
-	}
 	credentials, err := s.credentials.get()
 	if err != nil {
 		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, method, place.origin+place.path+"?"+s3utils.QueryEncode(query), bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, method, s.place.origin+s.place.path+"?"+s3utils.QueryEncode(query), bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

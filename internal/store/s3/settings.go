@@ -22,6 +22,8 @@ import (
 
 // This file has what differs from one store or bucket to the next.
 
+const defaultRegion = "us-east-1"
+
 // regionOf returns the region to sign for. Without one, the client would ask the store.
 func regionOf(c config.Store, endpoint *url.URL) (string, error) {
 	named := s3utils.GetRegionFromURL(*endpoint)
@@ -29,7 +31,7 @@ func regionOf(c config.Store, endpoint *url.URL) (string, error) {
 		// The client would silently send everything to the other region's host.
 		return "", fmt.Errorf("%w: the url is in %s, and region says %s; make them agree", ErrRegion, named, c.Region)
 	}
-	return cmp.Or(c.Region, named, "us-east-1"), nil
+	return cmp.Or(c.Region, named, defaultRegion), nil
 }
 
 var lookups = map[string]minio.BucketLookupType{
@@ -37,9 +39,6 @@ var lookups = map[string]minio.BucketLookupType{
 	config.AddressingPath:          minio.BucketLookupPath,
 	config.AddressingVirtualHosted: minio.BucketLookupDNS,
 }
-
-// errGoogle is based on Google's documentation. Tidemark has never been run there.
-var errGoogle = fmt.Errorf("%w: Google Cloud Storage wants x-goog-if-generation-match in place of If-Match and If-None-Match, which Tidemark does not send", ErrUnfit)
 
 // classify wraps the store's errors that callers act on in ErrFull or ErrRegion.
 func (s *Client) classify(err error) error {
@@ -182,7 +181,9 @@ func (s *Client) Rules(ctx context.Context) ([]lifecycle.Rule, error) {
 	} else if err != nil {
 		return nil, s.failed("read the lifecycle rules of", "", err)
 	}
-	return slices.DeleteFunc(all.Rules, func(r lifecycle.Rule) bool { return r.Status != "Enabled" }), nil
+	rules := slices.DeleteFunc(all.Rules, func(r lifecycle.Rule) bool { return r.Status != "Enabled" })
+	s.markArchiveTiers(ctx, rules)
+	return rules, nil
 }
 
 func rulePrefix(r lifecycle.Rule) string {
@@ -192,6 +193,14 @@ func rulePrefix(r lifecycle.Rule) string {
 // needsTag reports whether a rule spares Tidemark's objects, which have no tags.
 func needsTag(r lifecycle.Rule) bool {
 	return !r.RuleFilter.Tag.IsEmpty() || len(r.RuleFilter.And.Tags) > 0
+}
+
+// reaches reports whether a rule applies to some of the repository's objects.
+func (s *Client) reaches(r lifecycle.Rule) bool {
+	overlaps := func(ours string) bool {
+		return strings.HasPrefix(ours, rulePrefix(r)) || strings.HasPrefix(rulePrefix(r), ours)
+	}
+	return !needsTag(r) && slices.ContainsFunc([]string{s.prefix + LayersPrefix, s.prefix + OwnPrefix}, overlaps)
 }
 
 func (s *Client) expiresOldVersions(r lifecycle.Rule) bool {
@@ -211,16 +220,13 @@ func (s *Client) CheckRules(ctx context.Context) error {
 func (s *Client) HarmOf(rules []lifecycle.Rule) error {
 	var errs []error
 	for _, r := range rules {
-		overlaps := func(ours string) bool {
-			return strings.HasPrefix(ours, rulePrefix(r)) || strings.HasPrefix(rulePrefix(r), ours)
-		}
-		if needsTag(r) || !overlaps(s.prefix+LayersPrefix) && !overlaps(s.prefix+OwnPrefix) {
+		if !s.reaches(r) {
 			continue
 		}
 		if !r.Expiration.IsDaysNull() || !r.Expiration.IsDateNull() {
 			errs = append(errs, fmt.Errorf("rule %q expires objects that snapshots need; remove it", r.ID))
 		}
-		if class := r.Transition.StorageClass; class == "GLACIER" || class == "DEEP_ARCHIVE" {
+		if class := r.Transition.StorageClass; slices.Contains([]string{"GLACIER", "DEEP_ARCHIVE", archiveTiers}, class) {
 			errs = append(errs, fmt.Errorf("rule %q moves objects to %s, where they cannot be read; remove it", r.ID, class))
 		}
 	}

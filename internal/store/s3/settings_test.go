@@ -150,3 +150,32 @@ func wantError(t *testing.T, what string, got, want error) {
 		t.Errorf("%s: got %v, want %v", what, got, want)
 	}
 }
+
+func TestExpressOneZoneIsRefused(t *testing.T) {
+	_, err := New(config.Store{URL: "https://s3.us-west-2.amazonaws.com", Bucket: "fast--usw2-az1--x-s3", AccessKey: "a", SecretKey: "s"})
+	if !errors.Is(err, ErrUnfit) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestIntelligentTieringIsHarmfulOnlyWithAnArchiveTier(t *testing.T) {
+	const rule = `<LifecycleConfiguration><Rule><ID>cheap</ID><Status>Enabled</Status>
+		<Transition><Days>1</Days><StorageClass>INTELLIGENT_TIERING</StorageClass></Transition></Rule></LifecycleConfiguration>`
+	for tiering, harmful := range map[string]bool{
+		"<Status>Enabled</Status>":  true,
+		"<Status>Disabled</Status>": false,
+		"<Status>Enabled</Status><Filter><Prefix>layers/</Prefix></Filter>": true,
+		"<Status>Enabled</Status><Filter><Prefix>photos/</Prefix></Filter>": false,
+	} {
+		s := answering(t, config.Store{}, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Query().Has("lifecycle") {
+				io.WriteString(w, rule)
+				return
+			}
+			io.WriteString(w, "<List><IntelligentTieringConfiguration>"+tiering+"</IntelligentTieringConfiguration></List>")
+		})
+		if err := s.CheckRules(t.Context()); (err != nil) != harmful {
+			t.Errorf("%s: got %v", tiering, err)
+		}
+	}
+}
