@@ -6,6 +6,7 @@ BUF := github.com/bufbuild/buf/cmd/buf@v1.75.0
 PROTOC_GEN_GO := google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
 PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 PROTOC_GEN_DOC := github.com/pseudomuto/protoc-gen-doc/cmd/protoc-gen-doc@v1.5.1
+MINIO_SERVER := github.com/minio/minio@v0.0.0-20260212201848-7aac2a2c5b7c
 RUFF := 0.17.9
 NFPM := github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
@@ -153,8 +154,8 @@ test-baselines:
 
 lint: $(call stamp,$(STATICCHECK)) lint-scripts ## Run gofmt, go vet and staticcheck, and the linters for Python and TypeScript
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	go vet -tags powercut,hardship,seaweedfs,large,browser,ceph ./...
-	.tools/staticcheck -tags powercut,hardship,seaweedfs,large,browser,ceph ./...
+	go vet -tags powercut,hardship,seaweedfs,large,browser,ceph,minio ./...
+	.tools/staticcheck -tags powercut,hardship,seaweedfs,large,browser,ceph,minio ./...
 	cd lab/baselines && go vet ./... && ../../.tools/staticcheck ./...
 
 # Files that are older than these linters are exempt.
@@ -219,6 +220,11 @@ ceph: ## Run the store's conformance suite and the main job on Debian's Ceph, wi
 		|| { apt-get update && apt-get install -y --no-install-recommends ceph-mon ceph-osd radosgw; }
 	@# Ceph 16 ignores the checksum of a PUT. HostCannotOverwrite shows that sealing makes up for it.
 	go test -tags ceph -count=1 -timeout 30m -v -run Ceph -skip '//PutChecksBytes' ./test
+
+# MinIO's server is under the AGPL. It is only run, and is no dependency of any module here.
+.PHONY: minio
+minio: $(if $(MINIO),,$(call stamp,$(MINIO_SERVER))) ## Run the store's conformance suite and the main job on MinIO, with kills; it takes minutes to build, unless you give MINIO=PATH
+	go test -tags minio -count=1 -timeout 30m -v -run MinIO ./test -minio $(abspath $(or $(MINIO),.tools/minio))
 
 .PHONY: tenants-pace
 tenants-pace: system-packages ## Measure retention on both engines, and usage with 180 shards and 20,000 namespaces

@@ -17,11 +17,10 @@ import (
 	"time"
 
 	"github.com/google/uuid"
-	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/store/storetest"
 	"github.com/tidemark/tidemark/lab/freeport"
 )
 
@@ -183,15 +182,7 @@ func (c *Ceph) KillGateway() { c.kill("radosgw") }
 
 // NewBucket makes an empty bucket, and returns the way to reach it.
 func (c *Ceph) NewBucket(ctx context.Context) (config.Store, error) {
-	bucket := c.account
-	bucket.Bucket = strings.ToLower(rand.Text())
-	s3, err := minio.New(strings.TrimPrefix(bucket.URL, "http://"), &minio.Options{
-		Creds: credentials.NewStaticV4(bucket.AccessKey, bucket.SecretKey, ""), Region: "us-east-1",
-	})
-	if err != nil {
-		return bucket, err
-	}
-	return bucket, s3.MakeBucket(ctx, bucket.Bucket, minio.MakeBucketOptions{})
+	return storetest.NewBucket(ctx, c.account)
 }
 
 // Close kills the daemons. The directory stays.
