@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 
 	"github.com/tidemark/tidemark/client/route"
+	"github.com/tidemark/tidemark/internal/base/textfile"
 	"github.com/tidemark/tidemark/internal/security/apikey"
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
@@ -46,7 +46,7 @@ func (cfg Config) tls() (*tls.Config, error) {
 	if cfg.Authority == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(cfg.Authority)
+	text, err := textfile.Read(cfg.Authority)
 	if err != nil {
 		return nil, fmt.Errorf("authority: %w", err)
 	}

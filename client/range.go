@@ -83,7 +83,7 @@ func get(ctx context.Context, store *http.Client, t *api.Transfer, byteRange str
 	}
 	resp, err := store.Do(req)
 	if err != nil {
-		return nil, again{withoutURL(err)}
+		return nil, unreached(err)
 	}
 	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusPartialContent {
 		err = storeError(resp)
@@ -91,5 +91,6 @@ func get(ctx context.Context, store *http.Client, t *api.Transfer, byteRange str
 		heedSlowDown(ctx, resp.StatusCode)
 		return nil, err
 	}
+	resp.Body = noting(ctx, resp.Body)
 	return resp, nil
 }

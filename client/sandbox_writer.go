@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -96,18 +98,23 @@ func (h *Host) Beside(sandbox string) *Host {
 	return &beside
 }
 
+var errProvisional = errors.New("the place is still provisional; tidemark status says what its shard waits for")
+
 // ConfirmSandbox waits until a writer's place is promised, which normally takes one write to the bucket. Until
 // then, a catalog that loses its disks may let a rival in. It fails with api.SandboxTaken if the place is lost.
 // Call it before a VM does something that only one copy of it may do.
 func (h *Host) ConfirmSandbox(ctx context.Context, w SandboxWriter) error {
 	var pause backoff.Backoff
+	wait := waits.For("a place in a sandbox to be promised")
+	defer wait.End()
 	for {
 		reply, err := h.c.confirm(ctx, h.underPresentID(w))
 		if !reply.GetProvisional() {
 			return err
 		}
+		wait.Failed(errProvisional)
 		if err := pause.Wait(ctx); err != nil {
-			return fmt.Errorf("%w: the place is still provisional; tidemark status says what its shard waits for (%w)", api.Unavailable, err)
+			return fmt.Errorf("%w: %v (%w)", api.Unavailable, errProvisional, err)
 		}
 	}
 }

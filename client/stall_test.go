@@ -1,7 +1,9 @@
 package client
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -71,6 +73,37 @@ func TestAnUploadThatIsNotLateIsSentOnce(t *testing.T) {
 		}
 		if n := store.requests.Load(); n != uploads {
 			t.Errorf("%d uploads took %d requests", uploads, n)
+		}
+	})
+}
+
+// A haltingStore sends one byte of each reply, and then nothing.
+type haltingStore struct{ object string }
+
+func (s haltingStore) RoundTrip(r *http.Request) (*http.Response, error) {
+	var from int
+	_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &from) // the first request has none
+	body, sender := io.Pipe()
+	go func() {
+		_, _ = io.WriteString(sender, s.object[from:from+1])
+		<-r.Context().Done()
+		sender.CloseWithError(r.Context().Err())
+	}()
+	return &http.Response{StatusCode: http.StatusPartialContent, Body: body}, nil
+}
+
+func TestAStalledDownloadIsResumedSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const object = "ebb"
+		var got strings.Builder
+		d := newDownload(&api.LayerSpec{Size: 3, Sha256: fmt.Sprintf("%x", sha256.Sum256([]byte(object)))}, &got)
+		began := time.Now()
+		var err error
+		for range object {
+			err = d.try(t.Context(), &http.Client{Transport: haltingStore{object}}, &api.Transfer{Url: "http://store"})
+		}
+		if err != nil || got.String() != object || time.Since(began) > stallTime {
+			t.Errorf("got %q and %v after %v", &got, err, time.Since(began))
 		}
 	})
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/internal/store/hedge"
 	"github.com/tidemark/tidemark/internal/store/parts"
 )
@@ -27,6 +28,7 @@ func defaultStoreHTTP() *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
 		DialContext:           (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSHandshakeTimeout:   10 * time.Second,
 		DisableCompression:    true,
 		MaxIdleConnsPerHost:   512,
 		IdleConnTimeout:       30 * time.Second,
@@ -46,13 +48,19 @@ type (
 	resign struct{ error }
 )
 
-var errSessionExpired = errors.New("the session that signed the URL has expired")
+var (
+	errSessionExpired = errors.New("the session that signed the URL has expired")
+	errStalled        = errors.New("the store has stopped sending")
+)
 
 // move repeats a transfer until it succeeds, fails for good, or ctx ends.
 func (h *held) move(ctx context.Context, i int, sign signer, m mover) error {
 	var pause backoff.Backoff
 	var stale *api.Transfer
 	var missed bool
+	wait := waits.Begin(waits.Store)
+	defer wait.End()
+	ctx = context.WithValue(ctx, waitKey{}, wait)
 	for {
 		t, err := h.transfer(ctx, i, stale, sign)
 		if err != nil {
@@ -72,12 +80,14 @@ func (h *held) move(ctx context.Context, i int, sign signer, m mover) error {
 			if stale != nil && !firstMiss && !waiting {
 				return err.error
 			}
+			wait.Failed(err.error)
 			stale = t
 			missed = missed || firstMiss
 		case again:
 			if ctx.Err() == context.Canceled { // the store is not to blame
 				return fmt.Errorf("%w: the transfer was stopped (%w)", api.Unavailable, ctx.Err())
 			}
+			wait.Failed(err.error)
 			stale = nil
 			h.renewEarly()
 			if ended := pause.Wait(ctx); ended != nil {
@@ -146,7 +156,10 @@ func (u upload) try(ctx context.Context, store *http.Client, t *api.Transfer) er
 		return nil // only open layers get a URL, so this one is sealed already
 	}
 	_, err := hedge.Transfer(ctx, u.hedger, u.size, func(ctx context.Context, try *hedge.Try) (struct{}, error) {
-		return struct{}{}, u.put(ctx, store, t, try.Advance)
+		return struct{}{}, u.put(ctx, store, t, func() {
+			try.Advance()
+			noteProgress(ctx)
+		})
 	})
 	return err
 }
@@ -172,7 +185,7 @@ func (u upload) put(ctx context.Context, store *http.Client, t *api.Transfer, ad
 	}
 	resp, err := store.Do(req)
 	if err != nil {
-		return cmp.Or[error](source.failed(), again{withoutURL(err)})
+		return cmp.Or[error](source.failed(), unreached(err))
 	}
 	defer resp.Body.Close()
 	// 412 means that an earlier try landed and its reply was lost. Sealing
@@ -262,11 +275,12 @@ type download struct {
 	to      io.Writer
 	sum     *parts.Hash
 	done    int64
-	failure error // an error from Write, which no retry would repair
+	timeout time.Duration // how long the store may be silent; it doubles with each stall
+	failure error         // an error from Write, which no retry would repair
 }
 
 func newDownload(spec *api.LayerSpec, to io.Writer) *download {
-	return &download{spec: spec, object: extents(spec)[0], to: to, sum: parts.NewHash(spec.PartSize)}
+	return &download{spec: spec, object: extents(spec)[0], to: to, sum: parts.NewHash(spec.PartSize), timeout: waits.Patience}
 }
 
 func (d *download) Write(p []byte) (n int, err error) {
@@ -286,18 +300,28 @@ func (d *download) try(ctx context.Context, store *http.Client, t *api.Transfer)
 	if got > 0 {
 		rest = fmt.Sprintf("bytes=%d-", got)
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	stalled := time.AfterFunc(d.timeout, func() { cancel(errStalled) })
+	defer func() {
+		stalled.Stop()
+		cancel(nil)
+		if context.Cause(ctx) == errStalled {
+			d.timeout = min(2*d.timeout, stallTime)
+		}
+	}()
 	resp, err := get(ctx, store, t, rest)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
+	body := timedReader{resp.Body, stalled, d.timeout}
 	if resp.StatusCode == http.StatusOK { // the store ignored any range, so skip what we have
-		_, err = io.CopyN(io.Discard, resp.Body, got)
+		_, err = io.CopyN(io.Discard, body, got)
 	}
 	if err == nil {
 		// The limit is one byte more than we expect, so that an object that is too long is
 		// detected. It also keeps io.Copy's buffer small.
-		_, err = io.Copy(d, io.LimitReader(resp.Body, d.object.size-got+1))
+		_, err = io.Copy(d, io.LimitReader(body, d.object.size-got+1))
 	}
 	got = d.done - d.object.offset
 	switch {

@@ -127,6 +127,7 @@ func TestAttach(t *testing.T) {
 	cluster := localtest.Start(t, local.Options{Shards: 2, Front: tap.Front})
 	for _, s := range []scenario{
 		{"Sockets", attachSockets},
+		{"Holes", attachHoles},
 		{"Fenced", attachFenced},
 		{"Restarted", attachRestarted},
 		{"Terminated", attachTerminated},
@@ -158,6 +159,15 @@ func attachSockets(w *world) {
 	a.ends(-1)
 	a.snapshot = a.chain[2].Id // its head will do
 	w.run(a.start(socket).compare(), identical)
+	a.interrupt()
+}
+
+func attachHoles(w *world) {
+	a := pushDisk(w).start()
+	jq := w.command("jq", "-c", "map(select(.zero)) | last | [.start, .length]")
+	jq.Stdin = strings.NewReader(w.run(w.command("qemu-img", "map", "-f", "raw", "--output", "json", a.uri), 0))
+	w.wantText(w.run(jq, 0), "[5242880,1048576]")
+	w.run(a.compare(), identical)
 	a.interrupt()
 }
 

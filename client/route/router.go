@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/internal/transport/mux"
 	"github.com/tidemark/tidemark/internal/transport/socket"
 )
@@ -177,6 +178,8 @@ func (r *Router) Close() {
 // call is the one retry loop. Every call of the API is safe to repeat.
 func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[Req, Resp], req *Req) (*Resp, error) {
 	var pause backoff.Backoff
+	wait := waits.For("the cluster")
+	defer wait.End()
 	var failed *node
 	var last error
 	var reconnections int
@@ -205,6 +208,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		if !repeated && turned.heldBack(a) {
 			r.end(a, false, false, true)
 			last = errHeldBack
+			wait.Failed(last)
 			continue
 		}
 		a.givesWay = turned.givesWay(a)
@@ -243,6 +247,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		case ctx.Err() == nil:
 			last = fmt.Errorf("%s: %w", a.node.url, cut)
 		}
+		wait.Failed(last)
 		if cut == errOverdue {
 			timeout *= 2
 		}

@@ -30,6 +30,8 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/witness"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/base/shortage"
+	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
@@ -141,6 +143,9 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 			o.Log.Warn("cannot set the server's priority, so VMs will wake up later on a busy host", "error", err)
 		}
 	}
+	defer waits.TellOwn(func(l waits.Lasting) {
+		o.Log.Warn("waiting", "for", l.For, "waited", l.Waited.Round(time.Second), "error", l.Cause)
+	})()
 	pusher, err := fusedev.NewPusher(from.Device)
 	if err != nil {
 		return err
@@ -304,6 +309,9 @@ func (a *agent) notesDir() string { return filepath.Join(a.State, "files") }
 
 func (a *agent) newManager(ctx context.Context, handles *volumefs.Handles) (*volume.Manager, error) {
 	dir := volumesDir(a.State)
+	if _, err := os.ReadDir(dir); shortage.Caused(err) {
+		return nil, err
+	}
 	// A Manager would start afresh. Requests for the open files would then fail, the notes would be
 	// dropped, and the volumes might come back without them.
 	if isEmpty(dir) && (handles.WasServed() || !isEmpty(a.notesDir())) {

@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/agentclient"
 	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
 const maxRequestBytes = 1 << 20
@@ -86,10 +87,20 @@ func stateReason(err error) error {
 
 // awaitReady waits until the server has adopted its volumes.
 func (a *agent) awaitReady(ctx context.Context) error {
-	select {
-	case <-a.ready:
-		return nil
-	case <-ctx.Done():
-		return api.Errorf(api.Unavailable, "the agent is still starting; `tidemark agent status` says why")
+	wait := waits.For("the agent to start")
+	defer wait.End()
+	for {
+		select {
+		case <-a.ready:
+			return nil
+		case <-ctx.Done():
+			return api.Errorf(api.Unavailable, "the agent is still starting; `tidemark agent status` says why")
+		case <-time.After(time.Second):
+		}
+		var causes []error
+		for _, p := range a.health.Problems() {
+			causes = append(causes, errors.New(p.What))
+		}
+		wait.Failed(errors.Join(causes...))
 	}
 }

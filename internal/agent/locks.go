@@ -3,6 +3,8 @@ package agent
 import (
 	"context"
 	"sync"
+
+	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
 // keyedLocks is a set of mutexes, one for each string key. Its zero value is ready to use.
@@ -13,6 +15,7 @@ type keyedLocks struct {
 
 // lock waits for a key's lock, or until ctx ends.
 func (k *keyedLocks) lock(ctx context.Context, key string) (unlock func(), err error) {
+	defer waits.Begin("another call on the same volume").End()
 	for {
 		released, taken := k.try(key)
 		if taken {

@@ -18,6 +18,9 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
+// MaxSocketPath is the longest path that a Unix socket can have.
+const MaxSocketPath = 107
+
 // qemuWorkDir returns the directory that holds captured pages, the notes that mark paused VMs, and
 // the qemuDir of each volume that has one.
 func (a *agent) qemuWorkDir() string { return filepath.Join(a.State, "qemu") }
@@ -58,6 +61,9 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 	image := v.Mapped()
 	if image == nil {
 		return nil, api.Errorf(api.InvalidArgument, "volume %s has no memory file", req.Name)
+	}
+	if excess := len(a.qemuSocket(v)) - MaxSocketPath; excess > 0 {
+		return nil, api.Errorf(api.InvalidArgument, "QEMU's socket does not fit in %s; give the agent a --state that is %d characters shorter", a.State, excess)
 	}
 	// We refuse to prepare for a second QEMU, because it would replace the first one's socket
 	// before it failed to start. One that does not listen yet is known only by its lock (vmm.LockMonitor).

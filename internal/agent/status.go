@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/version"
+	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
 // lowDiskBytes is the free space below which writes to volumes are about to fail.
@@ -35,6 +36,9 @@ func (a *agent) GetAgentStatus(context.Context, *api.GetAgentStatusRequest) (*ap
 		ServerPid:     int32(os.Getpid()),
 		ResidentBytes: residentBytes(),
 		Problems:      a.problems(),
+	}
+	for _, l := range waits.List() {
+		status.Waits = append(status.Waits, &api.AgentWait{What: l.For, WaitedMs: l.Waited.Milliseconds(), Cause: l.Cause})
 	}
 	if a.isReady() {
 		status.Holder = a.life.Host().ID()
@@ -74,6 +78,15 @@ func (a *agent) problems() []*api.Problem {
 	var problems []*api.Problem
 	for _, p := range a.health.Problems() {
 		problems = append(problems, &api.Problem{Kind: p.Kind, What: p.What, Advice: p.Advice})
+	}
+	for _, l := range waits.List() {
+		if l.For == waits.Store && l.Cause != "" {
+			problems = append(problems, &api.Problem{
+				Kind:   "agent_store_failing",
+				What:   "reads or checkpoints are " + l.String(),
+				Advice: "Check the store, and this host's way to it. If both are well, run `tidemark fsck`. VMs that need it wait meanwhile.",
+			})
+		}
 	}
 	if free, isLow := a.freeDisk(); isLow {
 		problems = append(problems, &api.Problem{

@@ -213,7 +213,7 @@ func (w *world) runProgram(program string, args []string) (string, error) {
 	cmd := exec.CommandContext(w.ctx, program, args...)
 	cmd.Env = append(os.Environ(), "TIDEMARK_CLUSTER="+w.cluster.Path(), "TIDEMARK_STATE="+w.TempDir(), "TIDEMARK_CREDENTIAL="+w.cluster.Admin())
 	output, err := cmd.CombinedOutput()
-	return strings.TrimSpace(string(output)), err
+	return strings.TrimSpace(localtest.WithoutWaits(output)), err
 }
 
 func (w *world) run(args ...string) string {

@@ -23,9 +23,6 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/supervisor"
 )
 
-// maxSocketPath is the longest path that a Unix socket can have.
-const maxSocketPath = 107
-
 var agentCommand = &cobra.Command{
 	Use:   "agent --mount DIR --state DIR",
 	Short: "Run this host's daemon, which serves snapshots as files",
@@ -142,7 +139,7 @@ func (f *agentFlags) resolvePaths() error {
 	if strings.HasPrefix(f.State+"/", f.Cache+"/") {
 		return errors.New("--state cannot be the cache or inside it, because the cache may be deleted at any time, and the state has unsaved writes")
 	}
-	if len(filepath.Join(f.State, agentclient.SocketName)) > maxSocketPath {
+	if len(filepath.Join(f.State, agentclient.SocketName)) > agent.MaxSocketPath {
 		return fmt.Errorf("%s is too long a path to have a socket in it", f.State)
 	}
 	return nil

@@ -30,6 +30,9 @@ func init() {
 		for _, lack := range status.Lacks {
 			a.row("\n" + lack)
 		}
+		for _, w := range status.Waits {
+			a.row("\n" + lastingOf(w).String())
+		}
 		for _, problem := range status.Problems {
 			a.row(styled{red, "\nPROBLEM: " + problem.What})
 			a.row(problem.Advice)

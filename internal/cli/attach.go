@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net"
 	"net/url"
 	"os"
@@ -162,7 +163,7 @@ func (a *attachment) serve(ctx context.Context, chain *cache.Chain, names []stri
 		if file == nil {
 			return fmt.Errorf("%w: the snapshot has no file named %s", api.NotFound, name)
 		}
-		exports[name] = heldFile{file, stop, &a.awaited}
+		exports[name] = heldFile{file, chain.Layers().Image(name), stop, &a.awaited}
 	}
 	if a.socket == "" && a.listen == "" {
 		dir, err := os.MkdirTemp("", "tidemark-")
@@ -256,8 +257,20 @@ func (a *attachment) announce(uri url.URL, names []string, exports map[string]nb
 // A heldFile reports a read that finds the hold gone.
 type heldFile struct {
 	*io.SectionReader
+	image   *layer.Image
 	lost    func(error)
 	awaited *atomic.Bool // cleared by the first read
+}
+
+// Extents implements nbd.Sparse.
+func (f heldFile) Extents(offset, length int64) iter.Seq2[int64, bool] {
+	return func(yield func(int64, bool) bool) {
+		for piece := range f.image.Pieces(offset, length) {
+			if !yield(piece.Length, piece.Chunk == nil) {
+				return
+			}
+		}
+	}
 }
 
 func (f heldFile) ReadAt(p []byte, offset int64) (int, error) {

@@ -93,6 +93,7 @@ func takeBases(ctx context.Context, r *remote, _ []string) error {
 func onBucket(cmd *cobra.Command, run func(context.Context, config.Node, *store.Layers, []string) error) {
 	path := cmd.Flags().String("config", config.DefaultPath, "a node's configuration `file`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		defer tellWaits()()
 		c, layers, err := openBucket(cmd.Context(), *path)
 		if err != nil {
 			return err

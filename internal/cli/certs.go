@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
@@ -102,6 +103,8 @@ func revokeCommand(short, example, long string) *cobra.Command {
 // revoke tells every node, so that those that can be reached refuse the credential at once. It is
 // enough that one confirms it.
 func (r *remote) revoke(ctx context.Context, nodes []string, id string) (err error) {
+	wait := waits.For("a node to confirm")
+	defer wait.End()
 	for {
 		done := false
 		for _, url := range nodes {
@@ -123,5 +126,6 @@ func (r *remote) revoke(ctx context.Context, nodes []string, id string) (err err
 		} else if !clock.Sleep(ctx, time.Second) {
 			return errors.Join(api.Unavailable, err)
 		}
+		wait.Failed(err)
 	}
 }

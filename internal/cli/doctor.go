@@ -36,6 +36,7 @@ TIDEMARK_HOST_SECRET_KEY, and doctor checks that it can neither delete nor overw
 	path := cmd.Flags().String("config", config.DefaultPath, "the node's configuration `file`")
 	restore := cmd.Flags().Bool("restore-marker", false, "first put back any marker that is missing")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		defer tellWaits()()
 		c, err := loadConfig(*path)
 		if err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
 func mayStopCommand() *cobra.Command {
@@ -29,6 +30,8 @@ each step of a rolling restart. The packaged service runs it before it stops.`,
 		if len(args) > 0 {
 			url = args[0]
 		}
+		waiting := waits.For("the other nodes")
+		defer waiting.End()
 		for until := time.Now().Add(*wait); ; {
 			asking, cancel := context.WithTimeout(ctx, shortTimeout)
 			status, err := r.Raw().GetStatus(asking, &api.GetStatusRequest{})
@@ -44,8 +47,10 @@ each step of a rolling restart. The packaged service runs it before it stops.`,
 				r.row(url + " may stop")
 				return r.object(&api.NodeStatus{Url: url}, nil)
 			}
+			err = fmt.Errorf("the shards %v would stop with %s; bring the other nodes back first, and see tidemark status", needy, url)
+			waiting.Failed(err)
 			if time.Now().After(until) || !clock.Sleep(ctx, 500*time.Millisecond) {
-				return fmt.Errorf("the shards %v would stop with %s; bring the other nodes back first, and see tidemark status", needy, url)
+				return err
 			}
 		}
 	})

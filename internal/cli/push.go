@@ -74,6 +74,9 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 			}
 		}
 		snapshot, err := push(ctx, host, o, send)
+		if snapshot != nil {
+			warnOfBackingFiles(cmd.ErrOrStderr(), o.Files)
+		}
 		if hold != nil {
 			return errors.Join(err, r.publishedAndHeld(ctx, snapshot, hold))
 		}

@@ -44,6 +44,7 @@ func (r *remote) addDatabaseFlag(cmd *cobra.Command) {
 // recoverDatabase is recover for PostgreSQL. It needs no node, because none starts on a database that lacks a shard.
 func (r *remote) recoverDatabase(cmd *cobra.Command, path string) error {
 	ctx := cmd.Context()
+	defer tellWaits()()
 	c, layers, err := openBucket(ctx, path)
 	if err != nil {
 		return err

@@ -59,6 +59,7 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 			return fmt.Errorf("%w: %w", ErrUsage, err)
 		}
 		r.open(cmd.OutOrStdout())
+		defer tellWaits()()
 		ctx, cancel := r.limit(cmd.Context())
 		defer cancel()
 		err := errors.Join(run(ctx, r, args), r.flush())

@@ -36,6 +36,7 @@ func callsAgent(cmd *cobra.Command, timeout time.Duration, run func(ctx context.
 		a.Client = agentclient.New(path)
 		defer a.Close()
 		a.open(cmd.OutOrStdout())
+		defer a.tellWaits()()
 		ctx := cmd.Context()
 		if timeout != untilDone {
 			var cancel context.CancelFunc

@@ -15,6 +15,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"github.com/tidemark/tidemark/internal/base/textfile"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -301,7 +302,11 @@ func Load(path string) (Node, error) {
 func (n Node) Save(path string) error { return encode(path, n) }
 
 func decode(path string, into any) error {
-	meta, err := toml.DecodeFile(path, into)
+	text, err := textfile.Read(path)
+	if err != nil {
+		return err
+	}
+	meta, err := toml.Decode(string(text), into)
 	if unknown := meta.Undecoded(); err == nil && len(unknown) > 0 {
 		return fmt.Errorf("%s: no such key; docs/reference/configuration.md lists them", unknown[0])
 	}

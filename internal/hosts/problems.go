@@ -17,7 +17,7 @@ import (
 var agentKinds = []string{
 	"agent_cache_unwritable", "agent_cannot_start", "agent_disk_low",
 	"agent_earlier_life_unfenced", "agent_fuse_timeout", "agent_grant_lapsing", "agent_volume_failed",
-	"agent_indexes_full", "agent_writes_unchecked", "agent_volume_at_risk",
+	"agent_indexes_full", "agent_writes_unchecked", "agent_volume_at_risk", "agent_store_failing",
 }
 
 const (

@@ -13,6 +13,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -29,12 +30,15 @@ const (
 // tries, and outlasts a short outage.
 func Patiently(ctx context.Context, try func() error) error {
 	began := time.Now()
+	wait := waits.For(waits.Store)
+	defer wait.End()
 	for tries := 1; ; tries++ {
 		err := try()
 		again := tries < patientTries || isOutage(err) && time.Since(began) < patientOutage
 		if err == nil || !again || !clock.Sleep(ctx, patientPause) {
 			return err
 		}
+		wait.Failed(err)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -34,6 +35,8 @@ func GivingUpOnWrongBytes(ctx context.Context, after time.Duration) context.Cont
 // Both p and verify may be nil.
 func (c *Cache) getWithRetries(ctx context.Context, w want, p []byte, verify func() error) error {
 	retries := retrier{options: &c.options}
+	wait := waits.For(waits.Store)
+	defer wait.End()
 	for {
 		err := c.fetcher.get(ctx, w, p)
 		if err == nil && verify != nil {
@@ -55,9 +58,11 @@ func (c *Cache) getWithRetries(ctx context.Context, w want, p []byte, verify fun
 			w.alone = true
 		case errors.Is(err, errStalled):
 			c.options.Log.Warn("a read is still waiting for the store, or for a new URL", "error", err)
+			wait.Failed(err)
 			w.timeout = min(2*w.timeout, maxTimeout)
 		default:
 			c.doubts.note(w.object.id, err)
+			wait.Failed(err)
 			tryAgain := retries.wait(ctx, err)
 			if !tryAgain {
 				return err

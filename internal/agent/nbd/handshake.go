@@ -72,6 +72,11 @@ func (c *connection) handshake() (Export, error) {
 				c.answer(option, repServer, uint32(len(name)), []byte(name))
 			}
 			c.answer(option, repAck)
+		case optStructuredReply:
+			c.structured = true
+			c.answer(option, repAck)
+		case optListContexts, optSetContexts:
+			c.offerContexts(option, data)
 		case optAbort:
 			c.answer(option, repAck)
 			_ = c.out.Flush() // the client need not wait for it
@@ -128,12 +133,15 @@ func (c *connection) find(name string) Export {
 }
 
 func (c *connection) answer(option, kind uint32, fields ...any) {
-	length := 0
-	for _, field := range fields {
-		length += binary.Size(field)
-	}
-	c.put(optionReplyMagic, option, kind, uint32(length))
+	c.put(optionReplyMagic, option, kind, uint32(sizeOf(fields)))
 	c.put(fields...)
+}
+
+func sizeOf(fields []any) (size int) {
+	for _, field := range fields {
+		size += binary.Size(field)
+	}
+	return size
 }
 
 // ask flushes the buffered output, and reads the client's next message.

@@ -1,5 +1,5 @@
 // Package nbd serves read-only images over the Network Block Device protocol, with the fixed
-// newstyle handshake and simple replies. The reads of one connection run concurrently, because each
+// newstyle handshake. The reads of one connection run concurrently, because each
 // may wait for a distant store.
 package nbd
 
@@ -76,6 +76,8 @@ func Serve(outer context.Context, listener net.Listener, exports map[string]Expo
 type connection struct {
 	exports map[string]Export
 	in      *bufio.Reader
+	// The client has chosen these in the handshake.
+	structured, showsHoles bool
 
 	replying sync.Mutex
 	out      *bufio.Writer
@@ -115,7 +117,11 @@ func (c *connection) transmit(ctx context.Context, export Export) error {
 				return err
 			}
 			c.reply(req, errPermission, nil)
-		case req.Command != cmdRead, req.Length > maxRead, req.Offset > size, uint64(req.Length) > size-req.Offset:
+		case req.Offset > size, uint64(req.Length) > size-req.Offset:
+			c.reply(req, errInvalid, nil)
+		case req.Command == cmdBlockStatus:
+			c.replyWithStatus(export, req)
+		case req.Command != cmdRead, req.Length > maxRead:
 			c.reply(req, errInvalid, nil)
 		default:
 			weight := max(int64(req.Length), maxRead/maxReads)
@@ -148,7 +154,11 @@ func (c *connection) read(ctx context.Context, export Export, req request) {
 func (c *connection) reply(req request, code uint32, data []byte) {
 	c.replying.Lock()
 	defer c.replying.Unlock()
-	c.put(replyMagic, code, req.Cookie)
-	_, _ = c.out.Write(data)
+	if c.structured {
+		c.putStructured(req, code, data)
+	} else {
+		c.put(replyMagic, code, req.Cookie)
+		_, _ = c.out.Write(data)
+	}
 	_ = c.out.Flush() // a broken socket also ends the loop that reads from it
 }

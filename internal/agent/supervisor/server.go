@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
 // A server inherits two descriptors, and the mount's ID in a variable.
@@ -65,6 +67,7 @@ func BecomeServer(state string) error {
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", serverLockPath(state), err)
 	}
+	defer waits.Begin("the last server to end").End()
 	for {
 		err = unix.FcntlFlock(uintptr(fd), unix.F_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK})
 		if err != unix.EINTR {

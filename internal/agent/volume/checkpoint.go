@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -173,10 +174,7 @@ func (c *Checkpoint) publish(ctx context.Context, o PublishOptions) (*api.Snapsh
 	defer v.m.tasks.end()
 	ctx, cancel := within(ctx, v.ctx)
 	defer cancel()
-	if err := await(ctx, c.previous); err != nil {
-		return nil, fmt.Errorf("waiting for the checkpoint before: %w", err)
-	}
-	if err := v.publishing.take(ctx); err != nil {
+	if err := c.takeTurn(ctx); err != nil {
 		return nil, fmt.Errorf("waiting for the checkpoint before: %w", err)
 	}
 	defer v.publishing.give()
@@ -237,4 +235,13 @@ func (v *Volume) foldThrough(generation uint64) {
 	if generation > taken {
 		_ = v.overlay.Fold(v.ctx, taken+1, generation) // it only saves space
 	}
+}
+
+// takeTurn waits for the checkpoint before, and takes the lock Volume.publishing.
+func (c *Checkpoint) takeTurn(ctx context.Context) error {
+	defer waits.Begin("an earlier checkpoint of the same volume").End()
+	if err := await(ctx, c.previous); err != nil {
+		return err
+	}
+	return c.v.publishing.take(ctx)
 }

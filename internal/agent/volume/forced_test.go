@@ -31,7 +31,7 @@ func (r *repository) output(t *testing.T, args ...string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("tidemark %v: %w\n%s", args, err, output)
 	}
-	return string(output), nil
+	return localtest.WithoutWaits(output), nil
 }
 
 // startReplicatedRepository starts three nodes. While the flag is set, their shard can ship nothing.

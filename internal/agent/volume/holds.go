@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
@@ -75,6 +76,8 @@ func newHolds(o Options, tasks *tasks, log *slog.Logger) *holds {
 func (h *holds) recover(path string, adopted map[string]*chain, unknown []chan struct{}) {
 	ctx := h.tasks.ctx
 	var pause backoff.Backoff
+	wait := waits.For("the volumes' holds to be recovered")
+	defer wait.End()
 	found := map[string]bool{}
 	var doubtful []client.Kept
 	unclaimed := h.inheritGrantRequests(path, adopted)
@@ -107,6 +110,7 @@ func (h *holds) recover(path string, adopted map[string]*chain, unknown []chan s
 		if err == nil {
 			break
 		}
+		wait.Failed(err)
 		if err := pause.Wait(ctx); err != nil {
 			return
 		}

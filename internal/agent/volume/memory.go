@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
 // Data passes through scratch files, so a layer is charged only for buffers and its index.
@@ -36,6 +37,7 @@ func newPool(size int64) pool { return pool{size, semaphore.NewWeighted(size)} }
 // take waits for some bytes. A caller who needs more than there are runs alone.
 func (p pool) take(ctx context.Context, bytes int64) (release func(), err error) {
 	bytes = min(bytes, p.size)
+	defer waits.Begin("memory that other checkpoints are using").End()
 	if err := p.free.Acquire(ctx, bytes); err != nil {
 		return nil, context.Cause(ctx)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -355,6 +356,8 @@ func (v *Volume) finishEarlier(ctx context.Context) error {
 func (v *Volume) finishInBackground() {
 	v.m.tasks.start(func() {
 		var pause backoff.Backoff
+		wait := waits.For("an interrupted checkpoint to be finished")
+		defer wait.End()
 		for {
 			if err := v.publishing.take(v.ctx); err != nil {
 				return
@@ -366,6 +369,7 @@ func (v *Volume) finishInBackground() {
 			if err == nil || v.ctx.Err() != nil {
 				return
 			}
+			wait.Failed(err)
 			_ = pause.Wait(v.ctx) // the next round sees that the volume is closed
 		}
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
 // A place as a sandbox's writer never expires, so it must not be forgotten. Until a volume's record has it, the
@@ -71,6 +72,8 @@ func (h *holds) closeSandbox(place client.SandboxWriter) {
 	}
 	h.startReleasing(func(ctx context.Context) {
 		var pause backoff.Backoff
+		wait := waits.For("a sandbox to be closed")
+		defer wait.End()
 		for {
 			host, err := h.journalled(ctx, "")
 			if err == nil {
@@ -80,6 +83,7 @@ func (h *holds) closeSandbox(place client.SandboxWriter) {
 				_ = os.Remove(path) // if it stays, the next Manager closes the sandbox again, which does nothing
 				return
 			}
+			wait.Failed(err)
 			if pause.Wait(ctx) != nil { // The credential may be renewed meanwhile.
 				return
 			}

@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/base/shortage"
 	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
@@ -211,10 +212,8 @@ func (k *supervisor) takeParked() *rows.Parked {
 // transient reports whether a failure comes from the state of the machine, such as a full disk, and
 // so does not suggest that the data is damaged.
 func transient(err error) bool {
-	return slices.ContainsFunc([]error{
-		syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EACCES, syscall.EROFS,
-		wal.ErrWrite,
-	}, func(cause error) bool { return errors.Is(err, cause) })
+	is := func(cause error) bool { return errors.Is(err, cause) }
+	return shortage.Caused(err) || slices.ContainsFunc([]error{syscall.EACCES, syscall.EROFS, wal.ErrWrite}, is)
 }
 
 // failedCall reports whether a failure is a system call's. Unlike a bad checksum or a missing file,

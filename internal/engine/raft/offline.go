@@ -57,7 +57,11 @@ func ReadReplicas(dir string, visit VisitReplica) (failures map[ids.Shard]error,
 		if err == nil {
 			err = d.breaker.Finish(func() error { return d.replayAndVisit(shard, visit) })
 		}
-		if err := errors.Join(err, d.close()); err != nil {
+		err = errors.Join(err, d.close())
+		if transient(err) { // The caller would pass over a replica that may have the last commits.
+			return nil, fmt.Errorf("shard %d: %w", shard, err)
+		}
+		if err != nil {
 			failures[shard] = err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/tidemark/tidemark/internal/base/textfile"
 	"github.com/tidemark/tidemark/internal/config"
 )
 
@@ -57,7 +58,7 @@ func (f File) Stores() []Store { return append([]Store{f.Store}, f.MoreStores...
 
 // Load reads a file.
 func Load(path string) (File, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return File{}, fmt.Errorf("%w; `tidemark up` keeps this file only while its cluster runs", err)
 	} else if err != nil {

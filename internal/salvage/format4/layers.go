@@ -186,8 +186,10 @@ func (u *unpacker) chunk(mostBlocks int64) (err error) {
 	size := layer.BlockSize * u.index.upTo(uint64(mostBlocks))
 	data := make([]byte, u.index.upTo(size))
 	u.index.fill(make([]byte, sha256.Size/2))
-	if _, err := io.ReadFull(u.chunks, data); err != nil {
-		return errors.Join(errMalformed, err)
+	if _, err := io.ReadFull(u.chunks, data); err == io.EOF || err == io.ErrUnexpectedEOF {
+		return errMalformed
+	} else if err != nil {
+		return err
 	}
 	if uint64(len(data)) < size {
 		data, err = u.decoder.DecodeAll(data, nil)

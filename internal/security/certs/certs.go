@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/base/textfile"
 )
 
 // A Role says which calls a credential may make.
@@ -96,7 +98,7 @@ func Load(path string) (*Credential, error) {
 }
 
 func loadPair(path string) (tls.Certificate, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return tls.Certificate{}, err
 	}

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/base/textfile"
 )
 
 // noMaster stands in for the master key of a cluster that has none. Everybody knows it, so what it
@@ -33,7 +34,7 @@ func loadMasters(path string) ([]Key, error) {
 	if path == "" {
 		return []Key{noMaster}, nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("master_key: %w", err)
 	}
@@ -75,7 +76,7 @@ func AddMaster(path string) (fingerprint string, err error) {
 		return "", err
 	}
 	defer unlock()
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		text = []byte("# Tidemark's master key. Without it, no snapshot can be read. Keep a copy in a safe place.")

@@ -15,6 +15,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/internal/config"
 )
 
@@ -34,6 +35,7 @@ func NewExamination(c *Client, key string) *Examination {
 
 // send makes a presigned request. Its errors never include the URL, because that is a secret.
 func send(ctx context.Context, method string, t Transfer, body []byte) (status int, reply []byte, err error) {
+	defer waits.Begin(waits.Store).End()
 	req, err := http.NewRequestWithContext(ctx, method, t.URL, bytes.NewReader(body))
 	if err != nil {
 		return 0, nil, errors.Unwrap(err)

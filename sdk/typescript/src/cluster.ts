@@ -335,9 +335,15 @@ export class Cluster {
   }
 }
 
+/** A file that was saved on Windows may begin with a byte order mark, which the decoder drops. */
+function decodeText(bytes: Uint8Array): string {
+  const encodings: Record<string, string> = { "255,254": "utf-16le", "254,255": "utf-16be" };
+  return new TextDecoder(encodings[bytes.subarray(0, 2).join()]).decode(bytes);
+}
+
 function readPem(path: string | undefined): string | undefined {
   try {
-    return path ? readFileSync(path, "utf8") : undefined;
+    return path ? decodeText(readFileSync(path)) : undefined;
   } catch (cause) {
     throw new ConfigurationError(`cannot read a certificate from ${path}: ${(cause as Error).message}`, { cause });
   }

@@ -7,13 +7,14 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark/tidemark/internal/base/shortage"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 // Committed returns committed entries that follow a position, up to the index last, and the member
 // list as of the last one that it returns. It stops once it has maxBytes, or at the end of an old
-// segment. Unlike Entries it waits for the disk. It fails with engine.ErrHole or engine.ErrNotInLog.
+// segment. Unlike Entries it waits for the disk. It fails with engine.ErrHole, engine.ErrNotInLog or a shortage.
 func (l *Log) Committed(after cluster.Position, last uint64, maxBytes int) ([]*pb.Entry, cluster.Members, error) {
 	l.mu.Lock()
 	last = min(last, l.state.Commit)
@@ -53,6 +54,9 @@ func (l *Log) oldSpanAfter(index uint64) (span, error) {
 	from, until := l.segments[next-1], l.segments[next].base
 	l.mu.Unlock()
 	old, err := l.readSpan(from, until)
+	if shortage.Caused(err) {
+		return span{}, err
+	}
 	if err != nil {
 		return span{}, fmt.Errorf("%w: %w", engine.ErrHole, err)
 	}

@@ -60,10 +60,11 @@ func (w *WAL) dropRun(run uint64) {
 	w.removePath(w.keptRunPath(run))
 }
 
-// stopExpecting must come before a file is removed or used again.
-func (w *WAL) stopExpecting(f *file) {
+// stopExpecting must come before a file is removed or used again. If it returns false, as when the process
+// has no descriptor left, the file must stay, or the next start would take it for lost.
+func (w *WAL) stopExpecting(f *file) bool {
 	w.forgetBatches(f.last)
-	w.removePath(w.expectedPath(f.salt))
+	return w.removePath(w.expectedPath(f.salt))
 }
 
 // forgetBatches may fail. The next start then doubts streams that are whole, which is safe.
@@ -116,7 +117,10 @@ func (w *WAL) recycle(old *file) {
 	}
 	f := newFile()
 	f.handle = old.handle
-	w.stopExpecting(old)
+	if isFree := w.stopExpecting(old); !isFree {
+		w.remove(old)
+		return
+	}
 	if err := os.Rename(w.path(old), w.path(f)); err != nil {
 		w.remove(old)
 		return
@@ -132,17 +136,20 @@ func (w *WAL) remove(f *file) {
 	if f.handle != nil {
 		f.handle.Close() // all that matters has been synced
 	}
-	w.stopExpecting(f)
-	w.removePath(w.path(f))
+	if isFree := w.stopExpecting(f); isFree {
+		w.removePath(w.path(f))
+	}
 }
 
 // removePath removes a file, and only logs a failure. That is safe, because the streams have all
 // the bytes of a file that is left.
-func (w *WAL) removePath(path string) {
+func (w *WAL) removePath(path string) (isGone bool) {
 	err := dirs.Remove(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		w.opts.Log.Warn("cannot remove a file of the write-ahead log", "error", err)
+		return false
 	}
+	return true
 }
 
 // recover hands each chunk on disk to the stream whose run wrote it. Those streams

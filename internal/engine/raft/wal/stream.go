@@ -155,15 +155,7 @@ func (s *Stream) Begin(last Segment) error {
 	if err != nil {
 		return err
 	}
-	if err := dirs.Make(s.wal.opts.Dir); err != nil {
-		return err
-	}
-	if err := dirs.WriteFile(s.wal.keptRunPath(run), nil); err != nil {
-		return err
-	}
-	if err := dirs.WriteFile(s.path(runName, run), nil); err != nil {
-		return err
-	}
+	// From here on Close removes the run's files, which would otherwise tell of lost writes.
 	s.separated = false
 	s.mu.Lock()
 	s.run = run
@@ -171,9 +163,15 @@ func (s *Stream) Begin(last Segment) error {
 	s.end = last.End
 	s.mu.Unlock()
 	s.wal.mu.Lock()
-	defer s.wal.mu.Unlock()
 	s.wal.streams[s.dir] = s
-	return nil
+	s.wal.mu.Unlock()
+	if err := dirs.Make(s.wal.opts.Dir); err != nil {
+		return err
+	}
+	if err := dirs.WriteFile(s.wal.keptRunPath(run), nil); err != nil {
+		return err
+	}
+	return dirs.WriteFile(s.path(runName, run), nil)
 }
 
 func (s *Stream) cutOff(last Segment) error {

@@ -2,12 +2,16 @@
 
 from __future__ import annotations
 
+import json
 import os
 import ssl
+import tempfile
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import replace
 from datetime import timedelta
+from pathlib import Path
 
 from . import _grants, messages, services
 from ._codec import Message, milliseconds, present
@@ -342,20 +346,36 @@ class Cluster:
         self.access.revoke(messages.RevokeRequest(credential=credential_id))
 
 
+@contextmanager
+def _in_utf8(path: str | os.PathLike[str]) -> Iterator[str | os.PathLike[str]]:
+    """Yields the path, or that of a private copy if the file was saved on Windows. OpenSSL takes keys only from files."""
+    data = Path(path).read_bytes()
+    encoding = json.detect_encoding(data)
+    if encoding == "utf-8":
+        yield path
+        return
+    with tempfile.TemporaryDirectory() as private:
+        copy = Path(private, "copy.pem")
+        copy.write_bytes(data.decode(encoding).encode())
+        yield copy
+
+
 def _tls_context(authority: str | os.PathLike[str] | None, credential: str | os.PathLike[str] | None) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     trusted = authority or credential  # a credential has its authority's certificate too
     try:
         if trusted:
-            context.load_verify_locations(trusted)
+            with _in_utf8(trusted) as path:
+                context.load_verify_locations(path)
         else:
             context.load_default_certs()
-    except OSError as error:
+    except (OSError, UnicodeError) as error:
         raise ConfigurationError(f"cannot read a certificate from {trusted}: {error}") from error
     try:
         if credential:
-            context.load_cert_chain(credential)
-    except OSError as error:
+            with _in_utf8(credential) as path:
+                context.load_cert_chain(path)
+    except (OSError, UnicodeError) as error:
         raise ConfigurationError(f"cannot read a credential from {credential}: {error}") from error
     return context
 

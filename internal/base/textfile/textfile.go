@@ -1,0 +1,20 @@
+// Package textfile reads the text files that users give to Tidemark.
+package textfile
+
+import (
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Read returns a file's text in UTF-8. The file may have a byte order mark, and then be in UTF-16, as on Windows.
+// Its lines may end with CRLF.
+func Read(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	return text, err
+}
