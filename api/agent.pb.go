@@ -1664,6 +1664,7 @@ type GetAgentStatusResponse struct {
 	ResidentBytes int64                  `protobuf:"varint,6,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"` // the server's memory
 	Lacks         []string               `protobuf:"bytes,7,rep,name=lacks,proto3" json:"lacks,omitempty"`                                       // the features that this kernel lacks, and what follows from each
 	Problems      []*Problem             `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
+	Waits         []*AgentWait           `protobuf:"bytes,350,rep,name=waits,proto3" json:"waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1752,6 +1753,74 @@ func (x *GetAgentStatusResponse) GetProblems() []*Problem {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *GetAgentStatusResponse) GetWaits() []*AgentWait {
+	if x != nil {
+		return x.Waits
+	}
+	return nil
+}
+
+// Something for which the agent has been waiting for five seconds or more.
+type AgentWait struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	What          string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"` // such as "the store"
+	WaitedMs      int64                  `protobuf:"varint,2,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	Cause         string                 `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"` // why the last try failed, if one has
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgentWait) Reset() {
+	*x = AgentWait{}
+	mi := &file_agent_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgentWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgentWait) ProtoMessage() {}
+
+func (x *AgentWait) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgentWait.ProtoReflect.Descriptor instead.
+func (*AgentWait) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *AgentWait) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
+func (x *AgentWait) GetWaitedMs() int64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *AgentWait) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
 }
 
 var File_agent_proto protoreflect.FileDescriptor
@@ -1887,7 +1956,7 @@ const file_agent_proto_rawDesc = "" +
 	"\x14WarmSnapshotResponse\x12#\n" +
 	"\rfetched_bytes\x18\x01 \x01(\x03R\ffetchedBytes\x12$\n" +
 	"\x0eleft_out_bytes\x18\x02 \x01(\x03R\fleftOutBytes\"\x17\n" +
-	"\x15GetAgentStatusRequest\"\x88\x02\n" +
+	"\x15GetAgentStatusRequest\"\xb7\x02\n" +
 	"\x16GetAgentStatusResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -1897,7 +1966,12 @@ const file_agent_proto_rawDesc = "" +
 	"\avolumes\x18\x05 \x01(\x05R\avolumes\x12%\n" +
 	"\x0eresident_bytes\x18\x06 \x01(\x03R\rresidentBytes\x12\x14\n" +
 	"\x05lacks\x18\a \x03(\tR\x05lacks\x120\n" +
-	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems2\x99\b\n" +
+	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems\x12-\n" +
+	"\x05waits\x18\xde\x02 \x03(\v2\x16.tidemark.v1.AgentWaitR\x05waits\"R\n" +
+	"\tAgentWait\x12\x12\n" +
+	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
+	"\twaited_ms\x18\x02 \x01(\x03R\bwaitedMs\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause2\x99\b\n" +
 	"\fAgentService\x12M\n" +
 	"\n" +
 	"OpenVolume\x12\x1e.tidemark.v1.OpenVolumeRequest\x1a\x1f.tidemark.v1.OpenVolumeResponse\x12S\n" +
@@ -1925,7 +1999,7 @@ func file_agent_proto_rawDescGZIP() []byte {
 	return file_agent_proto_rawDescData
 }
 
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_agent_proto_goTypes = []any{
 	(*Volume)(nil),                    // 0: tidemark.v1.Volume
 	(*OpenVolumeRequest)(nil),         // 1: tidemark.v1.OpenVolumeRequest
@@ -1951,63 +2025,65 @@ var file_agent_proto_goTypes = []any{
 	(*WarmSnapshotResponse)(nil),      // 21: tidemark.v1.WarmSnapshotResponse
 	(*GetAgentStatusRequest)(nil),     // 22: tidemark.v1.GetAgentStatusRequest
 	(*GetAgentStatusResponse)(nil),    // 23: tidemark.v1.GetAgentStatusResponse
-	nil,                               // 24: tidemark.v1.Volume.FilesEntry
-	nil,                               // 25: tidemark.v1.CreateVolumeRequest.FilesEntry
-	nil,                               // 26: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	(*Terms)(nil),                     // 27: tidemark.v1.Terms
-	(*OpenedSandbox)(nil),             // 28: tidemark.v1.OpenedSandbox
-	(*Snapshot)(nil),                  // 29: tidemark.v1.Snapshot
-	(*Problem)(nil),                   // 30: tidemark.v1.Problem
-	(*InspectImageRequest)(nil),       // 31: tidemark.v1.InspectImageRequest
-	(*ImportImageRequest)(nil),        // 32: tidemark.v1.ImportImageRequest
-	(*InspectImageResponse)(nil),      // 33: tidemark.v1.InspectImageResponse
-	(*ImportImageResponse)(nil),       // 34: tidemark.v1.ImportImageResponse
+	(*AgentWait)(nil),                 // 24: tidemark.v1.AgentWait
+	nil,                               // 25: tidemark.v1.Volume.FilesEntry
+	nil,                               // 26: tidemark.v1.CreateVolumeRequest.FilesEntry
+	nil,                               // 27: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	(*Terms)(nil),                     // 28: tidemark.v1.Terms
+	(*OpenedSandbox)(nil),             // 29: tidemark.v1.OpenedSandbox
+	(*Snapshot)(nil),                  // 30: tidemark.v1.Snapshot
+	(*Problem)(nil),                   // 31: tidemark.v1.Problem
+	(*InspectImageRequest)(nil),       // 32: tidemark.v1.InspectImageRequest
+	(*ImportImageRequest)(nil),        // 33: tidemark.v1.ImportImageRequest
+	(*InspectImageResponse)(nil),      // 34: tidemark.v1.InspectImageResponse
+	(*ImportImageResponse)(nil),       // 35: tidemark.v1.ImportImageResponse
 }
 var file_agent_proto_depIdxs = []int32{
-	24, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
-	27, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
-	28, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
+	25, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
+	28, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
+	29, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
 	0,  // 3: tidemark.v1.OpenVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	25, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
+	26, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
 	0,  // 5: tidemark.v1.CreateVolumeResponse.volume:type_name -> tidemark.v1.Volume
 	0,  // 6: tidemark.v1.ExtendVolumeResponse.volume:type_name -> tidemark.v1.Volume
 	15, // 7: tidemark.v1.AttachFirecrackerRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	26, // 8: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	27, // 8: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
 	15, // 9: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
 	13, // 10: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
 	14, // 11: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
-	29, // 12: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	30, // 12: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
 	0,  // 13: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
-	30, // 14: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
-	1,  // 15: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
-	3,  // 16: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
-	5,  // 17: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
-	7,  // 18: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
-	9,  // 19: tidemark.v1.AgentService.AttachFirecracker:input_type -> tidemark.v1.AttachFirecrackerRequest
-	11, // 20: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
-	16, // 21: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
-	20, // 22: tidemark.v1.AgentService.WarmSnapshot:input_type -> tidemark.v1.WarmSnapshotRequest
-	31, // 23: tidemark.v1.AgentService.InspectImage:input_type -> tidemark.v1.InspectImageRequest
-	32, // 24: tidemark.v1.AgentService.ImportImage:input_type -> tidemark.v1.ImportImageRequest
-	18, // 25: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
-	22, // 26: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
-	2,  // 27: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
-	4,  // 28: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
-	6,  // 29: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
-	8,  // 30: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
-	10, // 31: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
-	12, // 32: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
-	17, // 33: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
-	21, // 34: tidemark.v1.AgentService.WarmSnapshot:output_type -> tidemark.v1.WarmSnapshotResponse
-	33, // 35: tidemark.v1.AgentService.InspectImage:output_type -> tidemark.v1.InspectImageResponse
-	34, // 36: tidemark.v1.AgentService.ImportImage:output_type -> tidemark.v1.ImportImageResponse
-	19, // 37: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
-	23, // 38: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
-	27, // [27:39] is the sub-list for method output_type
-	15, // [15:27] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	31, // 14: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
+	24, // 15: tidemark.v1.GetAgentStatusResponse.waits:type_name -> tidemark.v1.AgentWait
+	1,  // 16: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
+	3,  // 17: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
+	5,  // 18: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
+	7,  // 19: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
+	9,  // 20: tidemark.v1.AgentService.AttachFirecracker:input_type -> tidemark.v1.AttachFirecrackerRequest
+	11, // 21: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
+	16, // 22: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
+	20, // 23: tidemark.v1.AgentService.WarmSnapshot:input_type -> tidemark.v1.WarmSnapshotRequest
+	32, // 24: tidemark.v1.AgentService.InspectImage:input_type -> tidemark.v1.InspectImageRequest
+	33, // 25: tidemark.v1.AgentService.ImportImage:input_type -> tidemark.v1.ImportImageRequest
+	18, // 26: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
+	22, // 27: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
+	2,  // 28: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
+	4,  // 29: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
+	6,  // 30: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
+	8,  // 31: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
+	10, // 32: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
+	12, // 33: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
+	17, // 34: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
+	21, // 35: tidemark.v1.AgentService.WarmSnapshot:output_type -> tidemark.v1.WarmSnapshotResponse
+	34, // 36: tidemark.v1.AgentService.InspectImage:output_type -> tidemark.v1.InspectImageResponse
+	35, // 37: tidemark.v1.AgentService.ImportImage:output_type -> tidemark.v1.ImportImageResponse
+	19, // 38: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
+	23, // 39: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
+	28, // [28:40] is the sub-list for method output_type
+	16, // [16:28] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -2032,7 +2108,7 @@ func file_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
