@@ -107,6 +107,8 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [A big layer is several plain objects](plain-objects.md)
 - [The local store](local-store.md)
 - [Checking a bucket, and watching it](watching-the-bucket.md)
+- [What real stores do differently](real-stores.md)
+- [Saying what is being waited for](telling-waits.md)
 - [Emptying a full bucket](full-bucket.md)
 - [Temporary credentials for the bucket](sessions.md)
 

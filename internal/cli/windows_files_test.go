@@ -27,7 +27,7 @@ func onlyError[T any](load func(string) (T, error)) func(string) error {
 
 func TestFilesThatWereSavedOnWindowsAreRead(t *testing.T) {
 	const node = `url = "http://127.0.0.1:1"
-peers = ["http://127.0.0.1:1"]
+founders = ["http://127.0.0.1:1"]
 dir = "/var/lib/tidemark"
 [[store]]
 url = "http://127.0.0.1:2"

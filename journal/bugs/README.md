@@ -20,6 +20,8 @@ Where a second engineer broke a fix and mended it, that is told in the same jour
 
 | ID | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
+|  | On a store that repeats checksums unchecked, a layer with wrong bytes was sealed. | Fixed | `TestAChecksumThatTheStoreHasNotCheckedSealsNothing` in `test` | One PUT for each node, each half hour. | [Journal](../../journal/real-stores.md) |
+|  | A lack of descriptors, memory or space was taken for damage. | Fixed | `TestALackOfDescriptorsIsNoHole` in `internal/engine/raft/raftlog` | None. | [Journal](../../journal/bugs/a-shortage-was-taken-for-damage.md) |
 |  | After a failed read, a pin answered with no marks, so a rule kept too much. | Fixed | `TestAPinFailsIfItsMarksCannotBeRead` in `internal/shard` | None. | [Journal](../../journal/simulation.md) |
 | restored-links-leak | An upgrade between a restore and its `gc resume` leaves holds that no link has. | Open | `TestALinkThatAnEarlierRestoreHasLostLeavesNoHold` in `internal/shard` |  | [Journal](../../journal/loose-ends.md) |
 |  | After a salvage, deletion did not wait for a broken volume. | Fixed | `TestABrokenVolumeGetsItsHoldBackAfterASalvage` in `internal/agent/volume` | A volume with no readable record holds up that resume. | [Journal](../../journal/loose-ends.md) |
