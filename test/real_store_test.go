@@ -163,6 +163,7 @@ func (w onStore) hostCannotOverwrite() {
 	w.expect(got != http.StatusOK, "a PUT that began before the publish to be accepted")
 
 	for n := range l.Transfer.Parts {
+		l.Transfer.Parts[n].Headers["Expect"] = "100-continue" // MinIO hangs up on a body that it has refused.
 		w.expect(w.putPart(l, n, zeros) == http.StatusPreconditionFailed, "a second PUT not to get 412")
 	}
 	// Ceph hangs up on a bad signature at once, so only the sender of a small part is sure to see the status.
