@@ -9,7 +9,8 @@ The nodes' LIST, HEAD and DELETE had been written by hand for speed, and had met
 | Store | Result |
 |---|---|
 | Ceph 16.2.15 | The conformance suite passed at once. Two tests failed because layers above 2 MiB now have parts: one expected a single object, and the other found no tail beyond 4 MiB to remove. Both now ask for one object, and keep their assertions. |
-RESULTS
+| MinIO 2025-01-20 | The main job passed, and so did ten kills during 190 pushes. `Replace` failed, because `If-Match` on a missing key creates it. A stalled PUT held up the next one for its key for about 30 s, so hedging cannot help there. It hangs up on a refused body, so a test that wants the 412 now sends `Expect`. |
+| SeaweedFS 4.53 | The suite passed. It was once seen to accept wrong bytes, which did not happen again. Its source stores the checksum that it has computed, and not the declared one, so a seal would have refused such a layer. |
 
 ## Checksums that nobody has checked
 
