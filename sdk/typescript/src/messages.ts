@@ -91,6 +91,15 @@ export interface AddLayersResponse {
   layers: Layer[];
 }
 
+/** Something for which the agent has been waiting for five seconds or more. */
+export interface AgentWait {
+  /** such as "the store" */
+  what: string;
+  waitedMs: number;
+  /** why the last try failed, if one has */
+  cause: string;
+}
+
 /** Send this every few seconds for as long as you have a ticket. It needs no bucket, unless there is a call to answer.
  * `not_found` means that the ticket was returned or lost. A ticket outlasts a salvage, although its holder's ID does not. */
 export interface AnswerRollCallRequest {
@@ -485,6 +494,7 @@ export interface GetAgentStatusResponse {
   /** the features that this kernel lacks, and what follows from each */
   lacks: string[];
   problems: Problem[];
+  waits: AgentWait[];
 }
 
 /** Tells any caller how the node has identified it. */

@@ -307,6 +307,11 @@ const schema: Schema = {
     hold: { type: "Hold", shape: "optional" },
     layers: { type: "Layer", shape: "list" },
   },
+  AgentWait: {
+    what: { type: "string" },
+    waitedMs: { type: "number" },
+    cause: { type: "string" },
+  },
   AnswerRollCallRequest: {
     holder: { type: "string" },
     ticket: { type: "Uint8Array" },
@@ -512,6 +517,7 @@ const schema: Schema = {
     residentBytes: { type: "number" },
     lacks: { type: "string", shape: "list" },
     problems: { type: "Problem", shape: "list" },
+    waits: { type: "AgentWait", shape: "list" },
   },
   GetCallerRequest: {
   },

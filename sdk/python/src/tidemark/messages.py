@@ -71,6 +71,16 @@ class AddLayersResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class AgentWait:
+    """Something for which the agent has been waiting for five seconds or more."""
+    what: str = ""
+    """such as "the store" """
+    waited_ms: int = 0
+    cause: str = ""
+    """why the last try failed, if one has"""
+
+
+@dataclass(frozen=True, kw_only=True)
 class AnswerRollCallRequest:
     """Send this every few seconds for as long as you have a ticket. It needs no bucket, unless there is a call to answer.
     `not_found` means that the ticket was returned or lost. A ticket outlasts a salvage, although its holder's ID does not."""
@@ -504,6 +514,7 @@ class GetAgentStatusResponse:
     lacks: list[str] = field(default_factory=list)
     """the features that this kernel lacks, and what follows from each"""
     problems: list[Problem] = field(default_factory=list)
+    waits: list[AgentWait] = field(default_factory=list)
 
 
 @dataclass(frozen=True, kw_only=True)
