@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client/route"
 	"github.com/tidemark/tidemark/internal/base/backoff"
 )
 
@@ -84,6 +85,12 @@ func (h *held) Release(ctx context.Context) error {
 		return fmt.Errorf("releasing hold %s: %w", hold.Id, err)
 	}
 	return nil
+}
+
+// Unhurried returns a context for a Release that nobody waits for. On a busy Client, that then shares the
+// packets of other calls, and takes up to 2 s longer. Closing hurry ends that delay; it may be nil.
+func Unhurried(ctx context.Context, hurry <-chan struct{}) context.Context {
+	return route.Unhurried(ctx, hurry)
 }
 
 // HandOver takes the hold out of its journal for good, so that Recover leaves it

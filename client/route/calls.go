@@ -97,7 +97,11 @@ func (r *Router) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.Get
 }
 
 func (r *Router) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
-	return call(ctx, r, shardOf(req.GetHold()).in(releases), (*mux.Client).Release, req)
+	to := shardOf(req.GetHold()).in(releases)
+	if reply := r.releaseRiding(ctx, to, req); reply != nil {
+		return reply, nil
+	}
+	return call(ctx, r, to, (*mux.Client).Release, req)
 }
 
 func (r *Router) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.ListHoldsResponse, error) {

@@ -50,6 +50,7 @@ type holds struct {
 	mu            sync.Mutex
 	problem       error                      // why the journal cannot be opened or recovered
 	releasing     map[chan struct{}]struct{} // each is closed when its release has ended
+	hurry         chan struct{}              // closed, and replaced, when somebody waits for those releases
 	grantRequests map[string]*grantRequest   // by owner
 }
 
@@ -64,6 +65,7 @@ func newHolds(o Options, tasks *tasks, log *slog.Logger) *holds {
 		unheld:        task.NewNotifier(),
 		journalOpen:   make(chan struct{}),
 		releasing:     map[chan struct{}]struct{}{},
+		hurry:         make(chan struct{}),
 		grantRequests: map[string]*grantRequest{},
 	}
 	h.host.Store(o.Host)
@@ -367,8 +369,11 @@ func headOf(layers []*api.Layer) string {
 // release ends a chain's hold in the background. If the Manager is closed first,
 // the next one finds that no record names the hold.
 func (h *holds) release(c *chain) {
+	h.mu.Lock()
+	hurry := h.hurry
+	h.mu.Unlock()
 	h.startReleasing(func(ctx context.Context) {
-		if err := c.endHold(ctx); err != nil && ctx.Err() == nil {
+		if err := c.endHold(client.Unhurried(ctx, hurry)); err != nil && ctx.Err() == nil {
 			h.log.Warn("a hold was not released", "layer", c.head(), "error", err)
 		}
 	})
@@ -395,6 +400,8 @@ func (h *holds) startReleasing(release func(context.Context)) {
 func (h *holds) awaitReleases(ctx context.Context) error {
 	h.mu.Lock()
 	releasing := maps.Clone(h.releasing)
+	close(h.hurry)
+	h.hurry = make(chan struct{})
 	h.mu.Unlock()
 	for done := range releasing {
 		if err := await(ctx, done); err != nil {

@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -309,7 +310,7 @@ func (c *Client) connect() error {
 		return errRefused
 	}
 	stated, _ := strconv.ParseUint(resp.Header.Get(methodsHeader), 10, 8)
-	return c.use(&mux{framedConn: newFramedConn(conn, conn), methods: max(byte(stated), getTopology+1), waiting: map[uint32]chan frame{}})
+	return c.use(&mux{framedConn: newFramedConn(conn, conn), methods: max(byte(stated), getTopology+1), waiting: map[uint32]chan frame{}, riding: map[uint32]chan frame{}})
 }
 
 // use waits for the answer to a first ping, and then sends calls on the mux connection until it
@@ -350,6 +351,8 @@ type mux struct {
 	calls   sync.Mutex
 	last    uint32
 	waiting map[uint32]chan frame
+	riding  map[uint32]chan frame
+	traffic Traffic
 	watched bool // watch is due to run
 }
 
@@ -359,6 +362,7 @@ func (t *mux) expect() (uint32, chan frame) {
 	defer t.calls.Unlock()
 	t.last++
 	t.waiting[t.last] = answer
+	t.traffic.Note(time.Now())
 	if !t.watched {
 		t.watched = true
 		time.AfterFunc(tick, t.watch)
@@ -366,13 +370,14 @@ func (t *mux) expect() (uint32, chan frame) {
 	return t.last, answer
 }
 
-// forget removes a call from t.waiting. It returns the call's channel, or nil if the call was not
+// forget stops expecting an answer. It returns the call's channel, or nil if the call was not
 // waiting.
 func (t *mux) forget(number uint32) chan frame {
 	t.calls.Lock()
 	defer t.calls.Unlock()
-	answer := t.waiting[number]
+	answer := cmp.Or(t.waiting[number], t.riding[number])
 	delete(t.waiting, number)
+	delete(t.riding, number)
 	return answer
 }
 

@@ -53,6 +53,7 @@ const (
 	witness
 	confirmLosses
 	answerRollCall
+	ridingRelease // a release whose success waits for another reply
 	methods
 )
 
@@ -104,6 +105,7 @@ type framedConn struct {
 
 	mu       sync.Mutex
 	unsent   *[]byte // a buffer from the pool batches, or nil
+	riders   []byte  // frames that leave with the next one
 	flushing bool    // some goroutine will write what is unsent
 	err      error   // why it ended
 }
@@ -135,27 +137,39 @@ func (l *framedConn) send(call uint32, kind byte, prefix []byte, m proto.Message
 	return err
 }
 
-// queue adds a frame to what is unsent. It reports whether the caller must call flush.
-func (l *framedConn) queue(call uint32, kind byte, prefix []byte, m proto.Message) (mustFlush bool, err error) {
-	buffer := batches.Get().(*[]byte)
-	frame := append((*buffer)[:0], make([]byte, headerSize)...)
-	frame, err = proto.MarshalOptions{}.MarshalAppend(append(frame, prefix...), m)
+func appendFrame(frames []byte, call uint32, kind byte, prefix []byte, m proto.Message) ([]byte, error) {
+	start := len(frames)
+	frames = append(frames, make([]byte, headerSize)...)
+	frames, err := proto.MarshalOptions{}.MarshalAppend(append(frames, prefix...), m)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
+	frame := frames[start:]
 	if len(frame) > headerSize+maxPayload {
-		return false, errTooLarge
+		return nil, errTooLarge
 	}
-	*buffer = frame
 	be.PutUint32(frame, uint32(len(frame)-headerSize))
 	be.PutUint32(frame[4:], call)
 	frame[8] = kind
+	return frames, nil
+}
+
+// queue adds a frame to what is unsent. It reports whether the caller must call flush.
+func (l *framedConn) queue(call uint32, kind byte, prefix []byte, m proto.Message) (mustFlush bool, err error) {
+	buffer := batches.Get().(*[]byte)
+	frame, err := appendFrame((*buffer)[:0], call, kind, prefix, m)
+	if err != nil {
+		return false, err
+	}
 
 	l.mu.Lock()
 	if l.err != nil {
 		l.mu.Unlock()
 		return false, nil
 	}
+	frame = append(frame, l.riders...)
+	l.riders = l.riders[:0]
+	*buffer = frame
 	affordable := l.account.Charge(len(frame))
 	if l.unsent == nil {
 		l.unsent = buffer

@@ -31,8 +31,8 @@ type node struct {
 	*httptest.Server
 	stop context.CancelFunc
 
-	dials, onMux, stuck atomic.Int32
-	swollen             atomic.Bool
+	dials, onMux, stuck, releases atomic.Int32
+	swollen                       atomic.Bool
 }
 
 func (n *node) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {

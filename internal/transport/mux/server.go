@@ -84,6 +84,7 @@ func NewHandler(s Services, wrap Wrapper) *Handler {
 	return &Handler{wrap: wrap, checker: allowAll{}, idle: make(chan job), methods: &[methods]method{
 		pin:            serve(api.RepositoryServicePinProcedure, s.Pin),
 		release:        serve(api.RepositoryServiceReleaseProcedure, s.Release),
+		ridingRelease:  serve(api.RepositoryServiceReleaseProcedure, s.Release),
 		addLayers:      serve(api.RepositoryServiceAddLayersProcedure, s.AddLayers),
 		publish:        serve(api.RepositoryServicePublishProcedure, s.Publish),
 		deleteSnapshot: serve(api.RepositoryServiceDeleteSnapshotProcedure, s.DeleteSnapshot),
@@ -282,6 +283,12 @@ func (s *session) conclude(j *job, route string, reply proto.Message, err error)
 	if j.paced {
 		s.backlog.ended(err, time.Now())
 	}
+	mayRide := j.kind == ridingRelease && err == nil
+	if mayRide && s.unsentBytes() == 0 { // Otherwise a write is due anyway.
+		if queued := s.queueRider(j.call, succeeded, s.appendRoute(make([]byte, 0, 64), route), reply); queued {
+			return false
+		}
+	}
 	return s.reply(j.call, route, reply, err)
 }
 
@@ -291,12 +298,16 @@ func (s *session) busy() bool {
 	return len(s.running) > 0
 }
 
-// reply queues a reply, and reports whether the caller must call flush.
-func (s *session) reply(call uint32, route string, reply proto.Message, err error) (mustFlush bool) {
+func (s *session) appendRoute(payload []byte, route string) []byte {
 	if !s.statesProtocol { // A client of protocol 1 would take the groups for part of the URL.
 		route, _, _ = strings.Cut(route, " ")
 	}
-	prefix := append(be.AppendUint16(make([]byte, 0, 64), uint16(len(route))), route...)
+	return append(be.AppendUint16(payload, uint16(len(route))), route...)
+}
+
+// reply queues a reply, and reports whether the caller must call flush.
+func (s *session) reply(call uint32, route string, reply proto.Message, err error) (mustFlush bool) {
+	prefix := s.appendRoute(make([]byte, 0, 64), route)
 	if err == nil {
 		mustFlush, err = s.queue(call, succeeded, prefix, reply)
 		if err == nil {

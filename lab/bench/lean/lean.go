@@ -79,7 +79,15 @@ func send[Req, Reply any](
 	shard, _ := ids.ShardOf(id)
 	leader := &c.leaders[shard]
 	reply := new(Reply)
-	ok, relayedTo := c.trunks[leader.Load()].try(ctx, method, any(req).(proto.Message), any(reply).(proto.Message))
+	try := func(method byte) (ok bool, relayedTo string) {
+		return c.trunks[leader.Load()].try(ctx, method, any(req).(proto.Message), any(reply).(proto.Message))
+	}
+	if method == release { // All the workload's releases are unhurried.
+		if ok, _ := try(ridingRelease); ok {
+			return reply, nil
+		}
+	}
+	ok, relayedTo := try(method)
 	if node := slices.Index(c.nodes, relayedTo); node >= 0 {
 		leader.Store(int32(node))
 	}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -34,13 +35,15 @@ const (
 	publish        byte = 5
 	deleteSnapshot byte = 6
 	getName        byte = 14
+	ridingRelease  byte = 19
 )
 
 var be = binary.BigEndian
 
 // A trunk is a multiplexed connection to one node.
 type trunk struct {
-	socket int
+	socket      int
+	knowsRiding bool
 	// partial has the start of a frame. Only the poller uses it, and only the poller closes the socket.
 	partial []byte
 
@@ -48,13 +51,15 @@ type trunk struct {
 	last    uint32
 	waiting map[uint32]*call // nil once the connection has ended
 	unsent  []byte
+	traffic mux.Traffic
 }
 
 type call struct {
-	ctx       context.Context
-	reply     proto.Message
-	relayedTo string
-	succeeded chan bool
+	ctx        context.Context
+	reply      proto.Message
+	relayedTo  string
+	ridesUntil time.Time // zero unless it rides
+	succeeded  chan bool
 }
 
 var calls = sync.Pool{New: func() any { return &call{succeeded: make(chan bool, 1)} }}
@@ -80,7 +85,8 @@ func dial(ctx context.Context, url string) (*trunk, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &trunk{waiting: map[uint32]*call{}}
+	methods, _ := strconv.Atoi(resp.Header.Get("Tidemark-Methods")) // the last release does not say
+	t := &trunk{waiting: map[uint32]*call{}, knowsRiding: methods > int(ridingRelease)}
 	closed := raw.Control(func(socket uintptr) { t.socket, err = unix.FcntlInt(socket, unix.F_DUPFD_CLOEXEC, 0) })
 	return t, errors.Join(closed, err)
 }
@@ -98,10 +104,15 @@ func (t *trunk) try(ctx context.Context, method byte, request, reply proto.Messa
 	return ok, c.relayedTo
 }
 
-// send returns once the request is written, or the connection has failed.
+// send returns once the request is written or waits for a ride, or the connection has failed.
 func (t *trunk) send(method byte, request proto.Message, c *call) (sent bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	now := time.Now()
+	carries := t.knowsRiding && t.traffic.CarriesRiders(now)
+	if method == ridingRelease && !carries {
+		return false
+	}
 	start := len(t.unsent)
 	frames, err := proto.MarshalOptions{}.MarshalAppend(append(t.unsent, make([]byte, headerSize)...), request)
 	if err != nil || t.waiting == nil {
@@ -113,6 +124,11 @@ func (t *trunk) send(method byte, request proto.Message, c *call) (sent bool) {
 	be.PutUint32(frames[start+4:], t.last)
 	frames[start+8] = method
 	t.unsent = frames
+	if method == ridingRelease {
+		c.ridesUntil = now.Add(mux.LongestRide)
+		return true
+	}
+	t.traffic.Note(now)
 	for len(t.unsent) > 0 && t.waiting != nil {
 		n, errno := transfer(unix.SYS_WRITE, t.socket, t.unsent)
 		t.unsent = slices.Delete(t.unsent, 0, n)
@@ -178,7 +194,8 @@ func (t *trunk) failOverdue() {
 		return
 	}
 	for number, c := range t.waiting {
-		if c.ctx.Err() != nil {
+		missedRide := !c.ridesUntil.IsZero() && time.Now().After(c.ridesUntil)
+		if missedRide || c.ctx.Err() != nil {
 			delete(t.waiting, number)
 			c.succeeded <- false
 		}

@@ -137,7 +137,8 @@ func (w *worker) read(hold hold, chain []forest.Layer) {
 
 func (w *worker) release(host *host, id string, release func(context.Context) error, state *sharedProgress) {
 	state.store(sent)
-	if w.insist("release of "+id, release) {
+	unhurried := func(ctx context.Context) error { return release(client.Unhurried(ctx, nil)) }
+	if w.insist("release of "+id, unhurried) {
 		state.store(acknowledged)
 		w.sometimes("a release", func(ctx context.Context) (wrong, err error) {
 			_, err = w.actingFor(host).Raw().Release(ctx, &api.ReleaseRequest{Hold: id})
