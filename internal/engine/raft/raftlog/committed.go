@@ -20,7 +20,7 @@ func (l *Log) Committed(after cluster.Position, last uint64, maxBytes int) ([]*p
 	last = min(last, l.state.Commit)
 	if after.Index >= l.recent.after.Index {
 		defer l.mu.Unlock()
-		return l.recent.read(after, last, maxBytes)
+		return l.recentFrom(after).read(after, last, maxBytes)
 	}
 	l.mu.Unlock()
 	old, err := l.oldSpanAfter(after.Index)
@@ -28,6 +28,16 @@ func (l *Log) Committed(after cluster.Position, last uint64, maxBytes int) ([]*p
 		return nil, cluster.Members{}, err
 	}
 	return old.read(after, min(last, old.end().Index), maxBytes)
+}
+
+// recentFrom leaves out the entries in memory up to a position, unless the member list as of that
+// position must be worked out from them. There are thousands, and Raft waits meanwhile. The caller holds mu.
+func (l *Log) recentFrom(after cluster.Position) *span {
+	members := l.memberHistory.members
+	if members.Version > after.Index || !l.recent.contains(after) {
+		return &l.recent
+	}
+	return &span{after, members, l.recent.from(after.Index + 1)}
 }
 
 // TermAt returns the term of an entry, or 0 if the log does not have it. It may wait for the disk.
