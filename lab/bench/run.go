@@ -13,10 +13,7 @@ import (
 )
 
 // A run is a cluster under load.
-type run struct {
-	*target
-	fleet *fleet
-}
+type run struct{ *target }
 
 // A step is a part of a run that has one rate.
 type step struct {

@@ -29,6 +29,8 @@ type target struct {
 	client     *client.Client
 	// host is the holder for the work that is not the workers'.
 	host *client.Host
+	// fleet is nil until the workers have started.
+	fleet *fleet
 
 	own     *local.Cluster // nil if it was given
 	scratch string         // a directory to remove in the end

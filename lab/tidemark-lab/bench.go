@@ -46,6 +46,7 @@ A rate that was not held is only a result.`,
 	cmd.AddCommand(
 		f.scenario("purge", "Delete many real layers at once, under load", "layers", 100_000, bench.Purge),
 		f.scenario("stampede", "Pin one new snapshot many times within a second, under load", "pins", 5000, bench.Stampede),
+		f.scenario("surge", "Offer a higher rate for ten seconds, and time the recovery", "references a second", 40_000, bench.Surge),
 		f.scenario("deep", "Time the reclamation of 60-deep chains, under load", "chains", 100, bench.Deep),
 		&cobra.Command{
 			Use: "load", Short: "Load the catalog into a cluster, for later runs", Args: cobra.NoArgs,
