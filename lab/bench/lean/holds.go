@@ -56,11 +56,20 @@ func grant[Req, Reply any](
 		return nil, ctx.Err()
 	}
 	holdIn := func(reply *Reply) *api.Hold { return any(reply).(interface{ GetHold() *api.Hold }).GetHold() }
-	reply, err := send(ctx, h.Client, method, id, req, bySDK)
+	var reply *Reply
+	var err error
+	mayHaveActed := true
+	if h.meetsOverload() {
+		traced, acted := route.Trace(ctx)
+		reply, err = bySDK(h.sdk, traced, req)
+		mayHaveActed = acted()
+	} else {
+		reply, err = send(ctx, h.Client, method, id, req, bySDK)
+	}
 	if holdIn(reply).GetReleased() {
 		return nil, client.ErrReleased
 	}
-	if api.ReasonOf(err).Retryable() {
+	if mayHaveActed && api.ReasonOf(err).Retryable() {
 		go func() {
 			ctx := route.Abandoned(h.life)
 			if late, err := bySDK(h.sdk, ctx, req); err == nil {

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -46,6 +47,8 @@ type trunk struct {
 	knowsRiding bool
 	// partial has the start of a frame. Only the poller uses it, and only the poller closes the socket.
 	partial []byte
+	// turnedAway is when the node last turned a call away, in Unix nanoseconds.
+	turnedAway atomic.Int64
 
 	mu      sync.Mutex
 	last    uint32
@@ -184,6 +187,9 @@ func (t *trunk) deliver(frame []byte) {
 	routeEnd := 2 + int(be.Uint16(payload))
 	leader, _, _ := bytes.Cut(payload[2:routeEnd], []byte(" "))
 	c.relayedTo = string(leader)
+	if frame[8] != succeeded {
+		t.noteFailure(payload[routeEnd:])
+	}
 	c.succeeded <- frame[8] == succeeded && proto.Unmarshal(payload[routeEnd:], c.reply) == nil
 }
 
