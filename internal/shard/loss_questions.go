@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/gather"
@@ -25,7 +27,10 @@ type Batches struct {
 	VerifySoon func(b *batch.Batch, layers []schema.Layer, done func(*batch.Batch, catalog.Verdicts))
 	Peers      api.PeerServiceClient
 
-	losses sync.Map // a *gather.Batcher[lossQuestion] for each ids.Shard
+	// These have a *gather.Batcher[lossQuestion] for each ids.Shard.
+	losses, lossesAgain sync.Map
+	makeTails           sync.Once
+	tails               *semaphore.Weighted
 }
 
 // A foreignPart is those layers of a chain that are on one other shard.
@@ -40,17 +45,23 @@ type lossQuestion struct {
 	answered func(b *batch.Batch, lost bool, err error)
 }
 
-func (b *Batches) askAboutLosses(q lossQuestion) {
-	batcher, exists := b.losses.Load(q.shard)
+func (b *Batches) askAboutLosses(q lossQuestion) { b.ask(&b.losses, lossPatience, q) }
+
+func (b *Batches) askAgain(q lossQuestion) { b.ask(&b.lossesAgain, verifyTimeout, q) }
+
+func (b *Batches) ask(batchers *sync.Map, patience time.Duration, q lossQuestion) {
+	batcher, exists := batchers.Load(q.shard)
 	if !exists {
-		ask := func(questions []lossQuestion) { askTogether(context.Background(), b.Peers, questions) }
-		batcher, _ = b.losses.LoadOrStore(q.shard, &gather.Batcher[lossQuestion]{Run: ask})
+		ask := func(questions []lossQuestion) { askTogether(context.Background(), b.Peers, patience, questions) }
+		batcher, _ = batchers.LoadOrStore(q.shard, &gather.Batcher[lossQuestion]{Run: ask})
 	}
 	batcher.(*gather.Batcher[lossQuestion]).Add(q)
 }
 
 // askTogether puts some questions for one shard into one call, and answers each.
-func askTogether(ctx context.Context, peers api.PeerServiceClient, questions []lossQuestion) {
+func askTogether(ctx context.Context, peers api.PeerServiceClient, patience time.Duration, questions []lossQuestion) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	lost, err := lostAmong(ctx, peers, questions)
 	isLost := func(e schema.Entry) bool { return slices.Contains(lost, e.ID) }
 	var b batch.Batch
@@ -69,8 +80,6 @@ func lostAmong(ctx context.Context, peers api.PeerServiceClient, questions []los
 		}
 	}
 	slices.SortFunc(layers, func(a, b ids.Layer) int { return cmp.Compare(a.Serial, b.Serial) })
-	ctx, cancel := context.WithTimeout(ctx, lossPatience)
-	defer cancel()
 	reply, err := peers.ConfirmLosses(ctx, &api.ConfirmLossesRequest{Shard: uint32(questions[0].shard), Layers: formatLayers(slices.Compact(layers))})
 	if err != nil {
 		return nil, err
@@ -100,38 +109,58 @@ func (s *Shard) foreignParts(head ids.Layer) (parts []foreignPart) {
 }
 
 // askAboutLosses reports whether a part of a chain that is on other shards may be lost, since their reports take a while.
-// A fork's checkpoints must go on while its template's shard is down, so the store answers for a shard that does not.
 func (s *Shard) askAboutLosses(ctx context.Context, head ids.Layer) (lost bool) {
-	type answer struct {
-		foreignPart
-		lost bool
-		err  error
-	}
 	parts := s.foreignParts(head)
-	answers := make(chan answer, len(parts))
-	for _, part := range parts {
-		q := lossQuestion{part, func(_ *batch.Batch, lost bool, err error) { answers <- answer{part, lost, err} }}
-		if s.Batches != nil {
-			s.Batches.askAboutLosses(q)
-		} else {
-			askTogether(ctx, s.Peers, []lossQuestion{q})
-		}
+	if s.Batches == nil {
+		return s.askAboutLossesInTurn(ctx, parts)
 	}
-	var unanswered []schema.Layer
+	answers := make(chan bool, len(parts))
+	for _, part := range parts {
+		s.startAskingAboutLosses(part, func(_ *batch.Batch, lost bool) { answers <- lost })
+	}
 	for range parts {
-		a := <-answers
-		if a.lost {
+		select {
+		case lost = <-answers:
+		case <-ctx.Done():
+			lost = true
+		}
+		if lost {
 			return true
 		}
-		if a.err != nil {
-			unanswered = append(unanswered, sealedLayers(a.layers)...)
-		}
 	}
-	if len(unanswered) == 0 {
-		return false
+	return false
+}
+
+// startAskingAboutLosses is askAboutLosses for one part, without the wait. Answered must not block.
+func (s *Shard) startAskingAboutLosses(part foreignPart, answered func(b *batch.Batch, lost bool)) {
+	s.Batches.askAboutLosses(lossQuestion{part, func(b *batch.Batch, lost bool, err error) {
+		if err == nil {
+			answered(b, lost)
+			return
+		}
+		go func() {
+			var b batch.Batch
+			answered(&b, s.lostInSilence(part))
+			b.End()
+		}()
+	}})
+}
+
+// askAboutLossesInTurn starts no goroutine, so that the simulation can run it.
+func (s *Shard) askAboutLossesInTurn(ctx context.Context, parts []foreignPart) (lost bool) {
+	var unanswered []schema.Entry
+	for _, part := range parts {
+		askTogether(ctx, s.Peers, lossPatience, []lossQuestion{{part, func(_ *batch.Batch, said bool, err error) {
+			lost = lost || said
+			if err != nil {
+				unanswered = append(unanswered, part.layers...)
+			}
+		}}})
+	}
+	if lost || len(unanswered) == 0 {
+		return lost
 	}
 	reading, stop := context.WithTimeout(ctx, verifyTimeout)
 	defer stop()
-	verdicts, _ := s.Store.ReadTails(reading, unanswered)
-	return slices.ContainsFunc(unanswered, func(l schema.Layer) bool { return !verdicts[l.ID] })
+	return s.lostInStore(reading, unanswered)
 }

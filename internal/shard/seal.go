@@ -124,7 +124,7 @@ func (c *sealing) StartGather(b *batch.Batch, next batch.Step) bool {
 	c.next = next
 	c.awaited.Store(int32(1 + len(foreign)))
 	for _, part := range foreign {
-		s.Batches.askAboutLosses(lossQuestion{part, func(b *batch.Batch, lost bool, err error) { c.answered(b, err == nil && !lost) }})
+		s.startAskingAboutLosses(part, func(b *batch.Batch, lost bool) { c.answered(b, !lost) })
 	}
 	s.Batches.VerifySoon(b, layers, func(b *batch.Batch, verdicts catalog.Verdicts) {
 		c.turn.End()
