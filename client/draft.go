@@ -58,9 +58,9 @@ type Draft struct {
 	// uploadedAt is when the store last confirmed an upload.
 	uploadedAt time.Time
 	publish    *api.PublishRequest
-	// notSealed is a request that was refused with LayerNotSealed, so the next try needs a new token.
-	notSealed *api.PublishRequest
-	writer    *SandboxWriter
+	// refused is a request whose refusal has a cause that can pass. Its token stays refused, so the next try needs another.
+	refused *api.PublishRequest
+	writer  *SandboxWriter
 }
 
 // Layers returns the new layers, in order, as they were granted. The caller
@@ -301,7 +301,7 @@ func (d *Draft) uploadAndPublish(ctx context.Context, o PublishOptions) (snapsho
 func (d *Draft) sendPublish(ctx context.Context, o PublishOptions, uploaded bool) (*api.Snapshot, error) {
 	d.mu.Lock()
 	req := d.publish
-	if req == nil || req == d.notSealed || !o.describes(req) {
+	if req == nil || req == d.refused || !o.describes(req) {
 		req = &api.PublishRequest{
 			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(), EncryptionKey: d.key, Checkpoint: o.Checkpoint,
 			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf, TtlMs: milliseconds(o.TTL),
@@ -326,9 +326,9 @@ func (d *Draft) sendPublish(ctx context.Context, o PublishOptions, uploaded bool
 	sent := proto.CloneOf(req)
 	sent.Uploaded = uploaded
 	resp, err := d.c.rpc.Publish(ctx, sent)
-	if errors.Is(err, api.LayerNotSealed) {
+	if errors.Is(err, api.LayerNotSealed) || errors.Is(err, api.QuotaExceeded) {
 		d.mu.Lock()
-		d.notSealed = req
+		d.refused = req
 		d.mu.Unlock()
 	}
 	if resp.GetOpened() != nil {
