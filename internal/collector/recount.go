@@ -70,6 +70,7 @@ func (r *recount) step(ctx context.Context) (time.Duration, error) {
 	_, lost := r.counting.Read(view, limit)
 	if len(lost) > 0 {
 		r.alarm = fmt.Sprintf("alarm: %v was condemned while it is in use, and is kept; run tidemark fsck", view.LayerID(lost[0].Layer))
+		r.Log.Error(r.alarm, "rows", len(lost))
 	}
 	if r.alarm != "" {
 		alarm := r.alarm

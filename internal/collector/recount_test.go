@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"slices"
 	"strings"
@@ -81,6 +82,8 @@ func TestALostReferenceDeletesNothing(t *testing.T) {
 			c := withGarbage(t, nil)
 			bucket := &deletingBucket{}
 			c.Store = bucket
+			var log strings.Builder
+			c.Log = slog.New(slog.NewTextHandler(&log, nil))
 			garbage, _ := c.Arbiter.Committed().Layers(0, 1)
 			var inUse schema.Layer
 			must(t, c.do(t.Context(), func(tx *catalog.Tx) {
@@ -91,6 +94,9 @@ func TestALostReferenceDeletesNothing(t *testing.T) {
 			s := &sweep{Collector: c, recount: &recount{Collector: c}}
 			if alarm := c.sweepAll(t, s); !strings.Contains(alarm, inUse.ID.String()) || len(bucket.deleted) > 0 {
 				t.Fatalf("the alarm is %q, and %v were deleted", alarm, bucket.deleted)
+			}
+			if !strings.Contains(log.String(), "alarm: "+inUse.ID.String()) {
+				t.Errorf("the log has %q", log.String())
 			}
 			must(t, c.do(t.Context(), recovery.Resume))
 			if alarm := c.sweepAll(t, s); alarm != "" || !slices.Equal(bucket.deleted, []ids.Layer{garbage[0].ID}) {
