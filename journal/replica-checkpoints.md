@@ -76,7 +76,10 @@ Applying cannot refuse, so leaders refuse for their fullest replica. The limit f
 Refusing layers alone would not bound the rows, since a sealed layer can be published again and again. So snapshots are refused too, but later, so that uploads under way can finish.
 Pages that one shard's deletions free go back to the system once the node is crowded, or they would be of no use to its other shards.
 
-One case is open. A start and a recovery move nothing while they replay. A recovery's log can be as large as its base, cold rows included, so it may need a fifth of that base in memory beyond the live rows.
+A recovery's log can be as large as its base, cold rows included, and it used to be loaded without any move, or any count against the limit.
+Once a load passes the size in its checkpoint's header, it now moves the further ended rows, 8 MiB at a time, and reserves what the others take (`rows/spill.go`).
+Sending them to Pebble while the checkpoint is built would have needed a third kind of write, which drops a hot row without hiding the cold one.
+A start moves nothing while it replays its own log, whose rows were all in memory before it stopped.
 
 ## PostgreSQL
 

@@ -88,6 +88,8 @@ func (db *database) loadFrom(file *checkpointReader) error {
 	if err := db.openCold(file.summary); err != nil {
 		return err
 	}
+	overflow := spill{db: db, reserved: file.summary.Memory}
+	defer overflow.close()
 	var scratch []byte
 	return file.each(func(page *engine.Batch) (err error) {
 		if err := r.stopped(); err != nil {
@@ -96,7 +98,11 @@ func (db *database) loadFrom(file *checkpointReader) error {
 		if scratch, err = db.appendWrites(scratch[:0], page); err != nil {
 			return err
 		}
-		return db.hot.Apply(engine.BatchOf(scratch))
+		writes := engine.BatchOf(scratch)
+		if err := db.hot.Apply(writes); err != nil {
+			return err
+		}
+		return overflow.note(writes)
 	})
 }
 

@@ -47,6 +47,7 @@ type Room interface {
 	// Disk is called before a copy of the rows is written, and again with no bytes for each part of it.
 	Disk(bytes uint64) error
 	// Memory is called before a checkpoint is loaded, when the replica has no other rows in memory.
+	// It is called again, with the new total, if the rows turn out to need more.
 	Memory(bytes uint64) error
 }
 
