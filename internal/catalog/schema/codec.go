@@ -59,6 +59,21 @@ func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](c *codec, v 
 	}
 }
 
+// nearTime codes a time by the bits in which it differs from another. That is short if they are close, or if the time is 0.
+func nearTime(c *codec, other int64, time *int64) {
+	other ^= 1 << 13 // The one time that loses its short code to 0 is then 8 s away, where few are.
+	// This undoes itself.
+	convert := func(n int64) int64 {
+		if n == 0 || n == other {
+			return n
+		}
+		return n ^ other
+	}
+	code := convert(*time)
+	number(c, &code)
+	*time = convert(code)
+}
+
 // uvarint reads a number, or 0 if the data is damaged.
 func (c *codec) uvarint() uint64 {
 	if len(c.data) > 0 && c.data[0] < 0x80 {
@@ -121,9 +136,9 @@ func (c *codec) optional(set bool) bool {
 	return set
 }
 
-// flags packs up to eight booleans into a byte. The eighth, if set, takes a second one.
+// flags packs booleans into a number, which takes a second byte if any after the seventh is set.
 func (c *codec) flags(flags ...*bool) {
-	var bits uint8
+	var bits uint16
 	for i, f := range flags {
 		if *f {
 			bits |= 1 << i
@@ -131,6 +146,7 @@ func (c *codec) flags(flags ...*bool) {
 	}
 	number(c, &bits)
 	if c.reading {
+		c.damaged = c.damaged || bits>>max(len(flags), 8) != 0
 		for i, f := range flags {
 			*f = bits&(1<<i) != 0
 		}

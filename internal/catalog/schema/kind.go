@@ -2,6 +2,7 @@ package schema
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"strings"
 )
 
@@ -51,12 +52,27 @@ func (c *codec) writeKind(kind string) {
 	for i, form := range kindForms {
 		if size, fits := form.parse(kind, raw[:]); fits {
 			c.data = append(c.data, byte(i+1))
-			c.fixed(raw[:size])
+			c.kindBytes(raw[:size])
 			return
 		}
 	}
 	c.data = append(c.data, 0)
 	c.text(&kind)
+}
+
+// kindBytes codes the bytes of a form's parts. If it has any, they begin with a checksum and two counts, which are seldom large.
+func (c *codec) kindBytes(raw []byte) {
+	const countsAt, countSize, countsEnd = 16, 4, 24
+	if len(raw) == 0 {
+		return
+	}
+	c.fixed(raw[:countsAt])
+	for at := countsAt; at < countsEnd; at += countSize {
+		count := binary.BigEndian.Uint32(raw[at:])
+		number(c, &count)
+		binary.BigEndian.PutUint32(raw[at:], count)
+	}
+	c.fixed(raw[countsEnd:])
 }
 
 // parse reports whether a kind has the form, and if so puts its bytes in raw.
@@ -81,10 +97,16 @@ func (f kindForm) read(c *codec) string {
 	if f[0].bytes == 0 {
 		return f[0].text // This needs no allocation.
 	}
+	raw := make([]byte, 0, mostKindBytes)
+	for _, part := range f {
+		raw = raw[:len(raw)+part.bytes]
+	}
+	c.kindBytes(raw)
 	kind := make([]byte, 0, 64)
 	for _, part := range f {
 		kind = append(kind, part.text...)
-		kind = base64.RawURLEncoding.AppendEncode(kind, c.take(uint64(part.bytes)))
+		kind = base64.RawURLEncoding.AppendEncode(kind, raw[:part.bytes])
+		raw = raw[part.bytes:]
 	}
 	return string(kind)
 }

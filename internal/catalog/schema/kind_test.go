@@ -16,10 +16,11 @@ func storedKind(kind string) []byte {
 }
 
 func TestTheKindsOfFilesAreStoredShort(t *testing.T) {
+	const usualTail = "c2l4dGVlbiBieXRlcy4uLgABhqAAABQA" // an index of 100,000 bytes, and 5,120 blocks
 	for kind, size := range map[string]int{
-		"disk":               1,
-		"files3:" + someTail: 25,
-		"files3+aes:" + someTail + string(ids.CheckOfKey(nil)): 34,
+		"disk":                1,
+		"files3:" + usualTail: 22,
+		"files3+aes:" + usualTail + string(ids.CheckOfKey(nil)): 31,
 	} {
 		if got := len(storedKind(kind)); got != size {
 			t.Errorf("%q takes %d bytes; want %d", kind, got, size)

@@ -44,7 +44,7 @@ func referenceOfWhole(table byte, serial uint64, c *codec) Reference {
 // readHead follows the beginning of Snapshot.fields, and returns the head's serial, or 0 for a tombstone.
 func readHead(c *codec, serial uint64) uint64 {
 	const deleted, isLate, prepared, replaced = 1 << 0, 1 << 1, 1 << 2, 1 << 3
-	const hasActors, hasKey, retained, hasOrigin = 1 << 4, 1 << 5, 1 << 6, 1 << 7
+	const hasActors, hasKey, retained, hasLongOrigin, byHolder = 1 << 4, 1 << 5, 1 << 6, 1 << 7, 1 << 10
 	flags := c.uvarint()
 	if flags&deleted != 0 {
 		return 0
@@ -55,10 +55,10 @@ func readHead(c *codec, serial uint64) uint64 {
 		}
 		return n
 	}
-	for range fields(hasOrigin, 4) {
+	for range fields(hasLongOrigin, 4) {
 		c.uvarint()
 	}
-	for range fields(hasKey, 1) + fields(hasActors, 2) {
+	for range fields(hasKey, 1) + fields(hasActors, 2-fields(byHolder, 1)) {
 		c.take(c.uvarint())
 	}
 	for range fields(retained, 3) + fields(isLate, 1) + fields(replaced, 2) + fields(prepared, 1) {

@@ -1,6 +1,9 @@
 package schema
 
-import "github.com/tidemark/tidemark/internal/ids"
+import (
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
 
 // A Label is a name and a value on a snapshot.
 type Label struct {
@@ -82,12 +85,15 @@ func (s *Snapshot) fields(c *codec) {
 	isLate := late != 0
 	prepared := s.Intent != 0
 	replaced := s.ReplacedBy.Serial != 0
-	hasActors := s.PublishedBy != "" || s.DeletedBy != ""
 	retained := s.Expires != 0 || s.LatestCreated != 0 || s.Deleter != byCaller
 	hasKey := s.Key != ""
+	var hasLongOrigin bool // only in formats 9 and 10
 	hasOrigin := s.Origin != Origin{}
-	c.flags(&s.Deleted, &isLate, &prepared, &replaced, &hasActors, &hasKey, &retained, &hasOrigin)
-	if hasOrigin {
+	inDefault := s.Namespace == tenants.DefaultNamespace
+	publisher, byHolder := findHolder(s.PublishedBy)
+	hasActors := s.PublishedBy != "" && !byHolder || s.DeletedBy != ""
+	c.flags(&s.Deleted, &isLate, &prepared, &replaced, &hasActors, &hasKey, &retained, &hasLongOrigin, &hasOrigin, &inDefault, &byHolder)
+	if hasLongOrigin {
 		number(c, &s.Origin.Began)
 		number(c, &s.Origin.Writer)
 		number(c, &s.Origin.Step)
@@ -96,8 +102,10 @@ func (s *Snapshot) fields(c *codec) {
 	if hasKey {
 		c.text(&s.Key)
 	}
-	if hasActors {
+	if hasActors && !byHolder {
 		c.text(&s.PublishedBy)
+	}
+	if hasActors {
 		c.text(&s.DeletedBy)
 	}
 	if retained {
@@ -120,7 +128,20 @@ func (s *Snapshot) fields(c *codec) {
 	older(c, s.ID.Serial, &s.Head.Serial)
 	c.fixed(s.Token[:])
 	s.Created = s.Token.UnixMilli() + late
-	c.text(&s.Namespace)
+	if hasOrigin {
+		nearTime(c, s.Created, &s.Origin.Began)
+		number(c, &s.Origin.Writer)
+		number(c, &s.Origin.Step)
+		nearTime(c, s.Created, &s.Origin.Uploaded)
+	}
+	if byHolder {
+		publisher.fields(c, &s.PublishedBy)
+	}
+	if inDefault {
+		s.Namespace = tenants.DefaultNamespace
+	} else {
+		c.text(&s.Namespace)
+	}
 	list(c, &s.Labels, func(l *Label, c *codec) {
 		c.text(&l.Name)
 		c.text(&l.Value)
@@ -146,7 +167,7 @@ func (s *Snapshot) lastFields(c *codec) {
 	}
 	c.flags(&stamped, &marked, &inSandbox, &undeleted, &copied, &released)
 	if released {
-		number(c, &s.Released)
+		nearTime(c, s.Created, &s.Released)
 	}
 	if copied {
 		number(c, &s.CopiedWriter)
