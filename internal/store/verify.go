@@ -59,6 +59,10 @@ func (l *Layers) witnessedHeads(ctx context.Context, layers []schema.Layer) (hea
 // ReadAll is like Verify, but reads every byte even if the store keeps checksums. It calls
 // a new object missing if the store describes it but denies its bytes, as Ceph does once it has lost them.
 func (l *Layers) ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	return l.smallFirst(ctx, layers, smallLayer, l.readAll)
+}
+
+func (l *Layers) readAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	heads, answers := l.heads(ctx, layers, l.head)
 	streams := newCallStreams()
 	verdicts, err := l.readAndJudge(layers, answers, func(i int) error { return l.read(ctx, layers[i], heads[i], streams) })
@@ -98,6 +102,10 @@ func (l *Layers) Present(ctx context.Context, layers []schema.Layer) (catalog.Ve
 // ReadTails is like Present, and also reads the last bytes of each object. Ceph
 // keeps the start of an object with its name, and can lose the rest unnoticed.
 func (l *Layers) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	return l.smallFirst(ctx, layers, tailSize, l.readTails)
+}
+
+func (l *Layers) readTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	_, answers := l.heads(ctx, layers, l.headAndTail)
 	return judge(layers, answers)
 }
