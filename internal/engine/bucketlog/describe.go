@@ -47,7 +47,7 @@ func IsSavedHead(name string) bool { return strings.HasSuffix(name, ".head") }
 // SaveHead makes a copy of a head, which is the only object that has the last entries of its lineage.
 // The copy is trimmed with that lineage.
 func (a Archive) SaveHead(h Head, unique string) (Object, error) {
-	return a.object(objectName(h.Lineage, h.End.Index, unique, "head"), encodeRun(h, h.TailStart(), h.Tail))
+	return a.object(objectName(h.Lineage, h.End.Index, unique, "head"), encodeRun(new([]byte), h, h.TailStart(), h.Tail))
 }
 
 // ReadSavedHead returns the head that SaveHead was given, without its record.

@@ -90,7 +90,9 @@ func (a Archive) SealHead(h Head) ([]byte, error) {
 	if err := h.check(); err != nil {
 		return nil, fmt.Errorf("shard %d has made a wrong head: %w", a.Shard, err)
 	}
-	return a.seal(HeadName, h.Record, encodeRun(h, h.TailStart(), h.Tail))
+	room := takeScratch(0)
+	defer scratches.Put(room)
+	return a.seal(HeadName, h.Record, encodeRun(room, h, h.TailStart(), h.Tail))
 }
 
 // OpenHead is the reverse of SealHead.

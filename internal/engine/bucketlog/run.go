@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/engine"
 )
@@ -22,15 +23,16 @@ func Size(entries []engine.Entry) (size int) {
 	return size
 }
 
-func encodeRun(header any, after engine.Position, entries []engine.Entry) []byte {
+func encodeRun(room *[]byte, header any, after engine.Position, entries []engine.Entry) []byte {
 	line, _ := json.Marshal(header) // the headers' fields cannot fail
-	data := make([]byte, 0, len(line)+1+Size(entries))
+	data := slices.Grow((*room)[:0], len(line)+1+Size(entries))
 	data = append(append(data, line...), '\n')
 	for _, entry := range entries {
 		data = binary.AppendUvarint(data, entry.At.Term-after.Term)
 		data = append(binary.AppendUvarint(data, uint64(len(entry.Data))), entry.Data...)
 		after = entry.At
 	}
+	*room = data
 	return data
 }
 

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/s2"
@@ -59,7 +60,10 @@ func (a Archive) seal(name, note string, contents []byte) ([]byte, error) {
 	rand.Read(salt)
 	data := fmt.Appendf(nil, "%s%s %s\n%s\n", magic, format, a.place(name), note)
 	data = append(binary.BigEndian.AppendUint32(data, version), salt...)
-	body := s2.Encode(nil, contents)
+	const tagSize = 16
+	room := takeScratch(s2.MaxEncodedLen(len(contents)) + tagSize)
+	defer scratches.Put(room)
+	body := s2.Encode(*room, contents)
 	if a.Keys != nil {
 		aead, err := a.cipher(version, salt)
 		if err != nil {
@@ -67,7 +71,7 @@ func (a Archive) seal(name, note string, contents []byte) ([]byte, error) {
 		}
 		body = aead.Seal(body[:0], make([]byte, aead.NonceSize()), body, data)
 	}
-	data = append(data, body...)
+	data = append(slices.Grow(data, len(body)+crc32.Size), body...)
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data, castagnoli)), nil
 }
 

@@ -30,7 +30,9 @@ func (a Archive) SealSegment(lineage uint64, unique string, earlier []Segment, a
 	if err := errors.Join(checkChain(earlier, after), checkRun(after, entries, end)); err != nil {
 		return Segment{}, Object{}, fmt.Errorf("shard %d has made a wrong segment: %w", a.Shard, err)
 	}
-	object, err := a.object(objectName(lineage, end.Index, unique, "segment"), encodeRun(segmentHeader{after, end, earlier}, after, entries))
+	room := takeScratch(0)
+	defer scratches.Put(room)
+	object, err := a.object(objectName(lineage, end.Index, unique, "segment"), encodeRun(room, segmentHeader{after, end, earlier}, after, entries))
 	return Segment{Ref: object.Ref, After: after, End: end}, object, err
 }
 
