@@ -1,7 +1,10 @@
 package arbiter
 
 import (
+	"encoding/base64"
+	"encoding/binary"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -56,10 +59,13 @@ type layerKind struct {
 
 var someKey = policy.OfferedKey{Check: ids.CheckOfKey(nil), Wrapped: strings.Repeat("k", 73)}
 
+// someTail is the checksum and the length of a layer's index, and the number of blocks in 20 MiB.
+var someTail = base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64([]byte("sixteen bytes..."), 100_000<<32|5120))
+
 var layerKinds = []layerKind{
 	{name: "disk", kind: "disk"},
-	{name: "files", kind: "files3:" + strings.Repeat("s", 32)},
-	{name: "encrypted", kind: "files3+aes:" + strings.Repeat("s", 32) + string(someKey.Check), key: someKey},
+	{name: "files", kind: "files3:" + someTail},
+	{name: "encrypted", kind: "files3+aes:" + someTail + string(someKey.Check), key: someKey},
 }
 
 // A workload makes the decisions of 2,000 hosts. It is also their clock.
@@ -163,7 +169,7 @@ func (w *workload) publish(layers int) (made published, hold ids.Hold) {
 	}
 	add.Token = w.token()
 	w.decide(func(tx *catalog.Tx) {
-		tx.Actor = "as long as the ID of a holder is"
+		tx.Actor = "\x1a\x1b" + add.Holder.String() // an api.Actor
 		snapshot, err := tx.Publish(catalog.Publish{Request: add.Request, Head: made.head, Namespace: "default"}, verdicts)
 		w.check(err)
 		made.id = snapshot.ID
@@ -202,6 +208,15 @@ func BenchmarkBytesOfALayer(b *testing.B) {
 			defer restarted.Close()
 			b.ReportMetric(float64(w.rows.Bytes())/float64(*catalogLayers), "B/layer")
 			b.ReportMetric(float64(restarted.Bytes())/float64(*catalogLayers), "B/layer-after-restart")
+			var move engine.Batch
+			w.check(restarted.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
+				if schema.Ended.Is(key, value, w.Wall().Add(time.Hour)) {
+					move.Add(engine.Delete, key, nil)
+				}
+				return true
+			}))
+			w.check(w.rows.Apply(&move))
+			b.ReportMetric(float64(w.rows.Bytes())/float64(*catalogLayers), "B/layer-after-move")
 		})
 	}
 }
@@ -210,6 +225,9 @@ func BenchmarkCatalog(b *testing.B) {
 	w := newWorkload(b, layerKinds[0])
 	b.Run("Reference", w.benchmarkReference)
 	b.Run("ColdChain", w.benchmarkColdChain)
+	for _, together := range []int{4, 8, 32} {
+		b.Run(fmt.Sprint("ColdChains", together), func(b *testing.B) { w.benchmarkColdChains(b, together) })
+	}
 	b.Run("Mark", w.benchmarkMark)
 	b.Run("Recount", w.benchmarkRecount)
 	b.Run("Load", w.benchmarkLoad)
@@ -259,6 +277,18 @@ func (w *workload) benchmarkColdChain(b *testing.B) {
 		layers += len(chain)
 	}
 	b.ReportMetric(float64(layers)/float64(b.N), "layers/op")
+}
+
+func (w *workload) benchmarkColdChains(b *testing.B, together int) {
+	view := w.order.Committed()
+	heads := make([]ids.Layer, together)
+	for b.Loop() {
+		for i := range heads {
+			heads[i] = w.someSnapshot().head
+		}
+		view.Chains(heads)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*together), "ns/chain")
 }
 
 func (w *workload) benchmarkMark(b *testing.B) {

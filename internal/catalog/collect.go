@@ -36,8 +36,10 @@ func (p Proposal) Place() uint64 { return p.entry.Place }
 // Condemn need not read them. That shortcut can only keep a layer, and the end of that reference
 // will propose the layer again.
 func (c Committed) Proposals(span schema.Span, limit int) []Proposal {
+	entries := c.Queue(schema.TableProposed, span, limit)
+	c.Prefetch(referencesOf(entries))
 	var proposals []Proposal
-	for _, q := range c.Queue(schema.TableProposed, span, limit) {
+	for _, q := range entries {
 		proposals = append(proposals, Proposal{q, c.Referenced(q.Serial)})
 	}
 	return proposals
@@ -57,6 +59,7 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 	if tx.State.WhyPaused() != "" {
 		return false
 	}
+	tx.Prefetch(rowsToCondemn(proposals))
 	for _, p := range proposals {
 		tx.DeleteRow(schema.Table(schema.TableProposed).Serial(p.entry.Place))
 		if p.keep {
@@ -129,7 +132,10 @@ type DoomedPage struct {
 // condemnation is covered, which means that this catalog has written its ownership records since (I5, I7, I15).
 // It returns none while the collector is paused, or if a read fails.
 func (c Committed) Doomed(proofs Proofs, span schema.Span, limit int) (page DoomedPage) {
-	entries := c.Queue(schema.TableCondemned, span, limit)
+	entries := c.Queue(schema.TableCondemned, span, 1)
+	if len(entries) > 0 && proofs.allow(entries[0].Place) { // Most calls find that the first entry must still wait.
+		entries = c.Queue(schema.TableCondemned, span, limit)
+	}
 	if len(entries) == 0 || c.paused() {
 		return DoomedPage{}
 	}
@@ -197,6 +203,7 @@ func (c Committed) deletable(l schema.Layer) bool {
 // Confirm records that the store has deleted these layers. Only now may their
 // parents be deleted (I7).
 func (tx *Tx) Confirm(gone []Doomed) {
+	tx.Prefetch(layersOf(gone))
 	var buried schema.Tombstones
 	for _, d := range gone {
 		l, found := tx.LayerOrLink(d.entry.Serial)

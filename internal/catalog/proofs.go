@@ -85,6 +85,8 @@ type Proofs struct {
 	Recounted
 }
 
+func (p Proofs) allow(place uint64) bool { return p.Covers(place) && p.Reaches(place) }
+
 // Committed is a view of the rows that the engine has committed, which may be out of date. The
 // rules read the queues of things to destroy only through it, and a Tx cannot become one. So no
 // decision that could still be undone leads to a DELETE (I6).

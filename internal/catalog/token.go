@@ -201,6 +201,7 @@ func oldTokens(v *schema.View, state *schema.State, limit int) []schema.ListedRe
 // retireToken, and that of a forwarded request for DropForward.
 func (tx *Tx) ExpireTokens(limit int) (more bool) {
 	old := oldTokens(&tx.View, tx.State, limit)
+	tx.Prefetch(outcomesOf(old))
 	for _, e := range old {
 		tx.State.ExpiredTo = e.ID.Token
 		if e.Outcome == schema.OutcomeForwarded {

@@ -19,10 +19,42 @@ type QuickReader interface {
 	Follow(key []byte, step func(value []byte) (next []byte)) (found bool, err error)
 }
 
-// A Skimmer is a Reader with a quicker Scan of one table. Its rows are not from one moment, and it may
-// leave out those that have Ended. As with Follow, visit must be quick, and must not read any rows itself.
+// A Prefetcher is a Reader whose rows are in memory.
+type Prefetcher interface {
+	// Prefetch brings the rows at some keys into the CPU's cache.
+	Prefetch(keys [][]byte)
+}
+
+// Prefetch calls the rows' Prefetch, if they have one.
+func Prefetch(rows Reader, keys [][]byte) {
+	if prefetcher, ok := rows.(Prefetcher); ok && len(keys) > 1 {
+		prefetcher.Prefetch(keys)
+	}
+}
+
+// A Skimmer is a Reader with quicker reads of many rows. Skim is a Scan of one table.
+// Its rows are not from one moment, and it may leave out those that have Ended.
+// As with Follow, visit must be quick, and must not read any rows itself.
 type Skimmer interface {
+	Prefetcher
 	Skim(from, to []byte, visit func(key, value []byte) bool) error
+
+	// FollowAll is Follow from many keys at once, which is several times as quick for each. Step is told from which
+	// of them it has come, and that element of keys is then the row's. It may leave out any row, as if that were absent.
+	FollowAll(keys [][]byte, step func(i int, value []byte) (next []byte)) error
+}
+
+// FollowAll calls the rows' FollowAll if they have one, and otherwise their Follow.
+func FollowAll(rows Reader, keys [][]byte, step func(i int, value []byte) (next []byte)) error {
+	if skimmer, ok := rows.(Skimmer); ok {
+		return skimmer.FollowAll(keys, step)
+	}
+	for i, key := range keys {
+		if _, err := Quick(rows).Follow(key, func(value []byte) []byte { return step(i, value) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Skim calls the rows' Skim if they have one, and otherwise their Scan.

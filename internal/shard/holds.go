@@ -32,6 +32,7 @@ type pinCall struct {
 	turn    turns
 	decided func() // from limitHolds
 	hold    schema.Hold
+	chain   *chainOrder // or nil
 }
 
 func (c *pinCall) Prepare(ctx context.Context) (err error) {
@@ -74,6 +75,10 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 func (c *pinCall) Decide(tx *catalog.Tx) (err error) {
 	tx.AllowEarly()
 	c.hold, err = tx.Pin(c.pin)
+	isHeld := err == nil && !c.hold.Released
+	if isHeld && c.s.recent.find(c.hold.Layer) == nil {
+		c.chain = c.s.chains.order(c.hold.Layer)
+	}
 	return err
 }
 
@@ -81,7 +86,7 @@ func (c *pinCall) Reply(ctx context.Context, decided error) (proto.Message, erro
 	if decided != nil {
 		return nil, decided
 	}
-	return c.s.pinReply(ctx, c.req, c.hold)
+	return c.s.pinReply(ctx, c.req, c.hold, c.chain)
 }
 
 func (c *pinCall) End() {
@@ -91,7 +96,7 @@ func (c *pinCall) End() {
 	c.turn.end()
 }
 
-func (s *Shard) pinReply(ctx context.Context, req *api.PinRequest, hold schema.Hold) (_ *api.PinResponse, err error) {
+func (s *Shard) pinReply(ctx context.Context, req *api.PinRequest, hold schema.Hold, order *chainOrder) (_ *api.PinResponse, err error) {
 	reply := &api.PinResponse{Hold: holdReply(hold, req.Holder)}
 	if hold.Released {
 		return reply, nil
@@ -117,12 +122,9 @@ func (s *Shard) pinReply(ctx context.Context, req *api.PinRequest, hold schema.H
 			return reply, nil
 		}
 	}
-	// The hold keeps the chain, and chains never change, so it is read outside the arbiter's order.
-	// That fails only if the hold has just ended, as a retry will say.
-	view := s.Arbiter.Committed()
-	entries := view.Chain(hold.Layer)
-	if view.Err() != nil {
-		return nil, view.Err()
+	entries, err := s.heldChain(hold.Layer, order)
+	if err != nil {
+		return nil, err
 	}
 	if req.Presign {
 		if isHuge(entries) && batch.WouldWait(ctx) {
@@ -140,7 +142,7 @@ func (s *Shard) pinReply(ctx context.Context, req *api.PinRequest, hold schema.H
 	if req.Packed && !needsTransfers {
 		reply.PackedChain = s.packedReply(entries)
 		if fullyPacked {
-			s.rememberChain(&signedChain{entries: entries, chain: reply.PackedChain, urls: reply.PackedUrls})
+			s.recent.offer(signedChain{entries: entries, chain: reply.PackedChain, urls: reply.PackedUrls})
 		}
 		return reply, nil
 	}
@@ -150,6 +152,20 @@ func (s *Shard) pinReply(ctx context.Context, req *api.PinRequest, hold schema.H
 		err = presignGets(s.Store, reply.Chain, chain)
 	}
 	return reply, err
+}
+
+// heldChain reads a chain outside the arbiter's order, since a hold keeps it and chains never change.
+// That fails only if the hold has just ended, as a retry will say.
+func (s *Shard) heldChain(head ids.Layer, order *chainOrder) ([]schema.Entry, error) {
+	if entries := s.orderedChain(order); entries != nil {
+		return entries, nil
+	}
+	if recent := s.recent.find(head); recent != nil {
+		return recent.entries, nil
+	}
+	view := s.Arbiter.Committed()
+	entries := view.Chain(head)
+	return entries, view.Err()
 }
 
 // isHuge reports whether signing a chain's URLs would hold up the other calls of a batch.

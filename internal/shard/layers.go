@@ -52,6 +52,7 @@ type addCall struct {
 	turn    turns
 	decided func() // from limitHolds
 	added   catalog.Added
+	base    *chainOrder // for its publish
 }
 
 func (c *addCall) Prepare(ctx context.Context) (err error) {
@@ -101,6 +102,10 @@ func (c *addCall) decide(tx *catalog.Tx) (err error) {
 	} else {
 		c.added, err = tx.Add(c.add)
 	}
+	isNew := err == nil && !c.added.Forwarded && c.added.Layers[0].State == schema.Open
+	if parent := c.add.Parent; isNew && parent.Serial != 0 && parent.Shard == c.s.ID {
+		c.base = c.s.chains.order(parent)
+	}
 	return err
 }
 
@@ -111,6 +116,9 @@ func (c *addCall) Reply(ctx context.Context, decided error) (proto.Message, erro
 	}
 	if err := c.s.finishLinking(ctx, linksFor, c.decide, decided); err != nil {
 		return nil, err
+	}
+	if c.base != nil {
+		c.s.chains.noteUpload(c.added.Hold.Layer, c.base)
 	}
 	if !c.added.Forwarded || c.forwarded != nil {
 		return c.s.addedReply(ctx, c.req, c.added)

@@ -149,7 +149,7 @@ func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
-	reply, err := s.pinReply(ctx, &api.PinRequest{}, hold)
+	reply, err := s.pinReply(ctx, &api.PinRequest{}, hold, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -94,7 +94,7 @@ func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query na
 			return nil, err
 		}
 	}
-	var chain []schema.Entry
+	var sizer schema.Sizer
 	sizing := s.Arbiter.Committed() // It has its own error, since a chain may go while it is read.
 	for _, snapshot := range snapshots {
 		// A caller that keeps the newest of a listing must not count one that cannot be restored.
@@ -106,8 +106,10 @@ func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query na
 				return nil, err
 			}
 		}
+		var size int64
+		var depth int
 		if req.GetSizes() {
-			chain = sizing.AppendChain(chain[:0], snapshot.Head)
+			size, depth = sizer.Measure(sizing.View, snapshot.Head)
 			if sizing.Err() != nil {
 				if _, gone := view.Snapshot(snapshot.ID); gone == nil {
 					return nil, sizing.Err()
@@ -122,10 +124,8 @@ func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query na
 			showFinishedPush(listed, view.View, snapshot)
 		}
 		_, listed.Missing = s.findingIn(view.View, &state, snapshot.Head)
-		for _, e := range chain {
-			listed.Size = listed.Size + e.Spec.Size
-			listed.Depth = listed.Depth + 1
-		}
+		listed.Size = size
+		listed.Depth = int32(depth)
 		reply.Snapshots = append(reply.Snapshots, listed)
 	}
 	shorten(reply)

@@ -88,14 +88,24 @@ func lostAmong(ctx context.Context, peers api.PeerServiceClient, questions []los
 }
 
 // foreignParts returns nothing for a chain that is gone, since the decision answers for that.
-func (s *Shard) foreignParts(head ids.Layer) (parts []foreignPart) {
+func (s *Shard) foreignParts(head ids.Layer) []foreignPart {
 	view := s.Arbiter.Committed()
 	if view.State().Shards < 2 {
 		return nil
 	}
-	foreign := slices.DeleteFunc(view.Chain(head), func(e schema.Entry) bool { return e.ID.Shard == s.ID })
+	chain := view.Chain(head)
 	if view.Err() != nil {
 		return nil
+	}
+	return s.foreignPartsOf(chain)
+}
+
+func (s *Shard) foreignPartsOf(chain []schema.Entry) (parts []foreignPart) {
+	var foreign []schema.Entry
+	for i := range chain {
+		if chain[i].ID.Shard != s.ID {
+			foreign = append(foreign, chain[i])
+		}
 	}
 	slices.SortStableFunc(foreign, func(a, b schema.Entry) int { return cmp.Compare(a.ID.Shard, b.ID.Shard) })
 	first := 0

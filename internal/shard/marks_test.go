@@ -24,7 +24,7 @@ func (u unreadableSnapshots) Get(key []byte) ([]byte, bool, error) {
 // With no marks, the caller's snapshots would never displace the one that it has pinned.
 func TestAPinFailsIfItsMarksCannotBeRead(t *testing.T) {
 	s := &Shard{Arbiter: inline{must(arbiter.Begin(t.Context(), unreadableSnapshots{memory.New()}, arbiter.Settings{Clock: &stopped{}}))}}
-	if _, err := s.pinReply(t.Context(), &api.PinRequest{}, schema.Hold{Snapshot: 1}); !errors.Is(err, errUnreadable) {
+	if _, err := s.pinReply(t.Context(), &api.PinRequest{}, schema.Hold{Snapshot: 1}, nil); !errors.Is(err, errUnreadable) {
 		t.Errorf("the pin got %v", err)
 	}
 }

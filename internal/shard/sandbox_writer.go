@@ -65,7 +65,7 @@ func (s *Shard) openSandbox(ctx context.Context, req *api.PinRequest) (*api.PinR
 		second.Refusal, second.RefusalMessage = describeDenial(denied)
 		reply, err = s.pinBaseOrClose(ctx, second, open, opened.Opening)
 	} else {
-		reply, err = s.pinReply(ctx, req, opened.Hold)
+		reply, err = s.pinReply(ctx, req, opened.Hold, nil)
 	}
 	if err != nil {
 		return nil, err
@@ -130,7 +130,7 @@ func (s *Shard) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinR
 	if err != nil {
 		return nil, err
 	}
-	return s.pinReply(ctx, req.Request, hold)
+	return s.pinReply(ctx, req.Request, hold, nil)
 }
 
 // checkpoint validates the condition on which a publish moves a sandbox's head. It returns nil if there is none.

@@ -67,6 +67,7 @@ type sealing struct {
 	storeErr error
 
 	// These are for StartGather.
+	base    []schema.Entry // the chain on which the head was added, if that is still known
 	next    batch.Step
 	turn    *fair.Turn
 	awaited atomic.Int32
@@ -119,7 +120,7 @@ func (c *sealing) StartGather(b *batch.Batch, next batch.Step) bool {
 	}
 	var foreign []foreignPart
 	if c.fearsLosses {
-		foreign = s.foreignParts(c.head)
+		foreign = c.foreignParts()
 	}
 	c.next = next
 	c.awaited.Store(int32(1 + len(foreign)))
@@ -132,6 +133,14 @@ func (c *sealing) StartGather(b *batch.Batch, next batch.Step) bool {
 		c.answered(b, len(verdicts) == len(layers))
 	})
 	return true
+}
+
+func (c *sealing) foreignParts() []foreignPart {
+	c.base = c.s.orderedChain(c.s.chains.underUpload(c.head))
+	if c.base == nil {
+		return c.s.foreignParts(c.head)
+	}
+	return c.s.foreignPartsOf(c.base)
 }
 
 func (c *sealing) answered(b *batch.Batch, yes bool) {

@@ -94,6 +94,7 @@ type Shard struct {
 	fences fenceDelivery
 
 	recent recentChains
+	chains chainOrders
 	// recentParents has the serials of layers that were lately given a child.
 	recentParents [1 << 13]atomic.Uint64
 	keyScan       keyScan

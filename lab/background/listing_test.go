@@ -53,6 +53,7 @@ func BenchmarkListing(b *testing.B) {
 			out := output{cmd: cmd}
 			cmd.Stdout, cmd.Stderr = &out, os.Stderr
 			cpu := c.cpu(b)
+			defer c.profile(b)()
 			check(b, cmd.Run())
 			if out.lines < *listed || out.lines > *listed+1 {
 				b.Fatalf("it printed %d lines", out.lines)

@@ -3,6 +3,7 @@ package schema
 import (
 	"fmt"
 
+	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -43,6 +44,11 @@ func (v *View) Chain(head ids.Layer) []Entry { return v.AppendChain(nil, head) }
 
 // AppendChain is Chain into the caller's buffer.
 func (v *View) AppendChain(buffer []Entry, head ids.Layer) []Entry {
+	return v.walkChain(buffer, head, v.walk.addToChain)
+}
+
+// walkChain takes a step that calls addToChain.
+func (v *View) walkChain(buffer []Entry, head ids.Layer, step func(value []byte) (next []byte)) []Entry {
 	var p place
 	data, found := v.read(LayerKey(head.Serial))
 	if found {
@@ -55,7 +61,7 @@ func (v *View) AppendChain(buffer []Entry, head ids.Layer) []Entry {
 	start := len(buffer)
 	buffer = append(buffer, make([]Entry, p.depth)...)
 	v.walk = walk{at: v.LayerID(head.Serial), left: int(p.depth), chain: buffer[start:]}
-	v.follow(v.walk.addToChain)
+	v.follow(step)
 	if v.walk.left > 0 {
 		v.Fail(fmt.Errorf("a chain is broken at %v", v.walk.at))
 	}
@@ -63,12 +69,42 @@ func (v *View) AppendChain(buffer []Entry, head ids.Layer) []Entry {
 	return buffer
 }
 
+// Chains is Chain for many heads, and is several times as quick for each. They need not be referenced.
+// A chain that cannot be read is nil, and only Chain says why.
+func (v *View) Chains(heads []ids.Layer) [][]Entry {
+	walks := make([]walk, len(heads))
+	keys := make([][]byte, len(heads))
+	for i, head := range heads {
+		walks[i] = walk{at: v.LayerID(0), left: MaxDepth}
+		keys[i] = walks[i].goTo(head.Serial)
+	}
+	v.Fail(engine.FollowAll(v.Reader, keys, func(i int, value []byte) []byte {
+		w := &walks[i]
+		if w.chain == nil {
+			var p place
+			p.read(&codec{data: value, reading: true}, w.at.Serial)
+			w.left = int(p.depth)
+			w.chain = make([]Entry, p.depth)
+		}
+		return w.addToChain(value)
+	}))
+	chains := make([][]Entry, len(heads))
+	for i := range walks {
+		w := &walks[i]
+		isWhole := w.left == 0 && len(w.chain) > 0
+		if isWhole && !w.damaged && v.err == nil {
+			chains[i] = w.chain
+		}
+	}
+	return chains
+}
+
 func (w *walk) addToChain(value []byte) (next []byte) {
 	c := codec{data: value, reading: true}
 	var p place
 	p.read(&c, w.at.Serial)
 	w.damaged = c.damaged
-	if !p.state.Usable() || int(p.depth) != w.left {
+	if !p.state.Usable() || int(p.depth) != max(w.left, 1) {
 		return nil
 	}
 	if p.isLink { // It has copies of every layer above it, and its depth is that of its parent.

@@ -176,3 +176,14 @@ func (s *shard) Follow(key []byte, step func(value []byte) []byte) (bool, error)
 func (s *shard) Skim(from, to []byte, visit func(key, value []byte) bool) error {
 	return engine.Skim(s.reader(), from, to, visit)
 }
+
+// FollowAll implements engine.Skimmer. Without a copy in memory it leaves out all rows, since each would take a query.
+func (s *shard) FollowAll(keys [][]byte, step func(i int, value []byte) []byte) error {
+	if copied, ok := s.reader().(engine.Skimmer); ok {
+		return copied.FollowAll(keys, step)
+	}
+	return nil
+}
+
+// Prefetch implements engine.Prefetcher.
+func (s *shard) Prefetch(keys [][]byte) { engine.Prefetch(s.reader(), keys) }

@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// Views and overlays both keep a forest of changes, which they show on top of other rows. The value
+// Views and overlays both keep a set of changes, which they show on top of other rows. The value
 // of a change is empty if the row is absent. Otherwise it is one byte, and then the row's value.
 
 func appendChange(buffer, value []byte, present bool) []byte {
@@ -56,8 +56,13 @@ func (m *merger) close() {
 	mergers.Put(m)
 }
 
+// A changeSet is a view's forest, or an overlay's group.
+type changeSet interface {
+	collect(list *rowList, s span, limit int) (more bool)
+}
+
 // readChanges takes the first changes of a span. If it has more, it returns the part that they cover.
-func (m *merger) readChanges(changes *forest, s span, limit int) (covered span, more bool) {
+func (m *merger) readChanges(changes changeSet, s span, limit int) (covered span, more bool) {
 	m.next = 0
 	more = changes.collect(&m.changes, s, limit)
 	if more {

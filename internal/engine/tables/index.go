@@ -28,8 +28,16 @@ func boundBetween(before, first []byte) bound {
 type index[T any] struct {
 	heads []uint64
 	items []T
-	keys  []string // nil as long as no bound has needed a key
+	keys  []boundKey // nil as long as no bound has needed a key
 }
+
+// A boundKey is the key of a bound. Its second head decides most comparisons, and spares them a wait for the text.
+type boundKey struct {
+	secondHead uint64
+	text       string
+}
+
+func secondHead(key []byte) uint64 { return head(key[min(len(key), 8):]) }
 
 func (x *index[T]) len() int { return len(x.items) }
 
@@ -56,22 +64,32 @@ func (x *index[T]) find(wanted uint64, key []byte) int {
 	if heads[i] != wanted || x.keys == nil {
 		return i
 	}
-	return sort.Search(i, func(j int) bool { return heads[j+1] == wanted && x.keys[j+1] > string(key) })
+	second := secondHead(key)
+	return sort.Search(i, func(j int) bool {
+		if heads[j+1] != wanted {
+			return false
+		}
+		next := &x.keys[j+1]
+		if next.secondHead != second {
+			return next.secondHead > second
+		}
+		return next.text > string(key)
+	})
 }
 
 func (x *index[T]) bound(i int) bound {
 	if x.keys == nil {
 		return bound{head: x.heads[i]}
 	}
-	return bound{x.heads[i], x.keys[i]}
+	return bound{x.heads[i], x.keys[i].text}
 }
 
 func (x *index[T]) insert(i int, b bound, item T) {
 	if b.key != "" && x.keys == nil {
-		x.keys = make([]string, x.len())
+		x.keys = make([]boundKey, x.len())
 	}
 	if x.keys != nil {
-		x.keys = slices.Insert(x.keys, i, b.key)
+		x.keys = slices.Insert(x.keys, i, boundKey{secondHead([]byte(b.key)), b.key})
 	}
 	x.heads = slices.Insert(x.heads, i, b.head)
 	x.items = slices.Insert(x.items, i, item)

@@ -2,8 +2,6 @@ package tables
 
 import "golang.org/x/sys/unix"
 
-// mapMemory asks for no huge pages. They speed up cold reads by a fifth, but the first write to one
-// can take milliseconds, during which the whole shard waits (journal/packed-pages.md).
 func mapMemory(size int) ([]byte, error) {
 	return unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 }
@@ -19,4 +17,12 @@ func discardMemory(region []byte, offset, size int) {
 	}
 	_ = unix.Madvise(region, unix.MADV_NOHUGEPAGE) // or the system would fill the hole again
 	_ = unix.Madvise(region[offset:][:size], unix.MADV_DONTNEED)
+}
+
+// makeHuge backs unused memory by a huge page. After any failure it gets ordinary pages.
+func makeHuge(memory []byte) {
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	if err := unix.Madvise(memory, unix.MADV_POPULATE_WRITE); err != nil { // as before Linux 5.14
+		_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // or the first write would wait for it
+	}
 }

@@ -9,3 +9,5 @@ func mapMemory(int) ([]byte, error) { return nil, errors.ErrUnsupported }
 func unmapMemory([]byte) {}
 
 func discardMemory([]byte, int, int) {}
+
+func makeHuge([]byte) {}

@@ -332,11 +332,6 @@ func runOverlay(t *testing.T, seed uint64, steps int) {
 		g.compareWritten(t, o, m, written)
 	}
 	compareAll(t, o, m)
-	var forests []*forest
-	for _, group := range o.groups {
-		forests = append(forests, &group.forest)
-	}
-	checkPages(t, &o.pages, forests...)
 }
 
 // compareWritten checks the reads of a key that a group has probably written or deleted.

@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/engine"
@@ -12,14 +13,9 @@ import (
 // may be written during a scan.
 type Overlay struct {
 	committed engine.QuickReader
-	pages     pool
 	groups    []*group // oldest first; the last is the open group
 	spare     *group
-
-	// undos has the changes that the writes since the last Keep have replaced in the open group, in
-	// the order of those writes. Each is itself stored as a change, since there may have been none.
-	undos  rowList
-	change []byte
+	undos     []undo // of the writes since the last Keep
 
 	// These belong to the running Follow.
 	step, stepOverChanges func(value []byte) []byte
@@ -29,7 +25,7 @@ type Overlay struct {
 // NewOverlay returns an overlay with one empty group.
 func NewOverlay(committed engine.Reader) *Overlay {
 	o := &Overlay{committed: engine.Quick(committed)}
-	o.groups = []*group{newGroup(&o.pages)}
+	o.groups = []*group{new(group)}
 	o.stepOverChanges = func(value []byte) []byte { return o.followChanges(o.step(value)) }
 	return o
 }
@@ -43,55 +39,37 @@ func (o *Overlay) Put(key, value []byte) { o.write(key, value, true) }
 func (o *Overlay) Delete(key []byte) { o.write(key, nil, false) }
 
 func (o *Overlay) write(key, value []byte, present bool) {
-	open := o.open()
-	hash := hashOf(key)
-	before, had := open.find(hash, key)
-	open.mark(hash)
-	o.change = appendChange(o.change[:0], before, had)
-	o.undos.add(nil, key, o.change)
-	o.change = appendChange(o.change[:0], value, present)
-	open.put(key, o.change)
+	o.undos = append(o.undos, o.open().write(key, value, present))
 }
 
 // Keep makes the writes so far safe from RollBack.
-func (o *Overlay) Keep() { o.undos.reset() }
+func (o *Overlay) Keep() { o.undos = o.undos[:0] }
 
 // RollBack undoes the writes since the last Keep or Cut.
 func (o *Overlay) RollBack() {
-	for i := o.undos.len() - 1; i >= 0; i-- {
-		key, undo := o.undos.row(i)
-		if before, had := parseChange(undo); had {
-			o.open().put(key, before)
-		} else {
-			o.open().delete(key)
-		}
+	for _, u := range slices.Backward(o.undos) {
+		o.open().undo(u)
 	}
-	o.undos.reset()
+	o.Keep()
 }
 
 // Writes returns how many keys the open group has written.
-func (o *Overlay) Writes() int { return int(o.open().rows) }
+func (o *Overlay) Writes() int { return o.open().rows }
 
 // Cut adds the open group's last write of each key to a batch, in the order of the keys, and opens the next group.
 func (o *Overlay) Cut(batch *engine.Batch) {
 	o.Keep()
-	m := newMerger(nil, nil)
-	defer m.close()
-	for more := true; more; m.from = m.changes.appendSuccessor(m.from[:0]) {
-		more = o.open().collect(&m.changes, span{from: m.from}, largestChunk)
-		for i := range m.changes.len() {
-			key, change := m.changes.row(i)
-			if value, present := parseChange(change); present {
-				batch.Add(engine.Put, key, value)
-			} else {
-				batch.Add(engine.Delete, key, nil)
-			}
+	for key, change := range o.open().from(nil) {
+		if value, present := parseChange(change); present {
+			batch.Add(engine.Put, key, value)
+		} else {
+			batch.Add(engine.Delete, key, nil)
 		}
 	}
 	next := o.spare
 	o.spare = nil
 	if next == nil {
-		next = newGroup(&o.pages)
+		next = new(group)
 	}
 	o.groups = append(o.groups, next)
 }
@@ -105,11 +83,8 @@ func (o *Overlay) Forget() {
 
 // Uncommitted reports whether any group has written a key in [from, to).
 func (o *Overlay) Uncommitted(from, to []byte) bool {
-	m := newMerger(nil, nil)
-	defer m.close()
 	for _, g := range o.groups {
-		g.collect(&m.changes, span{from: from, to: to, bounded: true}, 1)
-		if m.changes.len() > 0 {
+		if key := g.next(from); key != nil && bytes.Compare(key, to) < 0 {
 			return true
 		}
 	}
@@ -118,9 +93,8 @@ func (o *Overlay) Uncommitted(from, to []byte) bool {
 
 // latest returns the last change of a key.
 func (o *Overlay) latest(key []byte) (change []byte, changed bool) {
-	hash := hashOf(key)
 	for i := len(o.groups) - 1; i >= 0 && !changed; i-- {
-		change, changed = o.groups[i].find(hash, key)
+		change, changed = o.groups[i].find(key)
 	}
 	return change, changed
 }
@@ -138,10 +112,13 @@ func (o *Overlay) AppendValue(buffer, key []byte) ([]byte, bool, error) {
 	return append(buffer, value...), present, nil
 }
 
+// Prefetch implements engine.Prefetcher.
+func (o *Overlay) Prefetch(keys [][]byte) { engine.Prefetch(o.committed, keys) }
+
 // Count implements engine.QuickReader.
 func (o *Overlay) Count(prefix []byte, limit int) (int, error) {
 	for _, g := range o.groups {
-		if g.count(prefix, 1) > 0 {
+		if bytes.HasPrefix(g.next(prefix), prefix) {
 			byScanning := engine.Quick(struct{ engine.Reader }{o})
 			return byScanning.Count(prefix, limit)
 		}
@@ -195,7 +172,7 @@ func (o *Overlay) scan(groups []*group, from, to []byte, visit func(key, value [
 	m := newMerger(from, visit)
 	defer m.close()
 	for limit := firstChunk; ; limit = min(4*limit, largestChunk) {
-		covered, more := m.readChanges(&groups[last].forest, span{from: m.from, to: to, bounded: true}, limit)
+		covered, more := m.readChanges(groups[last], span{from: m.from, to: to, bounded: true}, limit)
 		if err := o.scan(groups[:last], covered.from, covered.to, m.visitRow); err != nil {
 			return err
 		}

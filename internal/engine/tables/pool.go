@@ -1,6 +1,9 @@
 package tables
 
-import "unsafe"
+import (
+	"sync"
+	"unsafe"
+)
 
 const (
 	// heapPages is how many pages come from Go's heap, one at a time, before any memory is mapped.
@@ -8,25 +11,25 @@ const (
 	heapPages = 256
 	// regionPages is the size of a mapping. The kernel provides its memory only as that is used.
 	regionPages = 16384
+	// hugePage is how many pages the processor can translate as one. A pool begins to use that once it has leastForHugePages.
+	hugePage, leastForHugePages = 512, 2048
 )
 
 // A pageID is the number of a page in its pool. Indexes have these instead of pointers, so that
 // Go's collector need not read them.
 type pageID uint32
 
-type region [regionPages]page
-
 // A pool provides pages. They all have one size, so any freed page suits any later need.
 type pool struct {
-	mayMap  bool
 	heap    []*page // the lowest numbers
-	regions []*region
+	regions [][]page
 	mapped  [][]byte
 	issued  int
 	free    []pageID
 	trimmed int // how many of the first of those have been given back to the system
 
-	packer packer
+	preparing sync.WaitGroup
+	packer    packer
 }
 
 func (p *pool) page(id pageID) *page {
@@ -48,23 +51,41 @@ func (p *pool) take() pageID {
 		return id
 	}
 	switch {
-	case p.issued < heapPages || !p.mayMap:
+	case p.issued < heapPages:
 		p.heap = append(p.heap, new(page))
 	case (p.issued-heapPages)%regionPages == 0:
 		p.regions = append(p.regions, p.newRegion())
+	}
+	if p.issued >= leastForHugePages && (p.issued-heapPages)%hugePage == 0 {
+		p.prepareHugePage()
 	}
 	p.issued++
 	return pageID(p.issued - 1)
 }
 
 // newRegion falls back on the heap, because a committed batch must be applied whatever it takes.
-func (p *pool) newRegion() *region {
+func (p *pool) newRegion() []page {
 	memory, err := mapMemory(regionPages * pageSize)
 	if err != nil {
-		return new(region)
+		return make([]page, regionPages)
 	}
 	p.mapped = append(p.mapped, memory)
-	return (*region)(unsafe.Pointer(unsafe.SliceData(memory)))
+	return unsafe.Slice((*page)(unsafe.Pointer(unsafe.SliceData(memory))), regionPages)
+}
+
+// prepareHugePage gets one for the memory after the next hugePage pages. That halves the wait for a row that is not
+// cached. But getting it can take milliseconds, so the writer, who has the shard's lock, leaves it to a goroutine.
+func (p *pool) prepareHugePage() {
+	if len(p.mapped) < len(p.regions) {
+		return
+	}
+	ahead := (p.issued-heapPages)%regionPages + hugePage
+	rest := p.mapped[len(p.mapped)-1][ahead*pageSize:]
+	const size = hugePage * pageSize
+	toBoundary := int(-uintptr(unsafe.Pointer(unsafe.SliceData(rest))) % size)
+	if toBoundary+size <= len(rest) {
+		p.preparing.Go(func() { makeHuge(rest[toBoundary:][:size]) })
+	}
 }
 
 // giveBack frees a page, and those that continue it.
@@ -77,6 +98,7 @@ func (p *pool) giveBack(id pageID) {
 
 // release frees all pages. It forgets them too, so a later use of their numbers panics.
 func (p *pool) release() {
+	p.preparing.Wait()
 	for _, memory := range p.mapped {
 		unmapMemory(memory)
 	}

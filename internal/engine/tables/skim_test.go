@@ -45,3 +45,36 @@ func TestSkimmingShowsWhatScanningDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowingManyKeysShowsWhatGettingEachDoes(t *testing.T) {
+	g := newGenerator(1)
+	rows := New()
+	defer rows.Close()
+	m := new(model)
+	for range 60 {
+		mustApply(t, rows, m, g.batch(m, 400, 20))
+		wanted := 0
+		next := func() []byte {
+			key := g.someKey(m, 80)
+			if _, present := m.Get(string(key)); present {
+				wanted++
+			}
+			return key
+		}
+		keys := make([][]byte, g.IntN(3*mostLanes))
+		for i := range keys {
+			keys[i] = next()
+		}
+		rows.Prefetch(keys)
+		err := rows.FollowAll(keys, func(i int, value []byte) []byte {
+			if want, present := m.Get(string(keys[i])); !present || want != string(value) {
+				t.Fatalf("%.40q reads as %.40q; want %.40q, %v", keys[i], value, want, present)
+			}
+			wanted--
+			return next()
+		})
+		if err != nil || wanted != 0 {
+			t.Fatalf("%d rows were left out: %v", wanted, err)
+		}
+	}
+}

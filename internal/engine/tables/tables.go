@@ -35,7 +35,7 @@ type Tables struct {
 
 // New returns empty tables. Close returns their memory at once. Without it, Go's collector does so in time.
 func New() *Tables {
-	pages := &pool{mayMap: true}
+	pages := new(pool)
 	t := &Tables{rows: forest{pool: pages}}
 	// Each method ends by unlocking t, so t is reachable for as long as a page is in use.
 	runtime.AddCleanup(t, (*pool).release, pages)

@@ -18,7 +18,7 @@ func (t *Tables) Trim(limit int64) {
 func (p *pool) trim(pages int) {
 	for end := min(p.trimmed+pages, len(p.free)); p.trimmed < end; p.trimmed++ {
 		if id := p.free[p.trimmed]; int(id) >= len(p.heap) {
-			whole := unsafe.Slice((*byte)(unsafe.Pointer(p.regions[(id-heapPages)/regionPages])), regionPages*pageSize)
+			whole := unsafe.Slice((*byte)(unsafe.Pointer(&p.regions[(id-heapPages)/regionPages][0])), regionPages*pageSize)
 			discardMemory(whole, int((id-heapPages)%regionPages)*pageSize, pageSize)
 		}
 	}

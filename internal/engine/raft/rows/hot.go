@@ -38,6 +38,8 @@ func (h *hotReader) Scan(from, to []byte, visit func(key, value []byte) bool) er
 	return h.rows.current.Load().scan(h, from, to, visit)
 }
 
+func (h *hotReader) Prefetch(keys [][]byte) { h.rows.Prefetch(keys) }
+
 func (h *hotReader) Use(fetched engine.Miss) { h.miss, _ = fetched.(*miss) }
 
 func (h *hotReader) Missed() engine.Miss {
