@@ -340,7 +340,9 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	if a.lane == mostCalls && succeeded && !a.long {
 		r.average += (now.Sub(a.started) - r.average) / averageOver
 	}
-	if a.lane == mostCalls && now.Sub(a.started) > slowCall {
+	// A long call that succeeds is no sign of a slow node, and its next page is cheapest on the same one.
+	isSlow := now.Sub(a.started) > slowCall && !(a.long && succeeded)
+	if a.lane == mostCalls && isSlow {
 		r.avoidRelay(a.node)
 	}
 	switch {

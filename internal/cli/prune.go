@@ -99,8 +99,11 @@ func (p *pruning) choose(ctx context.Context, r *remote) (err error) {
 	}
 	req := p.request()
 	req.DryRun = true
-	for more := true; more; more = req.PageToken != "" {
-		p.summary, err = unlessUnreadable(ctx, r.Raw().Prune, req)
+	fetch := func(ctx context.Context, token string) (*api.PruneResponse, error) {
+		req.PageToken = token
+		return unlessUnreadable(ctx, r.Raw().Prune, req)
+	}
+	for p.summary, err = range pagesAhead(ctx, fetch) {
 		if err != nil {
 			return err
 		}
@@ -109,7 +112,6 @@ func (p *pruning) choose(ctx context.Context, r *remote) (err error) {
 				return err
 			}
 		}
-		req.PageToken = p.summary.NextPageToken
 	}
 	if lag := time.Since(time.UnixMilli(p.summary.NowUnixMs)); lag > time.Minute && p.rule.olderThan != 0 {
 		fmt.Fprintf(os.Stderr, "Ages count up to %s, the latest time that the cluster is sure of. It lags after an outage, or if this machine's clock is ahead.\n",

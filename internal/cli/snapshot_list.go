@@ -119,35 +119,21 @@ func (r *remote) listSnapshots(ctx context.Context, query client.Query, names ma
 
 // findAhead is like Find, but it fetches a page while the last one is printed, and each has its own timeout.
 func (r *remote) findAhead(ctx context.Context, query client.Query) iter.Seq2[*api.Snapshot, error] {
-	type result struct {
-		page *api.ListSnapshotsResponse
-		err  error
+	fetch := func(ctx context.Context, token string) (*api.ListSnapshotsResponse, error) {
+		ctx, cancel := r.limit(ctx)
+		defer cancel()
+		return r.Raw().ListSnapshots(ctx, &api.ListSnapshotsRequest{
+			Namespace: query.Namespace, Labels: query.Labels, Sizes: query.Sizes, Trashed: query.Trashed,
+			PageSize: math.MaxInt32, PageToken: token,
+		})
 	}
 	return func(yield func(*api.Snapshot, error) bool) {
-		ctx, stop := context.WithCancel(ctx)
-		defer stop()
-		results := make(chan result, 1)
-		fetch := func(token string) {
-			ctx, cancel := r.limit(ctx)
-			defer cancel()
-			page, err := r.Raw().ListSnapshots(ctx, &api.ListSnapshotsRequest{
-				Namespace: query.Namespace, Labels: query.Labels, Sizes: query.Sizes, Trashed: query.Trashed,
-				PageSize: math.MaxInt32, PageToken: token,
-			})
-			results <- result{page, err}
-		}
-		go fetch("")
-		for more := true; more; {
-			got := <-results
-			if got.err != nil {
-				yield(nil, got.err)
+		for page, err := range pagesAhead(ctx, fetch) {
+			if err != nil {
+				yield(nil, err)
 				return
 			}
-			more = got.page.NextPageToken != ""
-			if more {
-				go fetch(got.page.NextPageToken)
-			}
-			for _, s := range got.page.Snapshots {
+			for _, s := range page.Snapshots {
 				if !yield(s, nil) {
 					return
 				}
