@@ -84,6 +84,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [A replica's rows are in memory, with checkpoints](replica-checkpoints.md)
 - [Rows in packed pages, and not in typed records](packed-pages.md)
 - [Rules that cost microseconds](lean-rules.md)
+- [Searching for many rows together](searching-together.md)
 - [A recount before every deletion](recount.md)
 - [Trying to break the new core](breaking-the-new-core.md)
 - [A committee of witnesses, and batches of seals](witness-committee.md)

@@ -69,8 +69,18 @@ Loading took 144 ns a row, with 3.6 rows for a layer. That would be 53 core-seco
 ## Memory
 
 The first estimate was 90 bytes for a layer. It was made for the benchmark's filler, and left out a real layer's kind and a real snapshot's publisher.
-[The measured sizes](../docs/internals/tables.md#memory) miss the aim of 100, and encrypted layers miss the limit of 150 too.
-Of their 174 bytes, 90 are the checksum, the kind and a third of a wrapped key. Only moving those to the disk would save much more, and cold pins would then wait for it.
+Layers with files then took 139 bytes, or 174 if encrypted. These changes brought that to [122 and 157](../docs/internals/tables.md#memory). Their shares are counted, and only the sum was measured.
+
+| Change | Bytes for a layer |
+|---|--:|
+| A publisher's ID as its fields, and not as text | 4.7 |
+| A snapshot's times by how they differ from its creation | 4 |
+| A kind's two counts as short numbers | 3 |
+| A flag for the default namespace | 2.7 |
+| No gain: the benchmark's publisher had been three bytes too long | 1 |
+
+**So encrypted layers still miss the limit of 150,** except once their snapshots' tokens have moved to the disk, which leaves 145. Wrapping a key in 41 bytes in place of 73 would save 11 more, but needs another cipher.
+Of their 157 bytes, 87 are the checksum, the kind and a third of a wrapped key. Only moving those to the disk would save much more, and cold pins would then wait for it.
 
 ## What failed or was left out
 
