@@ -116,3 +116,8 @@ the only lock that a grant takes, and a reviewer that locks only what already lo
 held 8,000/s. 128 connections did better than 48 in short steps (8,000/s against 5,188/s). Its first
 version dropped a connection whenever a caller gave up, and served under half of 5,000/s on an
 overloaded machine; that was changed before it was measured, so that an overload does not add logins.
+
+## Leases that stayed on the old primary
+
+The promise check's `failover`, with seed 66, had nodes end each other's epochs about 190 times in 56 s. No answer was wrong. After one failed probe, a node connected to the first primary in its URL.
+If that was the new one, its writers followed, but nothing told its leases to leave the old server. The node did not record which server it was on. Now it does, and any change moves every connection. A probe also tries its last host first.

@@ -80,6 +80,7 @@ type Engine struct {
 	mirrored  atomic.Int64 // the bytes of all mirrors
 	noMirrors bool         // only in tests
 
+	primary    atomic.Pointer[string] // see settleOn
 	oldPrimary atomic.Pointer[string] // see followPrimary
 	lastHost   atomic.Pointer[pgconn.FallbackConfig]
 }

@@ -82,6 +82,7 @@ func (e *Engine) checkPrimary(ctx context.Context, conn *pgx.Conn, failures *pro
 	err := e.probe(ctx, conn)
 	if err == nil {
 		*failures = probeFailures{}
+		e.settleOn(conn)
 		return conn
 	}
 	old := serverOf(conn.PgConn())
@@ -100,17 +101,30 @@ func (e *Engine) checkPrimary(ctx context.Context, conn *pgx.Conn, failures *pro
 		hangUp(other)
 		return nil
 	}
-	e.Log.Warn("leaving a primary that cannot commit for one that can", "to", other.PgConn().Conn().RemoteAddr())
-	e.oldPrimary.Store(&old)
-	e.pool.Reset()
+	e.primary.Store(&old)
+	e.settleOn(other)
 	return other
 }
 
-// connectAvoiding tries the URL's hosts one by one, and remembers the one that works.
+// settleOn records the server on which a probe has committed. If that is a new one, all connections leave the
+// last. Otherwise the leases could stay behind, and nodes with different rosters would end each other's epochs.
+func (e *Engine) settleOn(conn *pgx.Conn) {
+	server := serverOf(conn.PgConn())
+	last := e.primary.Swap(&server)
+	if last == nil || *last == server {
+		return
+	}
+	e.Log.Warn("leaving a primary that cannot commit for one that can", "to", conn.PgConn().Conn().RemoteAddr())
+	e.oldPrimary.Store(last)
+	e.pool.Reset()
+}
+
+// connectAvoiding tries the last host and then the URL's others, and remembers the one that works.
 func (e *Engine) connectAvoiding(ctx context.Context, server string) (conn *pgx.Conn, err error) {
 	settings := e.pool.Config().ConnConfig
 	settings.RuntimeParams["application_name"] = "tidemark probe"
 	settings.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return acceptPrimary(ctx, conn, server) }
+	e.preferLastHost(&settings.Config)
 	for _, host := range hostsOf(&settings.Config) {
 		setHosts(&settings.Config, []*pgconn.FallbackConfig{host})
 		conn, err = pgx.ConnectConfig(ctx, settings)
