@@ -81,6 +81,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [A new leader's cold cache, and Pebble without cgo](cache-without-cgo.md)
 - [The benchmarks of earlier commits](earlier-benchmarks.md), and [the full records of later runs](runs/), with [their raw results](runs/results/)
 - [What a reference costs, and how to make that a tenth](ten-times.md)
+- [Two billion layers on many machines](run-at-scale.md)
 - [A replica's rows are in memory, with checkpoints](replica-checkpoints.md)
 - [Rows in packed pages, and not in typed records](packed-pages.md)
 - [Rules that cost microseconds](lean-rules.md)

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"sort"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -25,9 +24,8 @@ const (
 	// snapshot in this namespace. So any machine that can reach the cluster can generate load.
 	manifestNamespace = "bench-manifest"
 
-	callsAtOnce     = 128
-	treesAtOnce     = 512
-	batchesPerShard = 3
+	callsAtOnce = 128
+	treesAtOnce = 512
 )
 
 // Load loads a catalog for later runs.
@@ -35,6 +33,7 @@ func Load(ctx context.Context, o Options) error {
 	if o.ClusterFile == "" && o.Local.Dir == "" {
 		return errors.New("say where to load it, with --cluster or --dir")
 	}
+	o.StartAt = time.Now() // The parts of a load wait for each other, so they need no common start.
 	if err := o.validate(); err != nil {
 		return err
 	}
@@ -42,7 +41,14 @@ func Load(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	_, _, err = t.catalog(ctx)
+	f, err := t.readManifest(ctx)
+	switch {
+	case err != nil, f != nil:
+	case t.Part > 1:
+		err = t.helpToLoad(ctx)
+	default:
+		_, err = t.loadCatalog(ctx)
+	}
 	return errors.Join(err, t.close())
 }
 
@@ -58,15 +64,20 @@ func (t *target) catalog(ctx context.Context) (f *forest.Forest, frontier int, e
 		frontier, err = t.findFrontier(ctx, f)
 		return f, frontier, err
 	case t.Parts > 1:
-		return nil, 0, errors.New("the cluster has no catalog; run tidemark-lab bench load on one machine first")
+		return nil, 0, errors.New("the cluster has no catalog; run tidemark-lab bench load first")
 	}
+	f, err = t.loadCatalog(ctx)
+	return f, 0, err
+}
+
+func (t *target) loadCatalog(ctx context.Context) (*forest.Forest, error) {
 	layers := cmp.Or(t.Layers, DefaultLayers)
-	f = forest.Plan(rand.Uint64(), layers, min(layers, t.WorkingSet))
+	f := forest.Plan(rand.Uint64(), layers, min(layers, t.WorkingSet))
 	t.say("loading %d real layers and %d of filler, with the seed %d", f.RealLayers(), f.FillerLayers(), f.Seed)
 	if err := t.load(ctx, f); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	return f, 0, t.writeManifest(ctx, f, layers)
+	return f, t.writeForest(ctx, f, manifestNamespace, map[string]string{"layers": strconv.Itoa(layers)})
 }
 
 func (t *target) load(ctx context.Context, f *forest.Forest) error {
@@ -86,8 +97,8 @@ func (t *target) load(ctx context.Context, f *forest.Forest) error {
 		return fmt.Errorf("loading the working set: %w", err)
 	}
 	t.say("the working set is in after %.0f s", time.Since(began).Seconds())
-	if err := t.loadFiller(ctx, f); err != nil {
-		return fmt.Errorf("loading filler, which needs testing.filler on the nodes: %w", err)
+	if err := t.loadAllFiller(ctx, f); err != nil {
+		return err
 	}
 	t.say("the filler is in after %.0f s", time.Since(began).Seconds())
 	return nil
@@ -99,21 +110,6 @@ func (t *target) nameHottest(ctx context.Context, f *forest.Forest) error {
 	defer cancel()
 	_, err := t.client.SetName(ctx, worker.HotName, f.ID(f.Template(0)).String())
 	return err
-}
-
-func (t *target) loadFiller(ctx context.Context, f *forest.Forest) error {
-	const sayEvery = 1000 // batches
-	var done atomic.Int64
-	return worker.Each(ctx, len(f.Batches), batchesPerShard*t.shards, func(ctx context.Context, i int) error {
-		request := f.Batch(i, t.shards)
-		request.Token = ids.NewToken().String()
-		answer, err := t.client.Raw().LoadFiller(ctx, request)
-		f.Batches[i] = ids.Layer{Shard: ids.Shard(request.Shard), Serial: answer.GetFirstSerial()}
-		if n := done.Add(1); n%sayEvery == 0 {
-			t.say("%d%% of the filler is in", 100*int(n)/len(f.Batches))
-		}
-		return err
-	})
 }
 
 // loader returns one of the holders that load. A root goes to its holder's home
@@ -168,7 +164,7 @@ func publish(
 	return layers, id, err
 }
 
-func (t *target) writeManifest(ctx context.Context, f *forest.Forest, layers int) error {
+func (t *target) writeForest(ctx context.Context, f *forest.Forest, namespace string, labels map[string]string) error {
 	var data bytes.Buffer
 	if err := gob.NewEncoder(&data).Encode(f); err != nil {
 		return err
@@ -178,9 +174,22 @@ func (t *target) writeManifest(ctx context.Context, f *forest.Forest, layers int
 	ctx, cancel := context.WithTimeout(ctx, 30*adminTimeout)
 	defer cancel()
 	source := client.Bytes(forest.RealKind, data.Bytes())
-	labels := map[string]string{"layers": strconv.Itoa(layers)}
-	_, _, err := publish(ctx, t.host, "", []client.Source{source}, manifestNamespace, labels)
+	_, _, err := publish(ctx, t.host, "", []client.Source{source}, namespace, labels)
 	return err
+}
+
+func (t *target) readForest(ctx context.Context, snapshot string) (*forest.Forest, error) {
+	hold, err := t.host.Pin(ctx, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	data, err := hold.Read(ctx, 0)
+	err = errors.Join(err, hold.Release(ctx))
+	if err != nil {
+		return nil, err
+	}
+	f := new(forest.Forest)
+	return f, gob.NewDecoder(bytes.NewReader(data)).Decode(f)
 }
 
 // readManifest returns nil if the cluster has none.
@@ -194,17 +203,7 @@ func (t *target) readManifest(ctx context.Context) (*forest.Forest, error) {
 		if has := snapshot.Labels["layers"]; t.Layers != 0 && has != strconv.Itoa(t.Layers) {
 			return nil, fmt.Errorf("the cluster was loaded with --layers %s; say so too, or use a fresh cluster", has)
 		}
-		hold, err := t.host.Pin(ctx, snapshot.Id)
-		if err != nil {
-			return nil, err
-		}
-		data, err := hold.Read(ctx, 0)
-		err = errors.Join(err, hold.Release(ctx))
-		if err != nil {
-			return nil, err
-		}
-		f := new(forest.Forest)
-		return f, gob.NewDecoder(bytes.NewReader(data)).Decode(f)
+		return t.readForest(ctx, snapshot.Id)
 	}
 	return nil, nil
 }

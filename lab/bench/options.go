@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/local"
@@ -58,6 +59,8 @@ type Options struct {
 	Warmup, Duration time.Duration
 	FindCapacity     bool
 	Scenario         Scenario
+	// Then are further rates, each of which runs for Duration. Unlike a search, they need no word between the parts.
+	Then []float64
 	// KeepHolders ends a run without fencing its holders, which takes long on many shards.
 	KeepHolders bool
 
@@ -76,6 +79,10 @@ func (o Options) validate() error {
 	switch {
 	case !(o.Rate >= 1):
 		return errors.New("rate: use 1 or more references a second")
+	case slices.ContainsFunc(o.Then, func(rate float64) bool { return !(rate >= 1) }):
+		return errors.New("then: use rates of 1 or more references a second")
+	case len(o.Then) > 0 && (o.FindCapacity || o.Scenario != nil):
+		return errors.New("then: a search and a scenario choose their own steps")
 	case o.Duration < time.Second || o.Warmup < 0:
 		return errors.New("duration: use 1s or more, and a warm-up of 0 or more")
 	case o.Layers < 0 || o.WorkingSet < 1 || o.Workload.Holders < 1 || o.Workload.Holds < 0:
@@ -91,7 +98,7 @@ func (o Options) validate() error {
 	case o.Workers < 1 || o.Workers*o.Parts > frontierBlock:
 		return fmt.Errorf("workers: use 1 to %d on all machines together", frontierBlock)
 	case o.Parts > 1 && (o.ClusterFile == "" || o.StartAt.IsZero() || o.FindCapacity || o.Scenario != nil):
-		return errors.New("part: it needs --cluster and --start-at, and runs the standard workload at one rate")
+		return errors.New("part: it needs --cluster and --start-at, and runs the standard workload at given rates")
 	case o.Workload.Grants && o.ClusterFile != "" && o.Authority == "":
 		return errors.New("grants: with --cluster, name the directory of its authority with --authority-dir")
 	case o.FindCapacity && o.Scenario != nil:
@@ -115,7 +122,7 @@ func (o Options) validate() error {
 func (o Options) isLean() bool {
 	w := o.Workload
 	switch {
-	case o.SDK, w.Grants, w.Sandboxes > 0, o.Warmup+o.Duration > s3.TransferLife*2/3:
+	case o.SDK, w.Grants, w.Sandboxes > 0, o.Warmup+o.Duration+time.Duration(len(o.Then))*(w.HoldFor.Max+o.Duration) > s3.TransferLife*2/3:
 		return false
 	}
 	return o.hasMemoryStores()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,7 +20,9 @@ import (
 type Result struct {
 	*Search
 	score.Verdict
-	Scenario any `json:"scenario,omitempty"`
+	// Then has the verdicts on the further rates of Options.Then.
+	Then     []score.Verdict `json:"then,omitempty"`
+	Scenario any             `json:"scenario,omitempty"`
 	Catalog
 	Cost
 	Setting
@@ -145,6 +148,9 @@ func (r Result) Print(w io.Writer) {
 	if r.Scenario != nil {
 		fmt.Fprintf(w, "  scenario    %+v\n", r.Scenario)
 	}
+	for _, v := range r.Then {
+		fmt.Fprintf(w, "Then %.0f/s: %s; %s\n", v.Rate, sentence(v), brief(v))
+	}
 }
 
 // A Record is a result with all that it was worked out from.
@@ -154,6 +160,7 @@ type Record struct {
 	Epoch       time.Time
 	Seconds     int        // of load
 	Span        score.Span // that the result is about
+	Then        []Stretch
 	Timeline    score.Timeline
 }
 
@@ -182,6 +189,16 @@ func (r *Record) SaveSeries(path string) error {
 	return errors.Join(err, file.Close())
 }
 
+// PrintWindows writes a line for each 10 s of load, warm-up included.
+func (r *Record) PrintWindows(w io.Writer) {
+	for from := 0; from+score.Window <= r.Seconds; from += score.Window {
+		span := score.Span{From: from, To: from + score.Window}
+		began := r.Epoch.Add(time.Duration(from) * time.Second).UTC().Format(time.TimeOnly)
+		slowest := r.Timeline.Sum(span).Times[score.Pin].Millis(1)
+		fmt.Fprintf(w, "%s %4d s  %s; slowest pin %.0f ms\n", began, from-r.Span.From, brief(r.Timeline.Judge(0, span, false)), slowest)
+	}
+}
+
 // Merge judges the saved parts of one run together. It needs every part.
 func Merge(paths []string) (*Record, error) {
 	var sum *Record
@@ -199,7 +216,7 @@ func Merge(paths []string) (*Record, error) {
 			return nil, fmt.Errorf("%s is part %d of %d; name each part's --out file once", path, part.Part, part.Parts)
 		case sum == nil:
 			sum = part
-		case part.Epoch.Sub(sum.Epoch).Abs() > time.Second || part.Span != sum.Span || part.Result.Rate != sum.Result.Rate:
+		case !part.hasScheduleOf(sum):
 			return nil, fmt.Errorf("%s and %s are not from the same run", path, paths[0])
 		default:
 			sum.Timeline.Merge(part.Timeline)
@@ -214,5 +231,13 @@ func Merge(paths []string) (*Record, error) {
 	sum.Part = 1
 	sum.Parts = 1
 	sum.Result.Verdict = sum.Timeline.Conclude(sum.Result.Rate, sum.Span, sum.Result.Collector)
+	sum.judgeFurtherRates()
 	return sum, nil
+}
+
+func (r *Record) hasScheduleOf(other *Record) bool {
+	if r.Epoch.Sub(other.Epoch).Abs() > time.Second || r.Span != other.Span {
+		return false
+	}
+	return r.Result.Rate == other.Result.Rate && slices.Equal(r.Then, other.Then)
 }

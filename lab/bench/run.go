@@ -98,6 +98,7 @@ func (r *run) measure(record *Record, event event) (err error) {
 		if err != nil {
 			return r.fleet.abort(err)
 		}
+		record.Then = r.climb(steps[0].span.To)
 	}
 	record.Seconds = r.fleet.now()
 	r.say("the load has stopped; waiting for the garbage that it made to go")
@@ -110,6 +111,7 @@ func (r *run) measure(record *Record, event event) (err error) {
 	record.Timeline.At(record.Seconds).Counts[score.Violations] += int64(len(crashes))
 	record.Result.Notes = append(crashes, r.fleet.notes...)
 	r.conclude(record, steps)
+	record.judgeFurtherRates()
 	return nil
 }
 

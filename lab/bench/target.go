@@ -74,6 +74,9 @@ func (t *target) connect(ctx context.Context) (err error) {
 	}
 	t.shards = len(topology.Leaders)
 	t.repository = ids.Repository(topology.Repository)
+	if err := t.awaitClaim(ctx); err != nil {
+		return err
+	}
 	if err := disposable.Claim(ctx, t.client, "bench"); err != nil {
 		return err
 	}
@@ -105,25 +108,7 @@ func (t *target) start(ctx context.Context) (file clusterfile.File, err error) {
 	if t.NodeBinary != "" {
 		t.Local.NodeBinary = func(config.Node) string { return t.NodeBinary }
 	}
-	t.Local.Configure = func(_ int, c *config.Node) {
-		c.Testing.Filler = true
-		c.Collector.TokenWindow = t.Workload.TokenWindow
-		c.Collector.MarkRest = 0
-		if t.LargeBucket {
-			c.Collector.ReconcileRest = 0
-		}
-		if t.Workload.Sandboxes > 0 {
-			c.Collector.RetentionRest = time.Second
-		}
-		if !t.Workload.Collector {
-			const never = 1000 * time.Hour
-			c.Collector.MarkRest = never
-			c.Collector.ReconcileRest = never
-		}
-		if t.CacheMiB > 0 {
-			c.CacheMiB = t.CacheMiB
-		}
-	}
+	t.Local.Configure = func(_ int, c *config.Node) { t.configure(c) }
 	t.Local.Secure = t.Workload.Grants
 	t.own, err = local.Start(ctx, t.Local)
 	if err != nil {
@@ -133,6 +118,27 @@ func (t *target) start(ctx context.Context) (file clusterfile.File, err error) {
 	t.Authority = t.own.Authority()
 	t.say("started a cluster: %s", t.own.Path())
 	return t.own.File(), nil
+}
+
+// configure gives a node the settings that the workload needs.
+func (o Options) configure(c *config.Node) {
+	c.Testing.Filler = true
+	c.Collector.TokenWindow = o.Workload.TokenWindow
+	c.Collector.MarkRest = 0
+	if o.LargeBucket {
+		c.Collector.ReconcileRest = 0
+	}
+	if o.Workload.Sandboxes > 0 {
+		c.Collector.RetentionRest = time.Second
+	}
+	if !o.Workload.Collector {
+		const never = 1000 * time.Hour
+		c.Collector.MarkRest = never
+		c.Collector.ReconcileRest = never
+	}
+	if o.CacheMiB > 0 {
+		c.CacheMiB = o.CacheMiB
+	}
 }
 
 // crashes describes the processes of our own cluster that ended by themselves.

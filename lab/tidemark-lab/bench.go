@@ -64,9 +64,11 @@ A rate that was not held is only a result.`,
 				if err != nil {
 					return err
 				}
+				record.PrintWindows(cmd.ErrOrStderr())
 				return f.report(cmd, record)
 			},
 		},
+		f.layOut(),
 		&cobra.Command{
 			Use: "worker", Hidden: true, Args: cobra.NoArgs,
 			RunE: func(cmd *cobra.Command, _ []string) error { return worker.Main(cmd.Context(), os.Stdin, os.Stdout) },
@@ -80,6 +82,7 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.Float64Var(&f.Rate, "rate", 1000, "new references a second, from all parts together; where a search begins")
 	flags.DurationVar(&f.Duration, "duration", 0, "how long to measure (default 2m; a search 3m30s; a scenario at least 10s)")
 	flags.DurationVar(&f.Warmup, "warmup", 0, "load that is not measured, before a fixed rate (default half the duration, from 10s to 1m)")
+	flags.Float64SliceVar(&f.Then, "then", nil, "further `rates`, each of which runs for 10 s and is then measured for --duration")
 	flags.BoolVar(&f.FindCapacity, "find-capacity", false, "search for the highest rate that is held")
 	flags.IntVar(&f.Layers, "layers", 0, "rows in the catalog (default what the cluster was loaded with, or 1000000)")
 	flags.IntVar(&f.WorkingSet, "working-set", bench.DefaultWorkingSet, "how many of them have real objects")
@@ -137,6 +140,22 @@ func (f *benchFlags) scenario(name, short, things string, count int, ofSize func
 		},
 	}
 	cmd.Flags().IntVar(&count, "count", count, "how many "+things)
+	return cmd
+}
+
+func (f *benchFlags) layOut() *cobra.Command {
+	var nodes, stores []string
+	cmd := &cobra.Command{
+		Use: "lay-out --dir DIR", Short: "Write the files of a cluster on several machines", Args: cobra.NoArgs,
+		Long: `Lay-out writes a file for each node and store, and a cluster.json. Copy DIR to every
+machine, and run the programs in it. The cluster has no TLS, so keep it on a private network.`,
+		Example: `  tidemark-lab bench lay-out --dir c --shards 6 --node-at a:7401,b:7401,c:7401 --store-at d:7400
+  tidemark-lab store --config store1.toml
+  tidemark-lab serve --config node1.toml --insecure`,
+		RunE: func(*cobra.Command, []string) error { return bench.LayOut(f.Options, nodes, stores) },
+	}
+	cmd.Flags().StringSliceVar(&nodes, "node-at", nil, "the nodes' `addresses`, as HOST:PORT")
+	cmd.Flags().StringSliceVar(&stores, "store-at", nil, "the stores' `addresses`")
 	return cmd
 }
 

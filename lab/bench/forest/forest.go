@@ -85,11 +85,13 @@ func (f *Forest) UnderRoot(tree int) bool {
 	return (tree-len(f.Real))/BatchTrees%2 == 0
 }
 
+// ShardOfBatch says where a batch of filler goes. They go in pairs, so that every shard has chains of both sorts.
+func ShardOfBatch(batch, shards int) int { return batch / 2 % shards }
+
 // Batch returns the request that loads a batch of filler, but for its token.
 func (f *Forest) Batch(batch, shards int) *api.LoadFillerRequest {
 	first := len(f.Real) + batch*BatchTrees
-	// Batches go in pairs, so that every shard has chains of both sorts.
-	request := &api.LoadFillerRequest{Shard: uint32(batch / 2 % shards), Layers: make([]*api.Filler, BatchLayers)}
+	request := &api.LoadFillerRequest{Shard: uint32(ShardOfBatch(batch, shards)), Layers: make([]*api.Filler, BatchLayers)}
 	if f.UnderRoot(first) {
 		request.Parent = f.Root.ID.String()
 	}

@@ -14,8 +14,8 @@ const (
 	ReclaimLimit = 60 * time.Second
 )
 
-// window is the length, in seconds, of the stretches that are judged on their own.
-const window = 10
+// Window is the length, in seconds, of the stretches that are judged on their own.
+const Window = 10
 
 // Always is the span of a whole run.
 var Always = Span{math.MinInt, math.MaxInt}
@@ -122,10 +122,10 @@ func (l Timeline) measure(rate float64, s Span) Verdict {
 		DeletedWhileHeld: n[DeletedWhileHeld], Replays: n[Replays], ReadShare: ratio(n[ChainsRead], n[Holds]),
 		Checkpoints: round(float64(n[Checkpoints]) / s.Seconds()),
 	}
-	for from := s.From; from < s.To; from += window {
+	for from := s.From; from < s.To; from += Window {
 		// The last window reaches back, so that it is as long as the others.
-		to := min(from+window, s.To)
-		w := l.Sum(Span{max(s.From, to-window), to})
+		to := min(from+Window, s.To)
+		w := l.Sum(Span{max(s.From, to-Window), to})
 		v.PinP99s = append(v.PinP99s, w.Times[Pin].Millis(0.99))
 		v.PinP99Worst = max(v.PinP99Worst, w.Times[Pin].Millis(0.99))
 		v.AddP99Worst = max(v.AddP99Worst, w.Times[Add].Millis(0.99))
@@ -179,7 +179,9 @@ type Point struct {
 	ReclaimP99 float64 `json:"reclaim_p99_s"`
 	LateP99    float64 `json:"generator_late_p99_ms"`
 
-	PinMaxes []float64 `json:"pin_max_by_shard_ms"`
+	// PinP99Ahead is the p99 of the Window that begins with this second.
+	PinP99Ahead float64   `json:"pin_p99_next_10s_ms"`
+	PinMaxes    []float64 `json:"pin_max_by_shard_ms"`
 }
 
 // Point returns one second.
@@ -191,7 +193,7 @@ func (l Timeline) Point(second int) Point {
 		PinP50: t.Times[Pin].Millis(0.5), PinP99: t.Times[Pin].Millis(0.99), PinMax: t.Times[Pin].Millis(1),
 		AddP99: t.Times[Add].Millis(0.99), PublishP99: t.Times[Publish].Millis(0.99),
 		ReclaimP99: round(t.Times[Reclaim].Quantile(0.99).Seconds()), LateP99: t.Times[Lateness].Millis(0.99),
-		PinMaxes: t.slowestMillis(),
+		PinP99Ahead: l.Sum(Span{second, second + Window}).Times[Pin].Millis(0.99), PinMaxes: t.slowestMillis(),
 	}
 }
 
