@@ -71,3 +71,26 @@ func TestAnAbandonedPinIsRepeatedOnlyIfATryMayHaveActed(t *testing.T) {
 		wantHolds(t, f, granted, 0)
 	}
 }
+
+func TestTheRepeatOfAnAbandonedPinGivesWay(t *testing.T) {
+	f, c, host := start(t)
+	ctx, abandon := context.WithCancel(t.Context())
+	defer abandon()
+	f.inject(func(r request) bool {
+		if r.name != "Pin" {
+			return false
+		}
+		if ctx.Err() == nil {
+			abandon()
+			return r.hang()
+		}
+		if r.r.Header.Get(api.RetryHeader) == "" {
+			t.Error("the repeat competes with new pins")
+		}
+		return false
+	})
+	_, err := host.Pin(ctx, snapshot)
+	wantError(t, err, context.Canceled)
+	check(t, c.Close(patient(t)))
+	wantHolds(t, f, 1, 0)
+}

@@ -161,6 +161,9 @@ type turnedAway struct {
 }
 
 func (t *turnedAway) givesWay(a *attempt) bool {
+	if a.lane.isAbandoned() && t.by == nil { // An overload leaves thousands of these, and nobody waits for them.
+		return true
+	}
 	return t.by == a.node && a.started.Sub(t.since) < givesWayFor
 }
 
@@ -181,7 +184,7 @@ func (t *turnedAway) heldBack(a *attempt) bool {
 // note takes the outcome of a try.
 func (t *turnedAway) note(a *attempt, err error) {
 	if err != nil && api.TurnedAway.In(err) {
-		a.node.retries.noteTurnedAway(time.Now(), t.by == a.node)
+		a.node.retries.noteTurnedAway(time.Now(), t.by == a.node || a.lane.isAbandoned())
 		t.by = a.node
 		t.since = cmp.Or(t.since, a.started)
 		return

@@ -27,6 +27,10 @@ const (
 	finishing rank = 512
 )
 
+// mostRetries is a further limit for retried calls, which counts only those. With more of them,
+// a backlog would keep the node full, and new calls slow, for as long as it lasted.
+const mostRetries rank = 4
+
 // A Call is what is known of a call before its request is read.
 type Call struct {
 	Procedure         string
@@ -75,6 +79,7 @@ type Door struct {
 	period int64
 	// Calls that need the store pile up when it is slow, so they are counted apart, and leave room for pins.
 	needingStore, others      crowd
+	retries                   crowd     // these are in one of the other two as well
 	probeDue                  time.Time // zero unless a probe is under way
 	congestedUntil            time.Time
 	waited                    time.Duration // by the last probes
@@ -89,9 +94,10 @@ func New() *Door {
 
 // A Pass belongs to a call in progress. Its zero value needs no Leave, but allows one.
 type Pass struct {
-	door   *Door
-	crowd  *crowd
-	period int64
+	door    *Door
+	crowd   *crowd
+	period  int64
+	isRetry bool
 }
 
 // Enter admits a call, or turns it away.
@@ -109,12 +115,19 @@ func (d *Door) Enter(c Call) (Pass, error) {
 	if limit.NeedsStore(c.Procedure) {
 		crowd = &d.needingStore
 	}
-	if d.exceeds(crowd, d.narrowed(rank, now)) && d.congested(now) && !d.absorbsBurst(crowd, now) {
+	full := d.exceeds(crowd, d.narrowed(rank, now))
+	if rank == retried {
+		full = full || d.exceeds(&d.retries, mostRetries)
+	}
+	if full && d.congested(now) && !d.absorbsBurst(crowd, now) {
 		d.turnedAway++
 		return Pass{}, c.refusal()
 	}
 	crowd[0]++
-	return Pass{d, crowd, d.period}, nil
+	if rank == retried {
+		d.retries[0]++
+	}
+	return Pass{d, crowd, d.period, rank == retried}, nil
 }
 
 // Leave ends the call.
@@ -126,6 +139,9 @@ func (p Pass) Leave() {
 	defer p.door.mu.Unlock()
 	if age := p.door.period - p.period; age < int64(len(p.crowd)) {
 		p.crowd[age]--
+		if p.isRetry {
+			p.door.retries[age]--
+		}
 	}
 }
 
@@ -141,6 +157,7 @@ func (d *Door) age(now time.Time) {
 	for range min(present-d.period, int64(len(d.others))) {
 		d.needingStore = crowd{0, d.needingStore[0]}
 		d.others = crowd{0, d.others[0]}
+		d.retries = crowd{0, d.retries[0]}
 	}
 	d.period = present
 }

@@ -76,7 +76,7 @@ func TestWhomACongestedNodeTurnsAway(t *testing.T) {
 		if _, err := d.Enter(relayed); api.ReasonOf(err) != api.Overloaded || api.TurnedAway.In(err) {
 			t.Errorf("a relayed pin got %v, with the cause %q", err, api.CauseOf(err))
 		}
-		Pass{d, &d.others, d.period}.Leave()
+		Pass{d, &d.others, d.period, false}.Leave()
 		if _, err := d.Enter(retry); err == nil {
 			t.Error("a retry took the last place of new pins")
 		}
@@ -119,4 +119,27 @@ func TestCallsThatHangKeepNobodyOut(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestABacklogGetsFewPlacesOnlyOnACongestedNode(t *testing.T) {
+	for wait, want := range map[time.Duration]rank{0: retried, 2 * longestDelay: mostRetries} {
+		withDoor(t, wait, func(t *testing.T, d *Door) {
+			var passes []Pass
+			for range 100 {
+				time.Sleep(10 * time.Millisecond)
+				for _, pass := range passes {
+					pass.Leave()
+				}
+				passes = nil
+				for range retried {
+					if pass, err := d.Enter(retry); err == nil {
+						passes = append(passes, pass)
+					}
+				}
+			}
+			if _, err := d.Enter(pin); err != nil || len(passes) != int(want) {
+				t.Errorf("with a wait of %v, %d retries were admitted, and a new pin got %v", wait, len(passes), err)
+			}
+		})
+	}
 }
