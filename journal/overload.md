@@ -73,5 +73,35 @@ The runs above had few clients. These offered 36,000 references a second, from t
 | Batched calls, db12a691 | 262; 1,385; 480 | 95; 8; 11 |
 | 51888774, whose door narrows with the wait for a core, and which opens fewer connections | **384**; 7,676; 11,168 | 40; 32; 8 |
 
-So the target of 80% was met once, and one run still collapsed. Its cause has not been found. One suspect is that a publish reads its ancestors' ends from the store once their shard has twice been slow.
+So the target of 80% was met once, and one run still collapsed.
 In one run of db12a691 the benchmark's store ended.
+
+## Why it collapsed
+
+`bench surge` runs the standard workload at one rate, at a higher one for 10 s, and at the first again. These runs had three nodes on one core, 500 clients on two more, and 700, 8,000 and 700 references a second.
+The machine was busy with other work, so that core served between 2,000 and 3,800 a second from one minute to the next. **Only the shapes below can be trusted, and not differences of a tenth.**
+
+```sh
+tidemark-lab bench surge --fleet --large-bucket=false --layers 4000 --working-set 2000 --holders 500 --holds 500 --workers 1 \
+  --node-cores 0 --rate 700 --count 8000 --warmup 2s --token-window 3m
+```
+
+| Each row adds to the last | Served a second, by run | Its worst second | Grants stop taking seconds, after the surge |
+|---|--:|--:|--:|
+| Before | 1,712; 2,322 | 613; 497 | not in 7 s; not in 10 s |
+| 1. Few publishes read tails at once | 1,498; 2,127 | 838; 1,001 | not in 10 s, twice |
+| 2. The benchmark's client behaves like the SDK | 3,227; 2,868; 2,300 | 2,101; 1,145; 1,780 | 7 s; 5 s; 6 s |
+| 3. Four retries for each core | 2,076; 2,053 | 1,405; 1,287 | 2 s; 2 s |
+| Before, but with `--sdk` | 2,143 | 1,382 | 2 s |
+
+1. **A slow shard made publishes dearer.** A publish asks the shards of its ancestors about losses. After 250 ms it gathered all over again, and after another 250 it sent two requests to the store for each of those ancestors.
+   In the first run, one node had 1,200 of those under way, on over 1,000 connections, while the rate fell. The door counts no call that is older than 0.4 s, so it let more in.
+   Now the shard is asked again, patiently, and whichever answers first counts. A node reads the tails of only 16 layers for each core at once, or of 60.
+   That ended the pile of requests, but by itself it served no more. Its cost is a lower rate of such publishes while a shard is really down: by arithmetic, 3,200 ancestors a second on eight cores with a store 20 ms away.
+2. **The benchmark made an overload of its own.** Its lean client sent every first try, before the SDK could hold the call back. It also repeated and released every pin that had timed out, even if all its tries had been turned away.
+   This was the larger cause, and fixing it is **no gain of the product.** It shows that a fleet whose clients hold nothing back is still served badly at four times the capacity.
+3. **The backlog kept the nodes full.** Retries could take 64 places for each core, which is enough to use all of it. With four, the p99 was back after 2 s to the 40 to 150 ms that this core gave with no surge.
+   A limit of 16 for all calls together did nearly as well in one run, but an ordinary load fills that, and would starve the retries.
+   The cost shows in a herd: 20,000 pins within a second had a p99 of 3.7 and 3.0 s, against 3.2 and 2.8. With eight it was 3.8 and 8.7, which says how noisy that is. The lower rate in row 3 may be a cost too.
+
+The promise check found a fourth cause. A node was killed in a flood, so 30,000 abandoned pins might have acted, and were repeated as new calls. Other hosts' pins were turned away for another minute. Those repeats now rank as retries.
