@@ -21,6 +21,7 @@ import (
 
 func TestMain(m *testing.M) {
 	fewEndedBytes = 50
+	spillBytes = 2 << 20
 	os.Exit(m.Run())
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // spillBytes is how many bytes of rows a spill moves at once.
-const spillBytes = 8 << 20
+var spillBytes uint64 = 8 << 20
 
 // A spill moves ended rows out of memory while a checkpoint is loaded. The checkpoint of a recovery ends with
 // a log, whose rows its header does not count. As with any move, the checkpoint hides all that is written.

@@ -17,7 +17,7 @@ func TestARecoveryKeepsFewOfItsLogsEndedRowsInMemory(t *testing.T) {
 	h := newHistory(t, 1)
 	dir := t.TempDir()
 	must(t, Build(testOptions(dir), engine.Position{Term: 1, Index: 1}, func(_, commit func(*engine.Batch) error) (engine.Guard, error) {
-		for i := range 4 * spillBytes / rowBytes {
+		for i := range 4 * int(spillBytes) / rowBytes {
 			var batch engine.Batch
 			put := func(key, value string) {
 				batch.Add(engine.Put, []byte(key), []byte(value))
