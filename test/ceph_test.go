@@ -5,6 +5,7 @@ package test
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -20,7 +21,8 @@ func TestCeph(t *testing.T) {
 	t.Cleanup(ceph.Close)
 
 	store := realStore{
-		makeBucket: ceph.NewBucket,
+		makeBucket:  ceph.NewBucket,
+		lacksHeader: http.StatusForbidden,
 		restart: func(ctx context.Context) error {
 			ceph.KillGateway()
 			return ceph.StartGateway(ctx)

@@ -5,6 +5,7 @@ package test
 import (
 	"context"
 	"flag"
+	"net/http"
 	"testing"
 
 	"github.com/tidemark/tidemark/lab/localminio"
@@ -19,5 +20,5 @@ func TestMinIO(t *testing.T) {
 	server, err := localminio.Start(starting, *minioProgram, t.TempDir())
 	check(t, err)
 	t.Cleanup(server.Kill)
-	realStore{makeBucket: server.NewBucket, restart: server.Restart}.runCommonTests(t)
+	realStore{makeBucket: server.NewBucket, restart: server.Restart, lacksHeader: http.StatusBadRequest}.runCommonTests(t)
 }

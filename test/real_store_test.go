@@ -33,6 +33,8 @@ type realStore struct {
 	makeBucket func(context.Context) (config.Store, error)
 	// restart kills the server, and starts it again.
 	restart func(context.Context) error
+	// lacksHeader is the status for a request without a header that was signed.
+	lacksHeader int
 	// collect, if it is set, frees at once what the store would free later.
 	collect func(context.Context) error
 }
@@ -168,7 +170,7 @@ func (w onStore) hostCannotOverwrite() {
 	}
 	// Ceph hangs up on a bad signature at once, so only the sender of a small part is sure to see the status.
 	delete(l.Transfer.Parts[2].Headers, "If-None-Match")
-	w.expect(w.putPart(l, 2, zeros) == http.StatusForbidden, "a PUT with no condition not to get 403")
+	w.expect(w.putPart(l, 2, zeros) == w.real.lacksHeader, fmt.Sprint("a PUT with no condition not to get ", w.real.lacksHeader))
 	w.check(draft.Release(w.ctx))
 	w.freeDeleted()
 	w.restore(saved{snapshot, draft.Layers()})

@@ -115,7 +115,7 @@ func runLab(t testing.TB, args ...string) string {
 	if err != nil {
 		t.Fatalf("tidemark %v: %v\n%s", args, err, output)
 	}
-	return string(output)
+	return WithoutWaits(output)
 }
 
 func succeed(t testing.TB, err error) {
