@@ -11,7 +11,8 @@ The nodes' LIST, HEAD and DELETE had been written by hand for speed, and had met
 | Ceph 16.2.15 | The conformance suite passed at once. Two tests failed because layers above 2 MiB now have parts: one expected a single object, and the other found no tail beyond 4 MiB to remove. Both now ask for one object, and keep their assertions. |
 | MinIO 2025-01-20 | The main job passed, and so did ten kills during 190 pushes. `Replace` failed, because `If-Match` on a missing key creates it. A stalled PUT held up the next one for its key for about 30 s, so hedging cannot help there. It hangs up on a refused body, so a test that wants the 412 now sends `Expect`. |
 | MinIO of 2026-02-12 | The whole suite, the main job and the kills passed. A PUT that lacks a signed header gets 400 there, and 403 from Ceph. |
-| SeaweedFS 4.53 | The suite passed. It was once seen to accept wrong bytes, which did not happen again. Its source stores the checksum that it has computed, and not the declared one, so a seal would have refused such a layer. |
+| SeaweedFS 4.53 | The suite passed. |
+| SeaweedFS 4.18 | Only `PutChecksBytes` was run. It takes wrong bytes, but then reports no checksum, so they were read and refused. No wrong layer could have been sealed there. |
 
 ## Checksums that nobody has checked
 
