@@ -40,9 +40,10 @@ type Gatherer interface {
 func (s *Shard) NewCall(request proto.Message) Call {
 	switch req := request.(type) {
 	case *api.PinRequest:
-		if !opensSandbox(req) {
-			return &pinCall{s: s, req: req}
+		if opensSandbox(req) {
+			return &openCall{s: s, req: req}
 		}
+		return &pinCall{s: s, req: req}
 	case *api.GetNameRequest:
 		return &getNameCall{name: req.Name}
 	case *api.ReleaseRequest:

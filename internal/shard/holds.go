@@ -16,10 +16,7 @@ import (
 
 // Pin grants a hold on a snapshot's head or on a sealed layer.
 func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
-	if opensSandbox(req) {
-		return s.openSandbox(ctx, req)
-	}
-	return run[*api.PinResponse](ctx, s, &pinCall{s: s, req: req})
+	return run[*api.PinResponse](ctx, s, s.NewCall(req))
 }
 
 func opensSandbox(req *api.PinRequest) bool { return req.GetSandbox() != "" || req.TakeOver != 0 }

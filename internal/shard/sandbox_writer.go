@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -31,47 +34,81 @@ func (s *Shard) parseOpen(req *api.PinRequest) (_ sandbox.OpenRequest, err error
 	return open, err
 }
 
-// openSandbox makes a holder the writer of a sandbox, and pins its head.
-func (s *Shard) openSandbox(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
-	open, err := s.parseOpen(req)
+// An openCall makes a holder the writer of a sandbox, and pins its head.
+type openCall struct {
+	s   *Shard
+	req *api.PinRequest
+
+	open    sandbox.OpenRequest
+	permit  grants.Permit
+	denied  error
+	turn    turns
+	decided func() // from limitHolds
+	opened  sandbox.Opened
+}
+
+func (c *openCall) Prepare(ctx context.Context) (err error) {
+	s, req, open := c.s, c.req, &c.open
+	*open, err = s.parseOpen(req)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := s.checkNumber(ctx, open.Holder); err != nil {
-		return nil, err
+		return err
 	}
 	open.Receipt, err = s.receiptOfOpen(open.Sandbox, open.Holder, req.Receipt)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	permit, denied := s.Grants.OpenSandbox(req)
-	applyPermit(&open.Request, permit, denied)
-	open.Access = accessToOpen(req.Caller, permit.Terms)
-	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied, pinCost(req))
+	c.permit, c.denied = s.Grants.OpenSandbox(req)
+	applyPermit(&open.Request, c.permit, c.denied)
+	open.Access = accessToOpen(req.Caller, c.permit.Terms)
+	c.turn, err = s.Admission.admit(ctx, req.Caller, c.permit, c.denied, pinCost(req))
+	if err != nil {
+		return err
+	}
+	c.decided = s.limitHolds(ctx, req.Caller, &open.Request)
+	return nil
+}
+
+func (c *openCall) Decide(tx *catalog.Tx) (err error) {
+	tx.AllowEarly()
+	c.opened, err = sandbox.Open(tx, c.open)
+	return err
+}
+
+func (c *openCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
+	if decided != nil {
+		return nil, decided
+	}
+	reply, err := c.holdReply(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer turn.end()
-	decided := s.limitHolds(ctx, req.Caller, &open.Request)
-	defer decided()
-	opened, err := decide(ctx, s, early(func(tx *catalog.Tx) (sandbox.Opened, error) { return sandbox.Open(tx, open) }))
-	if err != nil {
-		return nil, err
-	}
-	var reply *api.PinResponse
-	if opened.BaseIsElsewhere {
-		turn.end() // the request takes a new turn on the other shard
-		second := &api.PinBaseRequest{Request: req, Layer: opened.Layer.String(), WrappedKey: []byte(opened.BaseKey), Terms: permit.Terms}
-		second.Refusal, second.RefusalMessage = describeDenial(denied)
-		reply, err = s.pinBaseOrClose(ctx, second, open, opened.Opening)
-	} else {
-		reply, err = s.pinReply(ctx, req, opened.Hold, nil)
-	}
-	if err != nil {
-		return nil, err
-	}
-	reply.Opened, err = s.openedReply(req, opened)
+	reply.Opened, err = c.s.openedReply(c.req, c.opened)
 	return reply, err
+}
+
+// holdReply describes the open's hold, which another shard may have to grant first.
+func (c *openCall) holdReply(ctx context.Context) (*api.PinResponse, error) {
+	opened := c.opened
+	if !opened.BaseIsElsewhere {
+		return c.s.pinReply(ctx, c.req, opened.Hold, nil)
+	}
+	if batch.WouldWait(ctx) {
+		return nil, ctx.Err()
+	}
+	c.turn.end() // the request takes a new turn on the other shard
+	second := &api.PinBaseRequest{Request: c.req, Layer: opened.Layer.String(), WrappedKey: []byte(opened.BaseKey), Terms: c.permit.Terms}
+	second.Refusal, second.RefusalMessage = describeDenial(c.denied)
+	return c.s.pinBaseOrClose(ctx, second, c.open, opened.Opening)
+}
+
+func (c *openCall) End() {
+	if c.decided != nil {
+		c.decided()
+	}
+	c.turn.end()
 }
 
 func accessToOpen(caller *api.Caller, terms *api.Terms) sandbox.Access {

@@ -267,15 +267,22 @@ func (s *Stream) copyOutLocked(sync bool) error {
 	return nil
 }
 
+var seriesBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // writeChunks writes each series of adjacent chunks with one call.
 func (s *Stream) writeChunks(chunks []chunk) error {
+	buffer := seriesBuffers.Get().(*[]byte)
+	defer seriesBuffers.Put(buffer)
 	for len(chunks) > 0 {
 		first := chunks[0]
 		count := 1
 		for count < len(chunks) && chunks[count].segment == first.segment && chunks[count].position == chunks[count-1].end() {
 			count++
 		}
-		data := make([]byte, 0, chunks[count-1].end()-first.position)
+		data := slices.Grow((*buffer)[:0], int(chunks[count-1].end()-first.position))
+		if cap(data) <= keptBuffer {
+			*buffer = data
+		}
 		for _, c := range chunks[:count] {
 			data = append(data, c.data...)
 		}
