@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/heap"
 	"github.com/tidemark/tidemark/internal/base/ram"
+	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/node"
@@ -41,6 +42,7 @@ func init() {
 			if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 				go heap.Keep(cmd.Context(), budget.Heap)
 			}
+			go threads.Keep(cmd.Context())
 			var logs slog.Handler = slog.NewTextHandler(os.Stderr, nil)
 			if jsonLogs {
 				logs = slog.NewJSONHandler(jsonEscaper{os.Stderr}, nil)

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/security/certs"
@@ -38,7 +38,7 @@ type Admission struct {
 // TenantAllowance is for the governor that a node's shards share. It is about a quarter of what the
 // node can serve. With less, a thief who keeps a node busy could have an honest tenant slowed.
 func TenantAllowance() fair.Allowance {
-	return fair.Allowance{PlacesPerSecond: 1000 * float64(runtime.GOMAXPROCS(0))}
+	return fair.Allowance{PlacesPerSecond: 1000 * float64(threads.Most())}
 }
 
 const usualReadersWait = time.Second
@@ -52,7 +52,7 @@ func NewAdmission(governor *fair.Governor) Admission {
 	// limit for the shard, and the calls of all other tenants would be refused.
 	const maxPresent = 2048
 	// A reference keeps a place for about 40 ms on a busy node, so 1,024 allow a tenant 25,000 a second on each shard.
-	places := min(max(128*runtime.GOMAXPROCS(0), 256), 1024)
+	places := min(max(128*threads.Most(), 256), 1024)
 	return Admission{
 		present: fair.NewQueue(fair.Limits{Places: maxPresent, MaxCalls: maxPresent, LongestTurn: time.Minute}, nil),
 		// This limit ensures that one host has only a few calls ahead of its tenant's other hosts.

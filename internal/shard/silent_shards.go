@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
@@ -18,7 +18,7 @@ import (
 // publish turned to the store then, they would stay busy with nothing else (journal/overload.md).
 
 // tailsAtOnce returns how many layers a node may be asking the store about, in the place of silent shards.
-func tailsAtOnce() int64 { return int64(max(schema.MaxDepth, 16*runtime.GOMAXPROCS(0))) }
+func tailsAtOnce() int64 { return int64(max(schema.MaxDepth, 16*threads.Most())) }
 
 // lostInSilence reports whether a part of a chain may be lost, when its shard has not answered in time.
 // It asks that shard again while it waits for its turn at the store, and takes the first answer.

@@ -7,9 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -69,12 +67,6 @@ func (f *fleet) spawn(i int, setup worker.Setup, ready chan<- struct{}) (err err
 		}
 	}
 	cmd := exec.CommandContext(f.ctx, binary, "bench", "worker")
-	// A worker with a thread for every core would spend them looking for work.
-	threads := max(2, runtime.GOMAXPROCS(0)/f.options.Workers)
-	if setup.Lean {
-		threads = max(2, threads/2)
-	}
-	cmd.Env = append([]string{"GOGC=400", "GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
 	cmd.Stderr = os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is for this process to handle
 	in, err := cmd.StdinPipe()

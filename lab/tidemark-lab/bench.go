@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark/tidemark/internal/base/heap"
+	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/cli"
 	"github.com/tidemark/tidemark/lab/bench"
 	"github.com/tidemark/tidemark/lab/bench/worker"
@@ -71,7 +73,12 @@ A rate that was not held is only a result.`,
 		f.layOut(),
 		&cobra.Command{
 			Use: "worker", Hidden: true, Args: cobra.NoArgs,
-			RunE: func(cmd *cobra.Command, _ []string) error { return worker.Main(cmd.Context(), os.Stdin, os.Stdout) },
+			RunE: func(cmd *cobra.Command, _ []string) error {
+				const heapBudget = 1 << 30
+				go heap.Keep(cmd.Context(), heapBudget)
+				go threads.Keep(cmd.Context())
+				return worker.Main(cmd.Context(), os.Stdin, os.Stdout)
+			},
 		})
 	return cmd
 }

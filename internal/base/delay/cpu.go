@@ -1,12 +1,11 @@
 package delay
 
 import (
-	"runtime"
 	"syscall"
 	"time"
 )
 
-// A CPUMeter measures how much this process uses of the cores that it had at first.
+// A CPUMeter measures how much this process uses of some cores.
 type CPUMeter struct {
 	cores int
 	read  time.Time
@@ -14,8 +13,8 @@ type CPUMeter struct {
 }
 
 // NewCPUMeter starts to measure.
-func NewCPUMeter() *CPUMeter {
-	m := &CPUMeter{cores: runtime.GOMAXPROCS(0)}
+func NewCPUMeter(cores int) *CPUMeter {
+	m := &CPUMeter{cores: cores}
 	m.Read(time.Now())
 	return m
 }

@@ -9,10 +9,11 @@ package heap
 
 import (
 	"context"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/base/threads"
 )
 
 const (
@@ -44,7 +45,7 @@ func Keep(ctx context.Context, budget uint64) {
 			debug.SetGCPercent(percent)
 		}
 		if used > live+growth {
-			runtime.GC()
+			threads.Collect()
 		}
 		select {
 		case <-ticker.C:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
@@ -147,7 +148,7 @@ const (
 
 // paceCheckpoint returns a function for rows.Plan. It stops resting when the log has reached the size overdue.
 func (r *replica) paceCheckpoint(ctx context.Context, overdue uint64) func(done uint64) error {
-	share := min(max(float64(runtime.GOMAXPROCS(0))/coresForCheckpoints, leastOfACore), 1)
+	share := min(max(float64(threads.Most())/coresForCheckpoints, leastOfACore), 1)
 	rested := time.Now()
 	logAtStart := r.log.Written()
 	var progress uint64

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/delay"
+	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
@@ -24,7 +25,7 @@ func (e *Engine) measureSpeed(ctx context.Context) {
 	var history cluster.SpeedHistory
 	var last cluster.Speed
 	var saturatedUntil time.Time
-	cpu := delay.NewCPUMeter()
+	cpu := delay.NewCPUMeter(threads.Most())
 	for {
 		select {
 		case <-ticker.C:

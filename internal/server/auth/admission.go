@@ -5,12 +5,12 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/server/fair"
 	"github.com/tidemark/tidemark/internal/transport/limit"
@@ -37,7 +37,7 @@ var callerAllowance = fair.Allowance{PlacesPerSecond: 1000, Share: 0.2}
 // behind one address.
 func handshakeLimits() fair.Limits {
 	const turn = 125 * time.Millisecond
-	return fair.Limits{Places: 32 * runtime.GOMAXPROCS(0), MaxCalls: 8192, ShortestTurn: turn, LongestTurn: turn}
+	return fair.Limits{Places: 32 * threads.Most(), MaxCalls: 8192, ShortestTurn: turn, LongestTurn: turn}
 }
 
 // AdmitHandshake limits the rate of TLS handshakes. Use it as tls.Config.GetConfigForClient, which

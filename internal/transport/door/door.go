@@ -4,12 +4,12 @@
 package door
 
 import (
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/delay"
+	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/transport/limit"
 )
 
@@ -89,7 +89,7 @@ type Door struct {
 
 // New returns the door of this process.
 func New() *Door {
-	return &Door{cores: runtime.GOMAXPROCS(0), opened: time.Now(), probe: delay.ForACore}
+	return &Door{cores: threads.Most(), opened: time.Now(), probe: delay.ForACore}
 }
 
 // A Pass belongs to a call in progress. Its zero value needs no Leave, but allows one.

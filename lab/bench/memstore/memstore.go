@@ -11,10 +11,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"syscall"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/heap"
+	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/config"
 )
 
@@ -63,7 +64,9 @@ func Main(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
-	debug.SetGCPercent(200)
+	const heapBudget = 2 << 30
+	go heap.Keep(ctx, heapBudget)
+	go threads.Keep(ctx)
 	return Serve(ctx, listener, c, settings)
 }
 
