@@ -36,7 +36,7 @@ const (
 	wantedUse     = 0.7
 
 	// A goroutine is late if it has waited this long for a thread. If more than tooLate of them are,
-	// threads are added, and none is taken away until there have been calmWindows without that.
+	// threads are added, and they stay until there have been calmWindows without that.
 	lateAfter   = time.Millisecond
 	tooLate     = 0.02
 	calmWindows = 5
@@ -84,6 +84,7 @@ func (l load) mostlyLate() bool {
 }
 
 func (g *governor) endWindow() {
+	needed := int(math.Ceil(g.window.cores / wantedUse))
 	switch {
 	case float64(g.window.late) > tooLate*float64(g.window.woken):
 		g.threads += max(g.threads/4, 1)
@@ -91,9 +92,10 @@ func (g *governor) endWindow() {
 	case g.holdFor > 0:
 		g.holdFor--
 	default:
-		needed := int(math.Ceil(g.window.cores / wantedUse))
 		g.threads = min(g.threads, needed)
 	}
+	// If threads are mostly idle, then what is late waits for the machine, and more of them would not help.
+	g.threads = min(g.threads, 2*max(needed, fewest))
 }
 
 // setting has the two parts of GOMAXPROCS.

@@ -23,6 +23,7 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 		{"the start of a burst", 1, load{1.9, 100, 0}, 4},
 		{"a burst on a busy machine", 1, load{1, 100, 90}, 8},
 		{"an overload", 10, load{32, 100, 90}, 32},
+		{"a light load on a busy machine", looksInWindow, load{1, 100, 10}, 4},
 	} {
 		var threads int
 		for range step.looks {
