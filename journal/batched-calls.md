@@ -10,7 +10,7 @@ Carrying calls was [a quarter of a reference's cost](ten-times.md#the-budget), a
 - **A call is four functions** (`shard.Call`): prepare, decide, reply and end. The blocking method runs them in turn, for JSON, relays and the simulation.
   `server/batched.go` runs them for up to 48 calls in one goroutine, which wakes each arbiter once and writes to each socket once.
 - **A context that refuses to wait** (`batch.Hurry`) cancels itself when anybody asks for its `Done` channel. So the rules for credentials, grants and admission needed no second version.
-  A call whose context was cancelled is repeated in a goroutine. So are relays, opens of sandboxes and requests over 4 KiB.
+  A call whose context was cancelled is repeated in a goroutine. So are relays and requests over 4 KiB.
 - **One poller** watches all trunks. While many are busy it looks only once a millisecond. TLS is polled too, because `crypto/tls` can be read again after a timeout.
   A connection's own goroutine takes over for half a frame, a caller that must wait for its turn, or a socket that is full. So those stall nobody else.
 - **A beat** of 2 ms for cutting groups, which follows the wall clock, so that a node's shards cut together. It doubles, up to 8 ms, while commits are slower than the quickest recent one.

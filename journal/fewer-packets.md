@@ -34,3 +34,18 @@ The benchmark lets all its releases ride, so an agent gains less than it shows. 
 
 To name the members in a head, the shipper replayed all of Raft's entries in memory, of which there are up to 8,192. It did that twenty times a second, under the log's lock.
 It was 4.6% of the lone node's CPU above. It now starts at the last shipped entry, unless the members have changed since.
+
+## Threads that follow the load
+
+A commit passes through about sixteen hand-overs on its three nodes. While Go has an idle thread, each of them wakes one.
+A build with switches changed one setting each second, at 8,000 references a second on 32 cores. **That machine's host was badly contended,** and each row is only two seconds.
+
+| Setting | The nodes' cores | A pin's p50 and p99, ms |
+|---|--:|--:|
+| 32 threads for each node | 6.0, 6.5 | 18, 86 |
+| 4 threads | 5.9, 5.5 | 16, 72 |
+| 2 threads | 4.2, 3.9 | 19, 45 |
+| 32 threads; groups cut, and sockets read, every 4 ms | 5.3, 5.3 | 18, 31 |
+
+A fixed number would limit bursts, so `internal/base/threads` sets `GOMAXPROCS` from the load. It doubles the threads within 50 ms of their saturation, and takes them away until they are 70% busy.
+It adds some while more than 2% of goroutines wait a millisecond, so it gives up the saving before the latency. Each collection of the heap gets extra threads. Setting `GOMAXPROCS` turns all that off.
