@@ -253,27 +253,6 @@ simulate: ## Simulate a million schedules, and a quarter as many of each other f
 	go test -v -timeout 0 ./lab/sim -run Schedules -schedules $(SCHEDULES)
 	go test -v -timeout 0 ./lab/sim -skip Schedules -schedules $$(($(SCHEDULES) / 4))
 
-# Thirteen shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
-TORTURE_1 :=
-TORTURE_2 := --spares 2 --system-clock
-TORTURE_3 := --nodes 5 --replicas 5
-TORTURE_4 := --replicas 5 --spares 3
-TORTURE_5 := --nodes 4 --token-window 2m
-TORTURE_6 := --full-mark-only --token-window 10s
-TORTURE_7 := --shards 2 --more-shards 4 --stores 3 --spares 1
-TORTURE_8 := --engine postgres --spares 1 --more-shards 2 --system-clock
-TORTURE_9 := --spares 2 --rebuild-kib 64 --patience 5m
-TORTURE_10 := --secure --spares 1 --system-clock
-TORTURE_11 := --lose-majority --stores 2
-TORTURE_12 := --lose-majority --nodes 5 --replicas 5
-TORTURE_13 := --failing-syncs --spares 1
-
-torture: $(addprefix torture-,1 2 3 4 5 6 7 8 9 10 11 12 13) ## Break clusters under load for over two hours, and check every promise
-
-torture-%: lab
-	bin/tidemark-lab torture --seed $* --duration 10m $(TORTURE_$*)
-
-AUDIT := -duration 10m -seed 1 -rate 200
 .PHONY: bench-generations volumes
 bench-generations: build ## Take 2,500 checkpoints and keep only the newest, on one host and then moving each time (15 minutes)
 	go run ./lab/generations
@@ -283,15 +262,24 @@ volumes: ## Compare volumes with byte arrays through 40 long random runs, with d
 	go test -count=1 -timeout 0 -parallel 4 -v -run ByteArrays ./internal/agent/volume -seeds 40 -moves 10000
 	unshare -rm sh -c 'mount -t tmpfs -o size=48m tmpfs /mnt && go test -count=1 -v -run RealDisk ./internal/agent/volume -small-disk /mnt -moves 20000'
 
-.PHONY: audit
-audit: ## Break clusters under users of every kind for half an hour, and check their record; see lab/audit/README.md
-	go test -count=1 -timeout 0 -v ./lab/audit $(AUDIT)
+.PHONY: faults promises audit fault-tools
+FAULTS = lab/promises/all $(or $(SEED),1)
 
-.PHONY: promises
-promises: system-packages ## Break clusters under load, and check the record against docs/evidence/promises.md; SEED=n varies it (needs root and /dev/fuse)
+faults: fault-tools ## Run promises, torture and audit side by side; SEED="2 3" varies them, and ARGS=--list lists them (needs root and /dev/fuse)
+	$(FAULTS) $(ARGS)
+
+promises: fault-tools ## Break clusters under load, and check the record against docs/evidence/promises.md
+	$(FAULTS) --only check $(ARGS)
+
+torture: fault-tools ## Break clusters of every shape in many ways at once, under a heavy load
+	$(FAULTS) --only torture $(ARGS)
+
+audit: fault-tools ## Break clusters under users of every kind; see lab/audit/README.md
+	$(FAULTS) --only audit $(ARGS)
+
+fault-tools: system-packages
 	@(for program in setpriv unshare nsenter mount ip mkfs.ext4; do command -v $$program || exit; done) >/dev/null \
 		|| { apt-get update && apt-get install -y --no-install-recommends util-linux mount iproute2 e2fsprogs; }
-	lab/promises/all $(or $(SEED),1) $(ARGS)
 
 hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)
 	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future|SystemClock' ./lab/torture ./lab/torture/systemclock

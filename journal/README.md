@@ -184,6 +184,8 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Checking the doubt, tickets and sandboxes from outside](checking-the-doubt.md)
 - [The promise check with seed 64](promise-check-with-seed-64.md)
 - [The promise check with seed 65](promise-check-with-seed-65.md)
+- [The promise check with seed 66](promise-check-with-seed-66.md)
+- [One runner for three fault tests](one-runner.md)
 - [What the lab's tools share](lab-plumbing.md)
 - [The torture test](torture.md)
 - [Earlier runs of the torture test](torture-runs.md)

@@ -16,13 +16,13 @@ from world import Faults, World, send
 class Probes:
     """One snapshot on each shard, with a layer that nothing else keeps."""
 
-    def __init__(self, world: World) -> None:
+    def __init__(self, world: World, **terms: Any) -> None:
         self.world = world
         self.keys: dict[str, str] = {}  # by snapshot
         while len({snapshot.split("-")[0] for snapshot in self.keys}) < world.run.shards:
             self.host = Host(world.run, token())
             added = self.host.add(namespace="probe")
-            self.keys[self.host.publish(added, namespace="probe")["id"]] = added["layers"][0]["key"]
+            self.keys[self.host.publish(added, namespace="probe", **terms)["id"]] = added["layers"][0]["key"]
 
     def pin_all(self) -> None:
         pins = [self.world.run.spawn(lambda s: self.host.release(self.host.pin(s)), snapshot) for snapshot in self.keys]
@@ -38,6 +38,9 @@ class Probes:
 
     def be_reclaimed(self) -> None:
         self.delete()
+        self.await_reclamation()
+
+    def await_reclamation(self) -> None:
         while self.layers_left():
             time.sleep(0.2)
 
