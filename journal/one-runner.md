@@ -16,7 +16,7 @@ Each had its own way to list, seed, start and report its runs, and none knew of 
 | **One table, scheduler and report, with a small adapter for each** | Built. No workload, fault or rule changed. |
 
 `lab/promises/all` has every configuration, builds what they need, gives each run its own namespaces and directory, and keeps within a number of cores.
-With seed 1, the shapes of torture and the audit's tests get the seeds that they had. They now run with `GOMAXPROCS=4`, as the promise check's processes always have.
+With seed 1, the shapes of torture and the audit's tests get the seeds that they had.
 
 **There are still two ways to start a cluster, three libraries of faults, three records and three checkers.**
 
@@ -37,5 +37,5 @@ With seed 1, the shapes of torture and the audit's tests get the seeds that they
 
 ## A starved run fails
 
-A run of the promise check takes about 1.1 cores, and one of torture nearly 3. With 0.6 to 0.75 cores each, two of the first three runs [with seed 66](promise-check-with-seed-66.md) broke a time limit.
+A run of the promise check takes about 1.1 cores, and one of torture fills 3, so it is given 4. With 0.6 to 0.75 cores each, two of the first three runs [with seed 66](promise-check-with-seed-66.md) broke a time limit.
 So the runner sets cores aside for each run, where `-j` only counted runs.

@@ -63,7 +63,7 @@ class Check(Configuration):
 
 
 class Torture(Configuration):
-    kind, seconds, cores = "torture", 600, 3
+    kind, seconds, cores = "torture", 600, 4
 
     def needs(self) -> list[str]:
         return ["tidemark-lab", "tidemark-store", *["movable-clock"] * ("--system-clock" in self.options)]

@@ -54,7 +54,7 @@ class Run:
         directory.mkdir()
         command = self.configuration.command(top / "bin", directory, self.seed, place_of(self.configuration), self.seconds)
         apart = APART if os.geteuid() == 0 else []
-        env = {**os.environ, "TMPDIR": str(directory), "GOMAXPROCS": "4"}  # so that a run is the same on any machine
+        env = {**os.environ, "TMPDIR": str(directory)}
         with output.open("w") as out:
             process = subprocess.Popen([*ENDS_WITH_US, *apart, *command], stdin=subprocess.DEVNULL, stdout=out, stderr=out, env=env)
         code = self.cost.follow(process, directory, self.seconds + LONGEST_AUDIT)

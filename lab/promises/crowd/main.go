@@ -123,6 +123,9 @@ func (c *crowd) pin(ctx context.Context, host *client.Host, snapshot string) {
 	}
 	time.Sleep(rand.N(2 * time.Second))
 	c.count(answer{Snapshot: snapshot, Chain: strings.Join(chain, " ")}, sent, answered)
+	if rand.N(2) == 0 {
+		ctx = client.Unhurried(ctx, nil)
+	}
 	_ = hold.Release(ctx) // Close finishes one that has failed
 }
 
