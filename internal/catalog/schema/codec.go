@@ -81,15 +81,10 @@ func (c *codec) uvarint() uint64 {
 		c.data = c.data[1:]
 		return uint64(n)
 	}
-	const continues = 0x8080808080808080
 	if len(c.data) >= 8 { // Serials and times take six to eight bytes, which a loop would be slow for.
-		w := binary.LittleEndian.Uint64(c.data)
-		if ends := ^w & continues; ends != 0 {
-			c.data = c.data[bits.TrailingZeros64(ends)/8+1:]
-			w &= (ends - 1) ^ ends
-			w = w&0x007f007f007f007f | w&0x7f007f007f007f00>>1
-			w = w&0x00003fff00003fff | w&0x3fff00003fff0000>>2
-			return w&0x000000000fffffff | w&0x0fffffff00000000>>4
+		if word, size := cutUvarint(c.data); size <= 8 {
+			c.data = c.data[size:]
+			return joinUvarint(word)
 		}
 	}
 	n, size := binary.Uvarint(c.data)
@@ -99,6 +94,20 @@ func (c *codec) uvarint() uint64 {
 	}
 	c.data = c.data[size:]
 	return n
+}
+
+// cutUvarint takes at least eight bytes, and returns those of the number with which they begin. If that is longer, its size is 9.
+func cutUvarint(data []byte) (word uint64, size int) {
+	const continues = 0x8080808080808080
+	word = binary.LittleEndian.Uint64(data)
+	ends := ^word & continues
+	return word & ((ends - 1) ^ ends), bits.TrailingZeros64(ends)>>3 + 1
+}
+
+func joinUvarint(w uint64) uint64 {
+	w = w&0x007f007f007f007f | w&0x7f007f007f007f00>>1
+	w = w&0x00003fff00003fff | w&0x3fff00003fff0000>>2
+	return w&0x000000000fffffff | w&0x0fffffff00000000>>4
 }
 
 func (c *codec) fixed(v []byte) {

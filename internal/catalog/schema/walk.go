@@ -160,26 +160,60 @@ type place struct {
 	copies    []byte // part of the row
 }
 
+// These are the flags of a layer's row.
+const linkFlag, childFlag, foreignFlag, copiesFlag, skipsFlag, publishedFlag = 1 << 0, 1 << 3, 1 << 4, 1 << 5, 1 << 6, 1 << 7
+
+// readUsual is read for a layer whose parent is on its own shard, with no calls. It does nothing for any other row.
+func (p *place) readUsual(c *codec, serial uint64) bool {
+	const longest = 4 + 8 + 1 + 8
+	data := c.data
+	if len(data) < longest || data[1]&(linkFlag|childFlag|foreignFlag|copiesFlag|skipsFlag) != childFlag {
+		return false
+	}
+	depth, at := data[2], 3
+	var published uint64
+	if data[1]&publishedFlag != 0 { // The flags have a second byte.
+		word, size := cutUvarint(data[4:])
+		if data[2] != 1 || size > 8 {
+			return false
+		}
+		published = joinUvarint(word)
+		depth, at = data[3], 4+size
+	}
+	distance, size := cutUvarint(data[at:])
+	if size > 8 || data[0]|depth >= 0x80 {
+		return false
+	}
+	p.state = LayerState(data[0])
+	p.depth = depth
+	p.published = int64(published)
+	p.parentRow = serial - joinUvarint(distance)
+	c.data = data[at+size:]
+	return true
+}
+
 // read follows the beginning of Layer.fields, as TestAPlaceIsTheStartOfALayer checks.
 func (p *place) read(c *codec, serial uint64) {
-	const isLink, child, foreign, copies, skips, published = 1 << 0, 1 << 3, 1 << 4, 1 << 5, 1 << 6, 1 << 7
+	if done := p.readUsual(c, serial); done {
+		return
+	}
 	p.state = LayerState(c.uvarint())
 	flags := c.uvarint()
-	p.isLink = flags&isLink != 0
+	p.isLink = flags&linkFlag != 0
 	p.depth = uint8(c.uvarint())
-	if flags&published != 0 {
+	if flags&publishedFlag != 0 {
 		p.published = int64(c.uvarint())
 	}
-	if flags&child != 0 {
+	if flags&childFlag != 0 {
 		p.parentRow = serial - c.uvarint()
 	}
-	if flags&skips != 0 {
+	if flags&skipsFlag != 0 {
 		c.uvarint()
 	}
-	if flags&copies != 0 {
+	if flags&copiesFlag != 0 {
 		p.copies = c.take(c.uvarint())
 	}
-	if flags&foreign != 0 {
+	if flags&foreignFlag != 0 {
 		layerID(new(ids.Layer), c)
 	}
 }

@@ -28,6 +28,14 @@ func TestAPlaceIsTheStartOfALayer(t *testing.T) {
 		checkPlace(t, Encode(&l), l)
 	}
 
+	for shift := range 64 {
+		number := uint64(0xfedcba9876543217) >> shift
+		for _, l := range []Layer{{Published: int64(number), ParentRow: 7}, {ParentRow: id.Serial - number}, {Published: 5, ParentRow: id.Serial - number}} {
+			l.ID, l.State, l.Depth, l.Spec = id, Sealed, uint8(4*shift), spec
+			checkPlace(t, Encode(&l), l)
+		}
+	}
+
 	// In formats 8 to 10, a layer at this depth had copies, and named the row above them.
 	const childWithCopiesAndSkip = 1<<3 | 1<<5 | 1<<6
 	old := slices.Concat([]byte{byte(Sealed), childWithCopiesAndSkip, 4, 1, 9, 3, 'a', 'b', 'c'}, Encode(&spec), []byte{0})

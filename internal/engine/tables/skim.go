@@ -1,6 +1,10 @@
 package tables
 
-import "runtime"
+import (
+	"encoding/binary"
+	"runtime"
+	"slices"
+)
 
 // pagesInASkim is how many pages Skim reads while a batch may be waiting. They take about 10 µs.
 const pagesInASkim = 8
@@ -57,6 +61,9 @@ func (s *skimmer) visitRun(pages *pool, r run) (goOn bool) {
 	}
 	p.preloadAll()
 	prefix := append(s.key, p.prefix()...)
+	if !p.ragged && p.width <= shortCopy {
+		return s.visitShortKeys(prefix, r)
+	}
 	key := prefix
 	for i := r.from; i < r.to; i++ {
 		key = append(key[:len(prefix)], p.suffix(i)...)
@@ -65,6 +72,29 @@ func (s *skimmer) visitRun(pages *pool, r run) (goOn bool) {
 		}
 	}
 	s.key = key
+	return true
+}
+
+// visitShortKeys is the rest of visitRun for keys of one length. It copies them with no calls.
+func (s *skimmer) visitShortKeys(prefix []byte, r run) (goOn bool) {
+	p := r.page
+	room := slices.Grow(prefix, shortCopy)[:len(prefix)+shortCopy]
+	suffix := (*[shortCopy]byte)(room[len(prefix):])
+	key := room[:len(prefix)+int(p.width)]
+	s.key = key
+	prefixHead := head(p.prefix())
+	prefixBits := 8 * uint(p.prefixLen)
+	for i := r.from; i < r.to; i++ {
+		next := (*[shortCopy]byte)(p.data[p.slot(i):])
+		first := binary.BigEndian.Uint64(next[:])
+		binary.BigEndian.PutUint64(suffix[:], first)
+		binary.BigEndian.PutUint64(suffix[8:], binary.BigEndian.Uint64(next[8:]))
+		// Most visitors read the head, which the processor is slow to take from two recent writes. So it gets one of its own.
+		binary.BigEndian.PutUint64(room[1:], prefixHead|first>>prefixBits)
+		if !s.visit(key, p.value(i)) {
+			return false
+		}
+	}
 	return true
 }
 
