@@ -129,7 +129,7 @@ func (s *summary) noteState(key, value []byte) {
 // replaceCheckpoint keeps the old file open until its removal is durable, as dirs.Remove explains.
 func (r *Rows) replaceCheckpoint() error {
 	path := r.path(currentDir, checkpointFile)
-	old, err := os.Open(path)
+	old, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -143,5 +143,9 @@ func (r *Rows) replaceCheckpoint() error {
 	if err := dirs.Sync(r.path(currentDir)); err != nil || old == nil {
 		return err
 	}
-	return old.Sync()
+	if err := old.Sync(); err != nil {
+		return err
+	}
+	shrink(old, r.stopped)
+	return nil
 }
