@@ -42,12 +42,3 @@ func outcomesOf(records []schema.ListedRecord) (rows schema.Soon) {
 	}
 	return rows
 }
-
-// PrefetchAncestors prepares for a publish on top of a chain, which reads the times of that chain's layers on this shard.
-func (tx *Tx) PrefetchAncestors(chain []schema.Entry) {
-	var rows schema.Soon
-	for i := len(chain) - 1; i >= 0 && chain[i].ID.Shard == tx.Shard; i-- {
-		rows.Add(schema.LayerKey(chain[i].ID.Serial))
-	}
-	tx.Prefetch(rows)
-}

@@ -94,10 +94,10 @@ func TestAPublishAsksAboutTheForeignLayersThatItsAddHasOrdered(t *testing.T) {
 		head := must(ids.ParseLayer(must(s.AddLayers(t.Context(), add)).Hold.Layer))
 		for _, isRetry := range []bool{false, true} {
 			c := sealing{s: s, head: head}
-			parts := c.foreignParts()
-			if (c.base == nil) != isRetry {
-				t.Errorf("the base of %v is %v", head, c.base)
+			if known := schema.Slot(s.chains.uploads[:], head.Serial).Load(); (known == nil) != isRetry {
+				t.Errorf("the upload of %v is known as %v", head, known)
 			}
+			parts := c.foreignParts()
 			if len(parts) != i%2 || len(parts) == 1 && parts[0].shard != 1 {
 				t.Errorf("%v has the foreign parts %v", head, parts)
 			}

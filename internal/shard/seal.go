@@ -67,7 +67,6 @@ type sealing struct {
 	storeErr error
 
 	// These are for StartGather.
-	base    []schema.Entry // the chain on which the head was added, if that is still known
 	next    batch.Step
 	turn    *fair.Turn
 	awaited atomic.Int32
@@ -136,11 +135,11 @@ func (c *sealing) StartGather(b *batch.Batch, next batch.Step) bool {
 }
 
 func (c *sealing) foreignParts() []foreignPart {
-	c.base = c.s.orderedChain(c.s.chains.underUpload(c.head))
-	if c.base == nil {
+	base := c.s.orderedChain(c.s.chains.underUpload(c.head))
+	if base == nil {
 		return c.s.foreignParts(c.head)
 	}
-	return c.s.foreignPartsOf(c.base)
+	return c.s.foreignPartsOf(base)
 }
 
 func (c *sealing) answered(b *batch.Batch, yes bool) {

@@ -103,7 +103,6 @@ func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, r
 }
 
 func (c *publishCall) decidePublish(tx *catalog.Tx, found findings) (err error) {
-	tx.PrefetchAncestors(c.base)
 	tx.Actor = c.publisher
 	c.publish.SaidToBeLost = found.saidToBeLost
 	c.snapshot, err = tx.Publish(c.publish, found.verdicts)

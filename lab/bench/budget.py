@@ -25,7 +25,7 @@ CAUSES = {
     "Signing URLs and proofs": r"PackGets|presignUpload|presignGets|\)\.renewal|recentChain",
     "Tickets, receipts, waits": r"security/ticket|\(\*Shard\)\.(settle|callerOf)|ownership\.\(\*Owner\)\.(?!Decide)",
     "HEADs": r"s3\.\(\*Client\)\.[hH]ead|persistConn|\(\*Layers\)\.(heads|Witness|glance)|[gG]lance|store\.inParallel|dialConn",
-    "Ancestors' times": r"LastPublished|PrefetchAncestors|lookUpHoldings",
+    "Ancestors' times": r"LastPublished|lookUpHoldings",
     "Walking chains": r"\(\*View\)\.Chain",
     "Witness and loss calls": r"http2|witnesses\)|\.Witness|[cC]onfirmLosses|askAboutLosses|lostAmong|store\.\(\*poll|findBatch",
     "Plain HTTP, roll calls": r"connectrpc|net/http\.\(\*(Server\)\.Serve|connReader|response\)|conn\)\.(close|readRequest))",
