@@ -58,7 +58,7 @@ func (l *Layers) smallFirst(ctx context.Context, layers []schema.Layer, largest 
 
 // readSmall gives up after a few failures, since the store may never answer plainly.
 func (l *Layers) readSmall(ctx context.Context, layers []schema.Layer) (intact []bool) {
-	const mostFailures = 8
+	const atOnce, mostFailures = 128, 8
 	patience := smallReadsTime
 	if deadline, ok := ctx.Deadline(); ok {
 		patience = min(patience, time.Until(deadline)/3)
@@ -67,7 +67,7 @@ func (l *Layers) readSmall(ctx context.Context, layers []schema.Layer) (intact [
 	defer cancel()
 	var failures atomic.Int32
 	intact = make([]bool, len(layers))
-	inParallelUpTo(len(layers), maxCallStreams, func(i int) {
+	inParallelUpTo(len(layers), atOnce, func(i int) {
 		layer := &layers[i]
 		g := l.guardOf(layer.ID)
 		if err := smallReads().Acquire(ctx, 1); err != nil {
