@@ -44,12 +44,18 @@ The only choice is how much log a checkpoint waits for. Its cost for each refere
 |---|--:|--:|
 | A real node with 25 million layers, from a cold disk | 8.6 s | 11.5 s |
 | `BenchmarkRestart` with 5 million, and the longest log of random writes | 2.2 s | 5.6 s |
+| The same with 10 million | 2.9 to 5.1 s | 11 s |
 
 Shards start side by side. So 100 million layers in four shards should take 20 s, and 40 s at worst. In one shard they would take four times that. A node of that size was not run.
+Three nodes with 12 million layers each, in three shards, started together on three cores in 15 s. That makes 125 core-seconds for 100 million, so a minute needs three shards and as many cores.
 An image of the pages would load perhaps four times as fast. But it would make their layout a stored format, and the replay is the larger part.
 
 **Pacing.** A checkpoint rests whenever the log's syncs are slow. At first nothing bounded that, and 1.5 GB took 56 s on a busy disk. On a disk that is always slow, it would have crawled until it was overdue, and then run at full speed.
-Now it also writes at least eight times as fast as the log grows. Its effect on latency has not been measured on a quiet machine.
+Now it also writes at least eight times as fast as the log grows.
+
+Two checkpoints of 430 MiB were forced under 800 pins a second, on a disk that other work shared. Most seconds had a p99 of 10 to 25 ms, with or without one. Stalls of 80 to 220 ms came both outside and inside them, so **that run cannot show the worst 10 s**.
+But both ended with a stall of about 60 ms. Freeing a file of that size at once held up another file's syncs for 29, 71 and 67 ms, where they had just taken up to 19, 33 and 10.
+In steps of 16 MiB it was 47, 23 and 15 ms, against 39, 13 and 15. So an old checkpoint is now freed in steps. The cluster was not run again with that.
 
 **A replica that only goes back to the start gate keeps its memory.** A regrouping closes and opens the surviving replica, which took milliseconds with Pebble. A load takes longer than the others wait for their election.
 

@@ -41,12 +41,13 @@ A layer that is read in full no longer has its ends read first.
 | Trusting readings: keep-last 10 | Each layer is read 10 times | 2 |
 | No ends before a whole reading: a first deletion under keep-last 3, counted from the code | 14 requests | 8 |
 | Calls side by side, in rounds of 8,192, together with the last row | 205 deletions a second, on six cores | 980 to 1,130, on three |
+| One lean GET for each small layer, which halves the requests | 1,475 a second on three cores, at 1.49 ms each | 3,594, at 0.53 ms |
 
-`BenchmarkRetention` in `lab/background` measures the last row, for sandboxes and for labels. Its nodes and its store shared three cores of a busy machine, and used them up.
+`BenchmarkRetention` in `lab/background` measures the last two rows, for sandboxes and for labels. Its nodes and its store shared three cores of a busy machine, and used them up.
 The earlier figure is from another script, whose snapshots had one layer each.
 
-**The aim of 5,000 a second was not shown.** A first deletion takes the nodes 1.5 to 2.2 ms of processor time, so that rate needs about ten cores. Most of it is the eight requests to the store.
-Later deletions need four, which was not timed. A whole reading still begins with a HEAD that the GET could replace.
+**The aim of 5,000 a second was not shown on three cores.** Later runs, on a busier machine, made 2,425 to 2,930 at 0.64 to 0.84 ms. So that rate needs three or four cores for the nodes.
+The lean GET helps only layers of up to 128 KiB, and the benchmark's are tiny. Larger ones keep their HEAD and their ordinary GET, and at that rate are bound by bandwidth.
 
 Checks that outlast a call take turns, since large layers are bound by bandwidth, and a node remembers only 4,096 unfinished readings.
 
