@@ -105,3 +105,4 @@ tidemark-lab bench surge --fleet --large-bucket=false --layers 4000 --working-se
    The cost shows in a herd: 20,000 pins within a second had a p99 of 3.7 and 3.0 s, against 3.2 and 2.8. With eight it was 3.8 and 8.7, which says how noisy that is. The lower rate in row 3 may be a cost too.
 
 The promise check found a fourth cause. A node was killed in a flood, so 30,000 abandoned pins might have acted, and were repeated as new calls. Other hosts' pins were turned away for another minute. Those repeats now rank as retries.
+With the same seed, one run then served other hosts 0.7 s after the flood, and its backlog ended in 29 s instead of 72.

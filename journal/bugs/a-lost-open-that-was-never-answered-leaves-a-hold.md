@@ -13,3 +13,4 @@ An open pinned its base on another shard. Its reply was lost, and then its own s
 
 The first open of each fork could wait for the bucket before it pins, but it would then fail in an outage. Or the base's shard could end the holds of lost opens once the doubt is over, as it does those of lost links.
 It would have to ask about each, since a receipt or a retry may have brought the open back, and a mistake there ends the hold of a running VM. That needs a model first.
+Nor can the refused retry end the hold of its token. It may be a late copy of an open that was answered, and whose VM still reads that base.
