@@ -44,8 +44,14 @@ func inSeconds(seconds float64) time.Duration {
 	return time.Duration(min(seconds, year.Seconds()) * float64(time.Second))
 }
 
-// A shard that deletes all the time asks for a record in one of recordEvery periods. It can save up for savedRecords.
-const recordEvery, savedRecords = 3, 600
+const (
+	// recordsPerPeriod is how many records all shards together ask for in a period, if each deletes all the time.
+	recordsPerPeriod = 5
+	// Whatever its share, such a shard lets between these many periods pass from one record to the next.
+	leastPeriods, mostPeriods = 3, 120
+	// savedRecords is how many records a shard can save up for.
+	savedRecords = 600
+)
 
 // A thriftyOwner bounds how often a record is written only so that garbage can go. It drops the
 // requests that are over its budget, because a sweeper repeats its request until it is covered.
@@ -53,6 +59,7 @@ type thriftyOwner struct {
 	Owner
 	clock  clock.Clock
 	period time.Duration
+	shards func() int
 
 	mu        sync.Mutex
 	paidUntil time.Duration // when the savings will be whole again
@@ -60,8 +67,8 @@ type thriftyOwner struct {
 }
 
 // Thrifty returns an Owner that keeps to the budget for records. The period is the least time between two of the owner's records.
-func Thrifty(owner Owner, clock clock.Clock, period time.Duration) Owner {
-	return &thriftyOwner{Owner: owner, clock: clock, period: period}
+func Thrifty(owner Owner, clock clock.Clock, period time.Duration, shards func() int) Owner {
+	return &thriftyOwner{Owner: owner, clock: clock, period: period, shards: shards}
 }
 
 func (o *thriftyOwner) Ask() {
@@ -71,7 +78,7 @@ func (o *thriftyOwner) Ask() {
 	if now < o.next {
 		return
 	}
-	price := recordEvery * o.period
+	price := time.Duration(min(max(o.shards()/recordsPerPeriod, leastPeriods), mostPeriods)) * o.period
 	o.paidUntil = max(o.paidUntil, now) + price
 	o.next = max(now+o.period, o.paidUntil-savedRecords*price)
 	o.Owner.Ask()

@@ -160,7 +160,7 @@ func (o *countingOwner) Ask() { o.asked++ }
 func TestAShardThatAlwaysDeletesAsksForARecordEveryThreeSeconds(t *testing.T) {
 	var owner countingOwner
 	var clock steppedClock
-	thrifty := Thrifty(&owner, &clock, time.Second)
+	thrifty := Thrifty(&owner, &clock, time.Second, func() int { return 18 })
 	askFor := func(span time.Duration) int {
 		owner.asked = 0
 		for end := clock.now + span; clock.now < end; clock.now += pollInterval {
@@ -172,5 +172,63 @@ func TestAShardThatAlwaysDeletesAsksForARecordEveryThreeSeconds(t *testing.T) {
 	askFor(time.Hour)
 	if later := askFor(time.Minute); atFirst != 60 || later != 20 {
 		t.Errorf("it asked for %d records in the first minute, and for %d in a later one", atFirst, later)
+	}
+}
+
+func TestManyShardsThatAlwaysDeleteShareFiveRecordsASecond(t *testing.T) {
+	for _, shards := range []int{60, 180, 500} {
+		var owner countingOwner
+		var clock steppedClock
+		thrifty := Thrifty(&owner, &clock, time.Second, func() int { return shards })
+		for ; clock.now < 2*time.Hour; clock.now += pollInterval {
+			if clock.now == time.Hour {
+				owner.asked = 0
+			}
+			thrifty.Ask()
+		}
+		if all := owner.asked * shards; all != 5*3600 {
+			t.Errorf("%d shards ask for %d records in an hour", shards, all)
+		}
+	}
+}
+
+func TestTheScanOfRecentLayersCostsLittleOnManyShards(t *testing.T) {
+	const shards = 180
+	m := newMeteredShard(t, shards)
+	m.age()
+	m.age()
+	m.add(1400) // two hours of 3 million a day
+	bill := shards * m.monthly("reconcile recent layers", 4*time.Hour)
+	t.Logf("$%.0f a month", bill)
+	if bill > 33 {
+		t.Errorf("it costs $%.0f a month", bill)
+	}
+}
+
+func TestAnIdleShardListsNothingThoughItsCounterMoves(t *testing.T) {
+	m := newMeteredShard(t, 1)
+	m.age()
+	m.add(1)
+	r := &reconcileRecent{Collector: m.Collector}
+	passLists := func() bool {
+		must(t, m.do(t.Context(), func(tx *catalog.Tx) { tx.NewSerial() }))
+		m.age()
+		before := m.bucket.dollars
+		for wait := time.Duration(0); wait < longestRecentRest; {
+			var err error
+			wait, err = r.step(t.Context())
+			must(t, err)
+		}
+		return m.bucket.dollars > before
+	}
+	for range 3 {
+		passLists()
+	}
+	if passLists() {
+		t.Error("an idle shard has listed its objects")
+	}
+	m.add(1)
+	if !passLists() {
+		t.Error("a new layer was not listed")
 	}
 }

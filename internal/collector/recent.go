@@ -13,12 +13,14 @@ const (
 	// pass stops sparing the processor. Together they leave half of P4's hour for the rest of the pass.
 	longestRecentRest = 20 * time.Minute
 	hurryAfter        = 10 * time.Minute
+	// Among very many shards, a quick pass is followed by a longer pause. The two take at most this long.
+	longestRecentCycle = 38 * time.Minute
 )
 
 // reconcileRecent is like reconcile, but only for the layers whose upload URLs may still work.
 // Nearly every upload that arrives after its layer was deleted is for one of those. Such an object
 // should be deleted within an hour (P4), and a pass over the whole of a big bucket takes far
-// longer. So no budget holds this pass up.
+// longer. So the budget holds this pass up only a little.
 type reconcileRecent struct {
 	*Collector
 	bucketScan *bucketScan
@@ -27,6 +29,9 @@ type reconcileRecent struct {
 	// there, because an upload may have arrived just before its layer ceased to be recent.
 	from    uint64
 	hasFrom bool
+	// No layer was added or deleted since the counter was at usedBelow. An idle shard's reports of usage move the counter too.
+	usedBelow       uint64
+	layers, deleted int64 // the counts at that time
 }
 
 func (r *reconcileRecent) step(ctx context.Context) (time.Duration, error) {
@@ -50,7 +55,8 @@ func (r *reconcileRecent) step(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	case page.last:
 		r.bucketScan = nil
-		return rest, nil
+		paid := r.listingTime(ids.HashPrefixes, r.Arbiter.Committed().State())
+		return max(rest, min(paid, r.began+longestRecentCycle-r.Clock.Monotonic())), nil
 	case r.Clock.Monotonic()-r.began > hurryAfter:
 		r.bucketScan.listsAtOnce = ids.HashPrefixes
 		return pageInterval, nil
@@ -67,8 +73,13 @@ func (r *reconcileRecent) plan(state schema.State, rest time.Duration) (from uin
 	}
 	r.from = state.Recent.From
 	r.hasFrom = true
+	changed := state.Counts.Layers != r.layers || state.Counts.DeletedLayers != r.deleted
+	if first || changed {
+		r.usedBelow = state.NextSerial()
+		r.layers, r.deleted = state.Counts.Layers, state.Counts.DeletedLayers
+	}
 	if from != 0 {
-		return from, from < state.NextSerial()
+		return from, from < r.usedBelow
 	}
 	// All layers of a young shard are recent. The full scan begins with the epoch, and may be quick enough.
 	fullScan := r.listingTime(ids.HashPrefixes+int(state.Counts.Layers/objectsPerListing), state)

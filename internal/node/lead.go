@@ -82,6 +82,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		Spacing: cmp.Or(n.config.Testing.RecordEvery/10, ownership.DefaultPeriod), Await: awaitDuring(ctx),
 		WaitsForStore: func() bool { return n.config.WaitsForStore(rows.Voters()) },
 	})
+	thrifty := collector.Thrifty(owner, &n.clock, owner.Spacing, n.engine.Shards)
 	local := &server.Local{
 		Shard: &shard.Shard{
 			ID: id, Arbiter: loop, Owner: owner, Store: n.layers, Proofs: n.router.Proofs, Keys: n.keys.Ring(), Peers: n.router.Peers(),
@@ -91,7 +92,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		},
 		Loop: loop, Owner: owner,
 		Collector: &collector.Collector{
-			Shard: id, Arbiter: loop, Store: n.layers, Owner: collector.Thrifty(owner, &n.clock, owner.Spacing), Peers: n.router.Peers(), Clock: &n.clock,
+			Shard: id, Arbiter: loop, Store: n.layers, Owner: thrifty, Peers: n.router.Peers(), Clock: &n.clock,
 			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log, SideBySide: task.SideBySide,
 			Trouble: func() error { return n.engine.Trouble(id) },
 		},

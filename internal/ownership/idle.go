@@ -16,6 +16,9 @@ import (
 const (
 	// lazyPeriods is for how many periods a decision may stay unshipped, and the records unread.
 	lazyPeriods = 10
+	// Among many shards, each takes longer, so that all together read and ship about lazyPerPeriod times in a
+	// period. None takes longer than mostLazyPeriods. See journal/background-budget.md.
+	lazyPerPeriod, mostLazyPeriods = 2, 300
 	// maxHousekeeping is how many bytes of unshipped entries start a write, even if none of them is a decision.
 	maxHousekeeping = 1 << 20
 )
@@ -26,7 +29,7 @@ func (o *Owner) tend(ctx context.Context) (time.Duration, error) {
 	now := o.Clock.Monotonic()
 	failing := o.failure != nil
 	untilTurn := o.tendedAt + o.Period - now
-	unread := now-max(o.readAt, o.headAt) >= lazyPeriods*o.Period
+	unreadFor := now - max(o.readAt, o.headAt)
 	o.mu.Unlock()
 	if failing { // Rounds then follow each other anyway.
 		return o.Period, nil
@@ -35,13 +38,14 @@ func (o *Owner) tend(ctx context.Context) (time.Duration, error) {
 		return untilTurn, nil
 	}
 	o.tendedAt = now
-	if unread {
-		o.readAt = now
-	}
 	view := o.Arbiter.Committed()
 	state := view.State()
 	if view.Err() != nil {
 		return 0, view.Err()
+	}
+	unread := unreadFor >= o.laziness(&state)
+	if unread {
+		o.readAt = now
 	}
 	state.Shipping.Below = max(state.Shipping.Below, o.ShippedBelow())
 	o.followUp(&state)
@@ -95,7 +99,31 @@ func (o *Owner) needsHead(state *schema.State) bool {
 		return true
 	}
 	nextTurn := o.Clock.Monotonic() + o.Period
-	return unshipped != schema.NothingUnshipped && nextTurn-o.headAt > lazyPeriods*o.Period
+	return unshipped != schema.NothingUnshipped && nextTurn-o.headAt > o.mayStayUnshipped(state)
+}
+
+// laziness returns how long a shard may put off what only its background work needs.
+func (o *Owner) laziness(state *schema.State) time.Duration {
+	return time.Duration(min(max(state.Shards/lazyPerPeriod, lazyPeriods), mostLazyPeriods)) * o.Period
+}
+
+// mayStayUnshipped does not keep an early answer waiting for longer among many shards, because its holder would soon repeat the call.
+func (o *Owner) mayStayUnshipped(state *schema.State) time.Duration {
+	if state.Unshipped() == schema.HoldsUnshipped || !state.Shipped(state.Shipping.Early) {
+		return lazyPeriods * o.Period
+	}
+	return o.laziness(state)
+}
+
+// lag returns for how long the bucket has lacked a decision. While no write has failed, it leaves out the time that the shard
+// waits only because there are many, so that one alert suits every cluster. The caller has locked mu.
+func (o *Owner) lag(state *schema.State) time.Duration {
+	lag := o.Clock.Monotonic() - o.shippedAt
+	if o.failures > 0 {
+		return lag
+	}
+	usual := lazyPeriods * o.Period
+	return max(min(lag, usual), lag-o.mayStayUnshipped(state)+usual)
 }
 
 // prepareHead commits a record, which is then written as if an answer needed it.

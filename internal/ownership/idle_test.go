@@ -179,3 +179,26 @@ func TestAHeadAloneAnswersCallsButAllowsNoDeletion(t *testing.T) {
 		}
 	})
 }
+
+func TestOneOfManyShardsShipsItsBackgroundWorkSeldomAndEarlyAnswersAsSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startShard(t, answersEarly)
+		time.Sleep(time.Minute)
+		s.answer(t, func(tx *catalog.Tx) { tx.State.Shards = 180 })
+		s.commit(t, func(tx *catalog.Tx) { tx.Stamp() })
+		s.wantWrites(t, 0, 88*time.Second)
+		state := s.owner.Arbiter.Committed().State()
+		s.owner.mu.Lock()
+		lag := s.owner.lag(&state)
+		s.owner.mu.Unlock()
+		if lag != 10*time.Second {
+			t.Errorf("it reports a lag of %v", lag)
+		}
+		s.wantWrites(t, 1, 2*time.Second)
+		s.commit(t, func(tx *catalog.Tx) {
+			tx.AllowEarly()
+			tx.State.Shipping.Early = tx.State.NextSerial()
+		})
+		s.wantWrites(t, 1, 10*time.Second)
+	})
+}

@@ -32,7 +32,7 @@ func (o *Owner) describeLog(reply *api.Ownership, state schema.State) {
 		state.Shipping.Below = max(state.Shipping.Below, written.Covers())
 	}
 	if state.Unshipped() != schema.NothingUnshipped {
-		reply.Log.LagMs = sinceHead.Milliseconds()
+		reply.Log.LagMs = o.lag(&state).Milliseconds()
 	}
 	if log.AwaitsBase && sinceHead > roundTimeout && errors.Is(o.failure, shipper.ErrAwaitsBase) {
 		reply.Problem = &api.Problem{
