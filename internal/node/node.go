@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
@@ -173,7 +174,7 @@ func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error)
 	replicas, err := raft.Open(raft.Options{
 		Config: n.config, Dir: filepath.Join(n.config.Dir, "catalog"), Log: n.log, Credential: n.credential,
 		Repository: n.layers.Cluster(), Health: &n.health,
-		Archive: heads{n}, Ended: n.endedRows(), PollEvery: n.question.every,
+		Archive: heads{n}, Ended: n.endedRows(), PollEvery: n.question.every, Apart: 1 + len(names.Keepers),
 	})
 	if err != nil {
 		return nil, err

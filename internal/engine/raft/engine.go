@@ -48,8 +48,10 @@ type Options struct {
 	Ended      engine.Ended
 	// PollEvery is how often every node polls the question. The default is a second.
 	PollEvery time.Duration
-	Log       *slog.Logger
-	Health    *health.Registry // where the engine reports its problems, or nil
+	// Apart is how many of the first shards stand in for each other, and so should not fail together.
+	Apart  int
+	Log    *slog.Logger
+	Health *health.Registry // where the engine reports its problems, or nil
 }
 
 // tuning has the values that only tests change.
@@ -325,7 +327,7 @@ func (k *supervisor) addTo(report cluster.Report) {
 func (e *Engine) nodeReport() cluster.Report {
 	report := cluster.Report{
 		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low, Crowding: e.crowding(),
-		Stopping: e.stopping.Load(), Failing: e.failing(), Zone: e.opts.Config.Zone, Hosted: map[ids.Shard]cluster.Replica{},
+		Stopping: e.stopping.Load(), Failing: e.failing(), Zone: e.opts.Config.Zone, Apart: e.opts.Apart, Hosted: map[ids.Shard]cluster.Replica{},
 	}
 	e.mu.Lock()
 	report.Fitness = e.fitness

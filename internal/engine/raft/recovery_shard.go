@@ -278,7 +278,7 @@ func (r *shardRecovery) loadAndClaim(ctx context.Context, head StoredHead) error
 	}
 	r.mu.Lock()
 	delete(r.placed, shard)
-	homes := view.Homes(head.Head().Members, r.placed)
+	homes := view.Homes(shard, head.Head().Members, r.placed)
 	r.placed[shard] = cluster.BootstrapConfig(homes)
 	r.mu.Unlock()
 	if len(homes) == 0 {

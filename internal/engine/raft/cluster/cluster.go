@@ -210,6 +210,7 @@ type Report struct {
 	URL              string
 	Zone             string   `json:",omitempty"`
 	Shards, Replicas int      // from its configuration
+	Apart            int      `json:",omitempty"` // see View.apart
 	Full             bool     `json:",omitempty"` // its disk is nearly full
 	Crowding         Crowding `json:",omitempty"`
 	Stopping         bool     `json:",omitempty"` // it has begun a clean stop

@@ -18,13 +18,14 @@ const (
 )
 
 // Leaders returns who should lead each shard that has a leader. It starts from today's leaders and
-// moves one only if it is unfit or to even out the load, so a balanced cluster stays as it is. All
+// moves one only if it is unfit, has a rival, or to even out the load. So a balanced cluster stays as it is. All
 // the shards of an unfit node move at once.
 //
 // A new leader has nothing cached. So while any shard is busy, a node takes part in one move for
 // balance at a time, and in none until all its leaders have warmed up.
 func (v View) Leaders() map[ids.Shard]string {
 	s := v.assignment()
+	s.separate()
 	for chain := s.relief(); len(chain) > 0; chain = s.relief() {
 		if s.busy {
 			// The rest of the chain waits until this move has made room for it.
@@ -46,8 +47,9 @@ type assignment struct {
 	weight map[ids.Shard]int
 	leader map[ids.Shard]string
 	fit    map[ids.Shard][]string
-	total  int  // the sum of the weights
-	busy   bool // some shard has more load than quietLoad
+	total  int       // the sum of the weights
+	busy   bool      // some shard has more load than quietLoad
+	apart  ids.Shard // see View.apart
 
 	led       map[string][]ids.Shard // the shards that each node leads, the lightest first
 	load      loads
@@ -58,7 +60,7 @@ type assignment struct {
 // assignment returns the present leaders, with those that must hand over already replaced.
 func (v View) assignment() assignment {
 	s := assignment{
-		weight: map[ids.Shard]int{}, leader: v.Leading(), fit: map[ids.Shard][]string{},
+		weight: map[ids.Shard]int{}, leader: v.Leading(), fit: map[ids.Shard][]string{}, apart: v.apart(),
 		led: map[string][]ids.Shard{}, load: loads{}, speed: map[string]Speed{}, warmingUp: map[string]bool{},
 	}
 	for url, node := range v.Nodes {
@@ -279,12 +281,18 @@ func (s assignment) chain(busy string) (chain []handover) {
 			if from != busy && s.load[from]+s.weight[via[from]]-s.weight[shard] >= limit {
 				continue
 			}
+			if rival, found := s.rival(via[from], from); from != busy && found && shard != rival {
+				continue
+			}
 			for _, url := range slices.SortedFunc(slices.Values(s.fit[shard]), s.load.compare) {
 				if _, seen := via[url]; seen || url == busy || !s.mayRelieve(url, busy) {
 					continue
 				}
 				via[url] = shard
 				queue = append(queue, url)
+				if _, found := s.rival(shard, url); found {
+					continue // The chain may only pass through that node, by taking the rival away.
+				}
 				if s.load[url]+s.weight[shard] < limit && s.worthMoving(busy, url) {
 					for ; url != busy; url = s.leader[via[url]] {
 						chain = append(chain, handover{via[url], url})

@@ -16,9 +16,10 @@ type move struct {
 
 // A mover plans moves side by side. Each node receives one replica at a time.
 type mover struct {
-	planner   // its loads are those after the moves that have begun
-	receiving loads
-	settled   []ids.Shard // those that have no move yet
+	planner    // its loads are those after the moves that have begun
+	receiving  loads
+	settled    []ids.Shard // those that have no move yet
+	apartMoves bool        // one of the shards that are kept apart has a move, for which the others wait
 }
 
 // beginMoves adds the first steps of as many moves as can begin now.
@@ -32,9 +33,11 @@ func (p planner) beginMoves(changes map[ids.Shard]Change) {
 		}
 		if len(members.Learners) == 0 && !changing {
 			m.settled = append(m.settled, shard)
+		} else if shard < m.apart {
+			m.apartMoves = true
 		}
 		if len(members.Learners) > 0 && len(members.Voters) >= p.replicas {
-			m.load[m.surplus(slices.Collect(maps.Values(members.all())))]--
+			m.load[m.surplus(shard, slices.Collect(maps.Values(members.all())))]--
 		}
 	}
 	for {
@@ -45,33 +48,40 @@ func (p planner) beginMoves(changes map[ids.Shard]Change) {
 		}
 		changes[next.shard] = Change{Add, p.Members[next.shard].NextID(), next.spare}
 		m.settled = slices.DeleteFunc(m.settled, func(shard ids.Shard) bool { return shard == next.shard })
+		m.apartMoves = m.apartMoves || next.shard < m.apart
 		m.receiving[next.spare]++
 		m.load[next.spare]++
 		m.load[next.victim]--
 	}
 }
 
-// bestMove returns the move that does most to spread a shard over zones, or else that closes the
+// bestMove returns the move that does most to spread a shard over zones or to keep it apart, or else that closes the
 // widest gap between two nodes' loads. It predicts which voter shrink will then remove, so that no
 // move is undone. It prefers a move that can begin at once, and then one that removes no leader.
 func (m mover) bestMove() (best move, found bool) {
-	bestGain := [...]int{0, 1, 0, 1}
+	bestGain := [...]int{0, 0, 1, 0, 1}
 	zones := m.sparesByZone()
 	for _, shard := range m.settled {
+		if shard < m.apart && m.apartMoves {
+			continue
+		}
 		members := m.Members[shard]
+		neighbours := m.neighbours(shard, m.apart)
 		for _, spares := range zones {
-			lightest := slices.IndexFunc(spares, func(url string) bool { return members.At(url) == 0 })
-			if lightest < 0 || m.wellPlaced(members, m.load[spares[lightest]]) {
+			spare := firstSpare(spares, members, neighbours)
+			if spare == "" || shard >= m.apart && m.wellPlaced(members, m.load[spare]) {
 				continue
 			}
-			spare := spares[lightest]
 			voters := append(slices.Collect(maps.Values(members.Voters)), spare)
 			m.load[spare]++
-			victim := m.surplus(voters)
+			victim := m.surplus(shard, voters)
 			m.load[spare]--
-			gain := [...]int{m.crowd(victim, voters) - m.crowd(spare, voters), m.load[victim] - m.load[spare], -m.receiving[spare], 1}
+			gain := [...]int{
+				m.crowd(victim, voters) - m.crowd(spare, voters), neighbours[victim] - neighbours[spare],
+				m.load[victim] - m.load[spare], -m.receiving[spare], 1,
+			}
 			if m.Nodes[victim].Hosted[shard].Leads {
-				gain[3] = 0
+				gain[len(gain)-1] = 0
 			}
 			if slices.Compare(gain[:], bestGain[:]) > 0 {
 				bestGain = gain
@@ -80,6 +90,22 @@ func (m mover) bestMove() (best move, found bool) {
 		}
 	}
 	return best, found
+}
+
+// firstSpare returns the first node that is no member, among those with the fewest neighbours, or "".
+func firstSpare(spares []string, members Members, neighbours loads) (best string) {
+	for _, url := range spares {
+		if members.At(url) != 0 {
+			continue
+		}
+		if neighbours[url] == 0 {
+			return url
+		}
+		if best == "" || neighbours[url] < neighbours[best] {
+			best = url
+		}
+	}
+	return best
 }
 
 // sparesByZone returns the nodes that could take a replica. Within a zone, the lightest come first.

@@ -81,16 +81,17 @@ func (v View) crowd(url string, among []string) (n int) {
 }
 
 // compareHomes ranks two nodes as places for a replica, given the nodes that have the shard's other
-// replicas. It prefers the zone with fewer of those, and then the lighter load.
-func (v View) compareHomes(a, b string, among []string, l loads) int {
-	return cmp.Or(cmp.Compare(v.crowd(a, among), v.crowd(b, among)), cmp.Compare(l[a], l[b]))
+// replicas. It prefers the zone with fewer of those, then the fewer neighbours, and then the lighter load.
+func (v View) compareHomes(a, b string, among []string, neighbours, l loads) int {
+	return cmp.Or(cmp.Compare(v.crowd(a, among), v.crowd(b, among)), cmp.Compare(neighbours[a], neighbours[b]), cmp.Compare(l[a], l[b]))
 }
 
 // bestHome chooses the spare node that should get a replica, given the nodes that have the others.
 // A tie goes to the node that has the fewest shards in common with those. Otherwise nodes would
 // form fixed groups of three, and all the work of a dead node would fall on two others
 // (journal/slow-machines.md).
-func (v View) bestHome(spares, others []string, l loads) string {
+func (v View) bestHome(shard ids.Shard, spares, others []string, l loads) string {
+	neighbours := v.neighbours(shard, v.apart())
 	shared := map[string]int{}
 	for _, members := range v.Members {
 		for _, other := range others {
@@ -102,7 +103,7 @@ func (v View) bestHome(spares, others []string, l loads) string {
 		}
 	}
 	return slices.MinFunc(spares, func(a, b string) int {
-		return cmp.Or(v.compareHomes(a, b, others, l), cmp.Compare(shared[a], shared[b]))
+		return cmp.Or(v.compareHomes(a, b, others, neighbours, l), cmp.Compare(shared[a], shared[b]))
 	})
 }
 
@@ -125,7 +126,7 @@ func (v View) NextBootstrapConfig() (ids.Shard, Members, bool) {
 	shards, replicas := v.Wanted()
 	for shard := range ids.Shard(shards) {
 		if _, ok := v.Members[shard]; !ok {
-			urls := v.fill(nil, replicas)
+			urls := v.fill(shard, nil, replicas)
 			return shard, BootstrapConfig(urls), len(urls) > 0
 		}
 	}
@@ -133,14 +134,14 @@ func (v View) NextBootstrapConfig() (ids.Shard, Members, bool) {
 }
 
 // fill adds the best spare nodes to some that have a shard's replicas, until they are enough.
-func (v View) fill(urls []string, replicas int) []string {
+func (v View) fill(shard ids.Shard, urls []string, replicas int) []string {
 	load := v.loads()
 	for len(urls) < replicas {
 		spares := v.spares(BootstrapConfig(urls))
 		if len(spares) == 0 {
 			break
 		}
-		urls = append(urls, v.bestHome(spares, urls, load))
+		urls = append(urls, v.bestHome(shard, spares, urls, load))
 	}
 	return urls
 }
@@ -149,7 +150,7 @@ func (v View) fill(urls []string, replicas int) []string {
 // plans for all shards and its leaders carry out their parts, so that they do not all
 // pick the same spare node.
 func (v View) Changes(replaceAfter time.Duration) map[ids.Shard]Change {
-	p := planner{View: v, load: v.loads(), replaceAfter: replaceAfter}
+	p := planner{View: v, load: v.loads(), replaceAfter: replaceAfter, apart: v.apart()}
 	p.replicas, p.unsure = v.wantedReplicas(replaceAfter)
 	changes := map[ids.Shard]Change{}
 	calm := true
@@ -172,6 +173,7 @@ type planner struct {
 	replicas     int
 	unsure       bool // a node that has not been heard may want more
 	replaceAfter time.Duration
+	apart        ids.Shard
 }
 
 // down returns for how long a node's replica has been of no use, because the node
@@ -200,12 +202,13 @@ func (p planner) allReady(shard ids.Shard) bool {
 }
 
 // surplus returns the voter that a shard can best do without.
-func (p planner) surplus(voters []string) string {
+func (p planner) surplus(shard ids.Shard, voters []string) string {
 	if leaving := slices.DeleteFunc(slices.Clone(voters), func(url string) bool { return !p.leaving(url) }); len(leaving) > 0 {
 		return slices.Min(leaving)
 	}
+	neighbours := p.neighbours(shard, p.apart)
 	return slices.MaxFunc(voters, func(a, b string) int {
-		return cmp.Or(p.compareHomes(a, b, voters, p.load), cmp.Compare(a, b))
+		return cmp.Or(p.compareHomes(a, b, voters, neighbours, p.load), cmp.Compare(a, b))
 	})
 }
 
@@ -239,7 +242,7 @@ func (p planner) repair(shard ids.Shard) (Change, bool) {
 	}
 	switch spares := p.spares(members); {
 	case len(spares) > 0:
-		spare := p.bestHome(spares, staying, p.load)
+		spare := p.bestHome(shard, spares, staying, p.load)
 		p.load[spare]++
 		return Change{Add, members.NextID(), spare}, true
 	case len(staying) >= fewestVoters && len(staying) < len(members.Voters):
@@ -251,7 +254,7 @@ func (p planner) repair(shard ids.Shard) (Change, bool) {
 // shrink removes the voter that has been down longest, or else the surplus one.
 func (p planner) shrink(shard ids.Shard) (Change, bool) {
 	members := p.Members[shard]
-	victim := p.surplus(slices.Collect(maps.Values(members.Voters)))
+	victim := p.surplus(shard, slices.Collect(maps.Values(members.Voters)))
 	for _, url := range members.Voters {
 		if p.down(shard, url) > p.down(shard, victim) {
 			victim = url

@@ -202,7 +202,7 @@ func (v View) ClaimersBefore(shard ids.Shard, members Members, own uint64) (coun
 
 // Homes chooses the voters of a shard that is loaded from the bucket. It prefers the nodes of the
 // previous voters. placed has the lists that the same recovery has chosen for other shards.
-func (v View) Homes(previous Members, placed map[ids.Shard]Members) (urls []string) {
+func (v View) Homes(shard ids.Shard, previous Members, placed map[ids.Shard]Members) (urls []string) {
 	v.Members = merged(v.Members, placed)
 	_, replicas := v.Wanted()
 	for _, url := range v.spares(Members{}) {
@@ -210,7 +210,7 @@ func (v View) Homes(previous Members, placed map[ids.Shard]Members) (urls []stri
 			urls = append(urls, url)
 		}
 	}
-	return v.fill(urls, replicas)
+	return v.fill(shard, urls, replicas)
 }
 
 // RunHasEnded reports whether a claim waits in vain for the report of one of its runs.
