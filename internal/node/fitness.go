@@ -19,7 +19,7 @@ const fitnessInterval = 250 * time.Millisecond
 func (n *node) reportFitness(ctx context.Context) error {
 	var history cluster.FitnessHistory
 	var last cluster.Fitness
-	for going := true; going; going = clock.Sleep(ctx, fitnessInterval) {
+	for going := true; going; going = clock.SleepUntilNext(ctx, fitnessInterval) {
 		impairment, why := n.impairment()
 		fitness := history.Observe(time.Now(), impairment, why)
 		if n.layers.Checked() != nil { // it keeps what it leads, but gets no more until it has reached the store

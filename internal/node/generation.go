@@ -16,7 +16,7 @@ const generationInterval = 2 * time.Second
 // the operator has left this cluster running, it must stop acknowledging writes that the new
 // cluster will not have. It also answers the roll call that comes before a salvage.
 func (n *node) watchGeneration(ctx context.Context) error {
-	for clock.Sleep(ctx, generationInterval) {
+	for clock.SleepUntilNext(ctx, generationInterval) {
 		ask, cancel := context.WithTimeout(ctx, 5*time.Second)
 		err := n.layers.CheckGeneration(ask)
 		if err == nil {

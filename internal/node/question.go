@@ -79,7 +79,7 @@ func (q *questionPoll) run(ctx context.Context) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
 	polls.Go(func() { q.poll(ctx) })
-	for clock.Sleep(ctx, q.every/10) {
+	for clock.SleepUntilNext(ctx, q.every/8) {
 		q.stayAwake(ctx)
 	}
 }

@@ -106,7 +106,7 @@ func allowLongCalls(next http.Handler) http.Handler {
 // watchCallers closes connections that have no valid credential, and reports the limits that
 // callers have recently hit.
 func (n *node) watchCallers(ctx context.Context, listener *limit.Listener) {
-	for clock.Sleep(ctx, sweepEvery) {
+	for clock.SleepUntilNext(ctx, sweepEvery) {
 		listener.Sweep(time.Now())
 		if closed := listener.LastClosed(); closed != nil {
 			n.reportRecent(closed.When, health.Problem{

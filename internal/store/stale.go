@@ -98,7 +98,7 @@ func (l *Layers) lookForMissingRecords(ctx context.Context) {
 // learn that an operator has finished the copy or taken the bucket over.
 func (l *Layers) watchStaleRecords(ctx context.Context, problems *health.Registry) {
 	const kind = "bucket_stale"
-	for clock.Sleep(ctx, retryEvery) {
+	for clock.SleepUntilNext(ctx, retryEvery) {
 		l.lookForMissingRecords(ctx)
 		l.stale.mu.Lock()
 		stale := maps.Clone(l.stale.byShard)

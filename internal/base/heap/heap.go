@@ -13,11 +13,14 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/threads"
 )
 
 const (
 	lookEvery = 50 * time.Millisecond
+	// A heap that has used less than this share of its growth since the last look is looked at less often.
+	quietShare = 64
 	// Between collections, the heap grows by at least half of what is live, and by at most
 	// mostGrowth times what is live. So a small node stays small, and a full one is not collected
 	// all the time.
@@ -30,9 +33,8 @@ const (
 // allows.
 func Keep(ctx context.Context, budget uint64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	ticker := time.NewTicker(lookEvery)
-	defer ticker.Stop()
 	var percent int
+	var usedBefore uint64
 	for {
 		metrics.Read(samples)
 		live := samples[0].Value.Uint64()
@@ -47,9 +49,12 @@ func Keep(ctx context.Context, budget uint64) {
 		if used > live+growth {
 			threads.Collect()
 		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+		wait := lookEvery
+		if used >= usedBefore && used-usedBefore < growth/quietShare {
+			wait = clock.UntilNext(clock.Grid)
+		}
+		usedBefore = used
+		if !clock.Sleep(ctx, wait) {
 			return
 		}
 	}

@@ -165,7 +165,8 @@ func (e *Engine) recentClaims() map[ids.Shard]cluster.Claim {
 // gossip has not told of it. The replicas then wait at the gate, where they can regroup or be recovered.
 func (s *shard) watchHead() {
 	k := s.r.k
-	for clock.Sleep(s.ctx, k.e.opts.PollEvery) {
+	clock.Sleep(s.ctx, k.e.opts.PollEvery/2) // A new leader has usually begun to ship by then.
+	for clock.SleepUntilNext(s.ctx, k.e.opts.PollEvery) {
 		if k.e.opts.Archive.Ships(k.shard) {
 			continue
 		}

@@ -40,8 +40,9 @@ const (
 	changeTimeout = time.Second
 	planEvery     = 500 * time.Millisecond
 	digestEvery   = time.Second
-	// An idle shard slows its digests down, once it has compared all of its rows.
-	idleDigestEvery = 10 * time.Second
+	// An idle shard slows its digests down, once it has compared all of its rows. It takes one
+	// after a third of this time if it is awake anyway, as it is for its tasks' rounds.
+	idleDigestEvery = 15 * time.Second
 )
 
 // A leaderController does the work that only a shard's leader does: handovers, changes of members,
@@ -95,6 +96,9 @@ func (st *leaderController) work(view cluster.View) {
 			return
 		}
 	}
+	if st.idlePasses > 1 {
+		st.digestIfDue(s) // The shard may be asleep again by the next plan.
+	}
 	if time.Since(st.planned) < planEvery {
 		return
 	}
@@ -127,6 +131,9 @@ func (st *leaderController) digestIfDue(s *shard) {
 	every := digestEvery
 	if st.idlePasses > 1 {
 		every = idleDigestEvery
+		if !st.asleep() {
+			every /= 3
+		}
 	}
 	if time.Since(st.digested) <= every || st.k.e.room.Load() != ample {
 		return

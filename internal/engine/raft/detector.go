@@ -125,8 +125,8 @@ func (d *detector) hangUp(replica uint64) {
 func (d *detector) silence(now time.Time) (silent, timeout time.Duration) {
 	silent, longestGap := now.Sub(d.lastSign), d.gaps.longest
 	if d.pulse != nil && d.term >= d.ownTerm {
-		at, gap := d.pulse.last()
-		silent, longestGap = min(silent, now.Sub(at)), gap
+		overdue, longest := d.pulse.overdue(now)
+		silent, longestGap = min(silent, overdue), longest+beatEvery
 	}
 	if d.hungUp {
 		return silent, 0

@@ -24,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/base/ram"
@@ -119,6 +120,7 @@ type Engine struct {
 	network       *network
 	pulses        pulses
 	generation    atomic.Uint64 // of this node's pulses
+	stirred       chan struct{} // wakes beat
 	opened        time.Time
 	peers         *gossip.Peers
 	cache         *pebble.Cache
@@ -181,7 +183,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	opts.Health = cmp.Or(opts.Health, new(health.Registry))
 	opts.PollEvery = cmp.Or(opts.PollEvery, time.Second)
 	e := &Engine{
-		claims: map[ids.Shard]gossipedClaim{}, checkpointing: make(chan struct{}, 1),
+		claims: map[ids.Shard]gossipedClaim{}, checkpointing: make(chan struct{}, 1), stirred: make(chan struct{}, 1),
 		opts: opts, tuning: tuning, lock: lock, opened: time.Now(), stuck: make(chan error, 1),
 		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository, HTTP: gossip.NewHTTP(opts.Credential.ClientTLS())},
 		rebuilds: rate.NewLimiter(tuning.rebuildRate, int(tuning.rebuildRate/8)),
@@ -249,7 +251,7 @@ func (e *Engine) runReplicas(ctx context.Context, lead engine.Lead) error {
 				workers.Go(func() { k.run(ctx, lead) })
 			}
 		}
-		pause(ctx, changed)
+		pauseFor(ctx, clock.UntilNext(clock.Grid), changed)
 	}
 	e.stopped.Store(true)
 	e.network.end()
@@ -260,10 +262,12 @@ func (e *Engine) runReplicas(ctx context.Context, lead engine.Lead) error {
 }
 
 // pause waits for a change, or for a tick.
-func pause(ctx context.Context, news <-chan struct{}) {
+func pause(ctx context.Context, news <-chan struct{}) { pauseFor(ctx, tick, news) }
+
+func pauseFor(ctx context.Context, longest time.Duration, news <-chan struct{}) {
 	select {
 	case <-news:
-	case <-time.After(tick):
+	case <-time.After(longest):
 	case <-ctx.Done():
 	}
 }

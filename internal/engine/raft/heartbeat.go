@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/codec"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -20,10 +21,10 @@ import (
 // sleeps sends none (see sleep.go). journal/failure-detector.md has the reasons.
 const (
 	beatEvery = 30 * time.Millisecond
-	// Followers answer once in beatsPerAnswer beats, and idle connections get an empty frame once
-	// in beatsPerKeepAlive beats.
-	beatsPerAnswer    = 2
-	beatsPerKeepAlive = 20
+	// Followers answer once in beatsPerAnswer beats.
+	beatsPerAnswer = 2
+	// Idle connections get an empty frame this often.
+	keepAliveEvery = 4 * pulseEvery
 
 	// A leader that has heard no majority for this long steps down.
 	quorumTimeout = 750 * time.Millisecond
@@ -81,6 +82,8 @@ type beat struct {
 	late   bool          // this process has been paused
 	lost   time.Duration // for how long
 	count  int
+	pulses bool              // they are due
+	idle   bool              // all replicas sleep and no pulse is late, so the next beats can be left out
 	frames map[string]*frame // by URL
 
 	generation    uint64 // the node's, from before any replica had its turn
@@ -119,12 +122,12 @@ func (e *Engine) beat(ctx context.Context) {
 	const warnEvery = 5 * time.Second
 	var warned time.Time
 	for ; ; b.count++ {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+		leftOut := e.awaitBeat(ctx, &b, ticker)
+		if ctx.Err() != nil {
 			return
 		}
-		gap := time.Since(b.now)
+		last := b.now
+		gap := time.Since(last) - leftOut
 		if gap > shortestSilence && time.Since(warned) > warnEvery {
 			warned = time.Now()
 			e.opts.Log.Warn("this process stood still, so its shards may elect other leaders", "for", gap)
@@ -132,18 +135,37 @@ func (e *Engine) beat(ctx context.Context) {
 		b.late = gap > beatEvery+ownPause
 		b.lost = gap - beatEvery
 		b.now = time.Now()
+		begins := func(period time.Duration) bool { return clock.Periods(b.now, period) != clock.Periods(last, period) }
+		b.pulses, b.idle = begins(pulseEvery), true
 		generation := e.generation.Load()
 		b.generation, b.newGeneration = generation, generation != b.generation
 		for _, r := range e.replicas() {
 			if asleep := r.sleepsThrough(&b); !asleep {
+				b.idle = false
 				r.drive(func() { r.onBeat(&b) })
 			}
 		}
 		b.send(e.network)
-		if b.count%beatsPerKeepAlive == 0 {
+		if begins(keepAliveEvery) {
 			e.network.keep(e.partners())
 		}
 	}
+}
+
+// awaitBeat waits for the next beat. It returns for how much longer than usual it has chosen to wait.
+func (e *Engine) awaitBeat(ctx context.Context, last *beat, ticker *time.Ticker) (leftOut time.Duration) {
+	if !last.idle {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+		return 0
+	}
+	ticker.Stop()
+	defer ticker.Reset(beatEvery)
+	wait := clock.UntilNext(clock.Grid)
+	pauseFor(ctx, wait, e.stirred)
+	return max(wait-beatEvery, 0)
 }
 
 // partners returns the nodes with which this one shares a shard.

@@ -3,14 +3,13 @@ package raft
 import (
 	"sync"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
-const (
-	// A node pulses once in this many beats to the followers of its sleeping leaders, and to the leaders
-	// of its sleeping followers.
-	beatsPerLeadersPulse   = 2
-	beatsPerFollowersPulse = 8
-)
+// pulseEvery is how often a node pulses to those with which it shares a sleeping shard. It can take that much longer
+// to notice that such a shard's leader is frozen or cut off.
+const pulseEvery = 2 * clock.Grid
 
 // A pulse is what has been heard from another node in one of its generations. It is never heard again once
 // that node has begun the next.
@@ -20,15 +19,21 @@ type pulse struct {
 
 	mu    sync.Mutex
 	at    time.Time
-	leads bool // the node then led one of this node's replicas, and so pulsed quickly
-	gaps  gaps
+	leads bool // the node then led one of this node's replicas, and so owed the next pulse
+	gaps  gaps // of the times by which pulses were late
 }
 
-// last also returns the longest recent gap, as it would have been between heartbeats.
-func (p *pulse) last() (at time.Time, longestGap time.Duration) {
+func (p *pulse) last() time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.at, p.gaps.longest - (beatsPerLeadersPulse-1)*beatEvery
+	return p.at
+}
+
+// overdue returns how late the next pulse is, and the latest that one has recently been.
+func (p *pulse) overdue(now time.Time) (by, longest time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return now.Sub(p.at) - pulseEvery, p.gaps.longest
 }
 
 // pulses has the latest pulse of each node.
@@ -45,7 +50,7 @@ func (ps *pulses) hear(now time.Time, url string, h heartbeat, bounds silenceBou
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.leads && h.fromLeader {
-		p.gaps.note(now, now.Sub(p.at), bounds)
+		p.gaps.note(now, now.Sub(p.at)-pulseEvery, bounds)
 	}
 	p.at, p.leads = now, h.fromLeader
 	return p

@@ -89,18 +89,16 @@ func (e *Engine) attendToPartners() {
 
 // tendSleepers gives the sleeping replicas their turns until ctx ends.
 func (e *Engine) tendSleepers(ctx context.Context) {
-	for clock.Sleep(ctx, tick) {
+	for ctx.Err() == nil {
+		began := time.Now()
 		changed := e.peers.Changed()
 		for _, r := range e.replicas() {
 			if r.asleep() {
 				r.nudge()
 			}
 		}
-		select {
-		case <-changed:
-		case <-time.After(tendSleepersEvery - tick):
-		case <-ctx.Done():
-		}
+		pauseFor(ctx, clock.UntilNext(tendSleepersEvery), changed)
+		clock.Sleep(ctx, tick-time.Since(began))
 	}
 }
 
@@ -108,6 +106,7 @@ func (e *Engine) tendSleepers(ctx context.Context) {
 func (r *replica) breakPromise() {
 	if r.sleep.promised.Swap(false) {
 		r.k.e.generation.Add(1)
+		wake(r.k.e.stirred)
 	}
 }
 
@@ -132,14 +131,13 @@ func (r *replica) sleepsThrough(b *beat) bool {
 }
 
 func (n *nap) askForPulses(b *beat) {
-	every := beatsPerFollowersPulse
-	if n.leads {
-		every = beatsPerLeadersPulse
-	}
 	for _, p := range n.pulses {
 		f := b.frameFor(p.url)
 		f.leads = f.leads || n.leads
-		f.due = f.due || b.count%every == 0
+		f.due = f.due || b.pulses
+		if overdue, _ := p.overdue(b.now); overdue > beatEvery {
+			b.idle = false
+		}
 	}
 }
 
@@ -149,7 +147,7 @@ func (r *replica) mayGoOn(n *nap, now time.Time) bool {
 		return !r.detector.suspects(now)
 	}
 	for _, p := range n.pulses {
-		if at, _ := p.last(); now.Sub(at) >= r.k.e.tuning.quorumTimeout/2 {
+		if overdue, _ := p.overdue(now); overdue >= r.k.e.tuning.quorumTimeout/4 {
 			return false
 		}
 	}
@@ -179,6 +177,7 @@ func (r *replica) endNap() {
 	r.sleep.woke.Store(new(time.Now()))
 	r.sleep.nap.Store(nil)
 	r.nudge()
+	wake(r.k.e.stirred)
 	if !n.leads {
 		return
 	}
@@ -186,8 +185,7 @@ func (r *replica) endNap() {
 	r.hadQuorum = time.Now()
 	r.detector.leads(r.hadQuorum, term)
 	for id, p := range r.sleep.willing {
-		at, _ := p.last()
-		r.progress(id).answered.Store(&at)
+		r.progress(id).answered.Store(new(p.last()))
 	}
 }
 

@@ -130,12 +130,12 @@ func TestAShardWakesForEachWriteAndSleepsAgain(t *testing.T) {
 	}
 }
 
-func TestAMissingPulseIsNoticedAsSoonAsAMissingHeartbeat(t *testing.T) {
+func TestALatePulseIsNoticedAsSoonAsAMissingHeartbeat(t *testing.T) {
 	now := time.Now()
 	var heard pulses
 	pulseFor := func(d time.Duration, generation uint64) (p *pulse) {
 		for until := now.Add(d); now.Before(until); {
-			now = now.Add(beatsPerLeadersPulse * beatEvery)
+			now = now.Add(pulseEvery)
 			p = heard.hear(now, "leader", heartbeat{term: generation, fromLeader: true}, defaults.silence)
 		}
 		return p
@@ -149,11 +149,11 @@ func TestAMissingPulseIsNoticedAsSoonAsAMissingHeartbeat(t *testing.T) {
 		return d
 	}
 	d := asleep(1)
-	if waited := standsAfter(d, now, 7); waited != shortestSilence {
+	if waited := standsAfter(d, now, 7); waited != pulseEvery+shortestSilence {
 		t.Errorf("it stands after a silence of %v", waited)
 	}
 	d = asleep(2)
-	pulseFor(shortestSilence, 3)
+	pulseFor(pulseEvery+shortestSilence, 3)
 	if waited := standsAfter(d, now, 7); waited != 0 {
 		t.Errorf("another generation's pulses keep it waiting for %v", waited)
 	}

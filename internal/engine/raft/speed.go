@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/delay"
 	"github.com/tidemark/tidemark/internal/base/threads"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
@@ -20,18 +21,11 @@ const (
 
 // measureSpeed keeps the node's cluster.Speed up to date until ctx ends.
 func (e *Engine) measureSpeed(ctx context.Context) {
-	ticker := time.NewTicker(delay.Period)
-	defer ticker.Stop()
 	var history cluster.SpeedHistory
 	var last cluster.Speed
 	var saturatedUntil time.Time
 	cpu := delay.NewCPUMeter(threads.Most())
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	for clock.SleepUntilNext(ctx, delay.Period) {
 		now := time.Now()
 		view := e.peers.View()
 		if cpu.Read(now) >= saturatedShare {

@@ -18,6 +18,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
 // ErrWrite wraps a failure to write the write-ahead log. It says nothing about any replica's own files.
@@ -234,8 +236,8 @@ func (w *WAL) leaveFile() {
 
 // tendFiles does the work that no commit waits for.
 func (w *WAL) tendFiles() {
-	ticker := time.NewTicker(copyEvery)
-	defer ticker.Stop()
+	timer := time.NewTimer(copyEvery)
+	defer timer.Stop()
 	for {
 		select {
 		case f, open := <-w.full:
@@ -243,7 +245,8 @@ func (w *WAL) tendFiles() {
 				return
 			}
 			w.retire(f)
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(clock.UntilNext(copyEvery))
 			w.mu.Lock()
 			streams := slices.Collect(maps.Values(w.streams))
 			w.mu.Unlock()

@@ -43,7 +43,7 @@ const (
 	receiving = '.'
 	confirmed = '!'
 
-	ackEvery = 400 * time.Millisecond
+	ackEvery = 800 * time.Millisecond
 )
 
 // ErrRefused means that the other end has answered, and turned the connection down.
