@@ -9,6 +9,7 @@ package arbiter
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
@@ -30,6 +31,8 @@ type Settings struct {
 	TokenWindow  time.Duration
 	FullMarkOnly bool
 	Others       schema.OthersPolicy
+	// ShardsInUse is for schema.Env. It may be nil.
+	ShardsInUse *atomic.Int32
 	// Rest is stirred by each decision that changes anything, except housekeeping. It may be nil.
 	Rest *task.Rest
 	// CatchUp is housekeeping that comes before the decisions of a shard that has slept. It may be nil.
@@ -109,6 +112,7 @@ func (o *Order) decide(decide func(*catalog.Tx), answer func(error)) {
 		FullMarkOnly: o.settings.FullMarkOnly,
 		Crowding:     o.crowding(),
 		Others:       o.settings.Others,
+		ShardsInUse:  o.shardsInUse(),
 	})
 	decide(tx)
 	if o.uncommitted+tx.Issued() > schema.MostUncommitted { // The next epoch skips only that many (G21).
@@ -147,6 +151,13 @@ func (o *Order) crowding() (crowding engine.Crowding) {
 		crowding = o.settings.Crowding()
 	}
 	return crowding
+}
+
+func (o *Order) shardsInUse() int {
+	if o.settings.ShardsInUse == nil {
+		return 0
+	}
+	return int(o.settings.ShardsInUse.Load())
 }
 
 func (o *Order) storeLag() int64 {

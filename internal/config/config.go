@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"net/url"
 	"os"
 	"slices"
@@ -60,6 +61,9 @@ type Node struct {
 	// or availability zones. See journal/draining.md.
 	Zone   string `toml:"zone,omitempty"`
 	Shards int    `toml:"shards"`
+	// ShardsUnset says that Shards is only the default. The node then takes the number with which the repository
+	// was founded, if that is more, and uses only as many as its cluster needs. See journal/how-many-shards.md.
+	ShardsUnset bool `toml:"-"`
 	// Replicas is how many copies each shard should have, if there are that many nodes.
 	Replicas int `toml:"replicas"`
 	// ReplaceAfter is how long a node is silent before its replicas move to others.
@@ -279,7 +283,9 @@ const DefaultPath = "tidemark.toml"
 // Load reads a file, overrides its settings with those in the environment, and checks
 // them. If the environment has any, the file at DefaultPath need not exist.
 func Load(path string) (Node, error) {
+	const unset = math.MinInt
 	n := Default()
+	n.Shards = unset
 	variables := variablesIn(os.Environ())
 	err := decode(path, &n)
 	if errors.Is(err, fs.ErrNotExist) && path == DefaultPath && len(variables) > 0 {
@@ -288,6 +294,9 @@ func Load(path string) (Node, error) {
 	}
 	if err == nil {
 		err = n.override(variables)
+	}
+	if n.Shards == unset {
+		n.Shards, n.ShardsUnset = Default().Shards, true
 	}
 	if err == nil {
 		err = n.complete()

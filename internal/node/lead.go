@@ -51,6 +51,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		Shard: id, Clock: &n.clock, StoreTime: n.layers.Time, StoreLag: n.layers.TimeLag,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
 		Others: othersPolicies[n.config.WaitForStore], Rest: new(task.Rest), CatchUp: n.sleepers.tellLoads,
+		ShardsInUse: &n.shardsInUse,
 	}
 	if replicated, ok := rows.(engine.Crowdable); ok {
 		settings.Crowding = replicated.Crowding

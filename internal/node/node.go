@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -54,6 +55,7 @@ type node struct {
 	sleepers   sleepers
 	// shardsWithBases is how many shards, from the first, are known to have a base in the bucket.
 	shardsWithBases atomic.Int32
+	shardsInUse     atomic.Int32 // see schema.Env
 
 	// unreadable is set once the node has met rows in a format that it cannot read.
 	unreadable atomic.Pointer[string]
@@ -87,6 +89,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	useShards := n.adoptFoundedShards()
 	if err := n.openKeyring(ctx); err != nil {
 		return err
 	}
@@ -151,7 +154,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		return nil
 	})
 	group.Go(func() error {
-		task.Run(ctx, log, append(followHosts, n.comparison.Task(), n.sleepers.task(n.router.Peers())))
+		task.Run(ctx, log, slices.Concat(followHosts, useShards, []task.Task{n.comparison.Task(), n.sleepers.task(n.router.Peers())}))
 		return nil
 	})
 	return group.Wait()

@@ -46,12 +46,15 @@ func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*stor
 	}
 	var layers *store.Layers
 	if err := askStore(ctx, log, func(ctx context.Context) (err error) {
-		layers, err = store.Claim(ctx, buckets, c.Founders)
+		layers, err = store.Claim(ctx, buckets, c.Founders, shardsToFound(c))
 		return err
 	}); err != nil {
 		return nil, err
 	}
 	if err := rememberStores(c); err != nil {
+		return nil, err
+	}
+	if err := rememberShards(c, layers.FoundedShards()); err != nil {
 		return nil, err
 	}
 	return layers, dirs.WriteFile(path, []byte(repositoryFile(layers.Cluster())))

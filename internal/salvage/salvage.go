@@ -133,6 +133,9 @@ func (p *Plan) read(ctx context.Context) (err error) {
 	if err := p.findOtherShards(ctx); err != nil {
 		return err
 	}
+	if p.Node.ShardsUnset {
+		p.Node.Shards = max(p.Node.Shards, p.Store.FoundedShards())
+	}
 	if p.Node.Shards < len(p.shards) {
 		return fmt.Errorf("%w: the repository has had %d shards; set shards to at least %[2]d in every node's file", ErrOptions, len(p.shards))
 	}

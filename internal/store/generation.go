@@ -63,6 +63,7 @@ func Find(ctx context.Context, buckets []s3.Bucket) (*Layers, []string, error) {
 		return nil, nil, err
 	}
 	l := NewLayers(m.Repository, buckets)
+	l.foundedShards = min(m.Shards, ids.MaxShards)
 	founders := m.Founders
 	for ; ; l.generation++ {
 		next, err := l.readRestore(ctx, l.generation+1)
@@ -80,6 +81,10 @@ func Find(ctx context.Context, buckets []s3.Bucket) (*Layers, []string, error) {
 	}
 	return l, founders, nil
 }
+
+// FoundedShards returns the number of shards that the first Claim gave the repository. It is 0 if that
+// gave none, or if the marker has not been read by Claim or Find.
+func (l *Layers) FoundedShards() int { return l.foundedShards }
 
 // confirmLastGeneration fails if a listing shows the next restore. A 404 for it may be false, so
 // this must agree before anything is done that cannot be undone.

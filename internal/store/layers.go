@@ -27,17 +27,18 @@ const leastRenewal = time.Second
 // Layers is one repository's objects, over all its buckets. It is the only part of a node that can
 // delete, and it deletes only layers for which it is given a catalog.Doomed (I6).
 type Layers struct {
-	repository ids.Repository
-	generation int
-	attempt    int
-	unfinished string // see Restore.Unfinished; only Find sets it
-	readings   readings
-	stale      staleRecords
-	unshared   fault       // why the buckets are not known to be those of the other nodes
-	buckets    []s3.Bucket // each is the guard with the same index
-	guards     []*guard
-	witnesses  *witnesses
-	seals      gather.Batcher[*seal]
+	repository    ids.Repository
+	foundedShards int
+	generation    int
+	attempt       int
+	unfinished    string // see Restore.Unfinished; only Find sets it
+	readings      readings
+	stale         staleRecords
+	unshared      fault       // why the buckets are not known to be those of the other nodes
+	buckets       []s3.Bucket // each is the guard with the same index
+	guards        []*guard
+	witnesses     *witnesses
+	seals         gather.Batcher[*seal]
 
 	// beforeRecords has, for each shard, the signingDates from before this node last wrote its record.
 	beforeRecords sync.Map

@@ -30,6 +30,8 @@ type marker struct {
 	Founders   []string       `json:"founders"`
 	Bucket     int            `json:"bucket"`
 	Buckets    int            `json:"buckets"`
+	// Shards is how many shards the repository has if its nodes' settings do not say.
+	Shards int `json:"shards,omitempty"`
 }
 
 // ErrForeign means that buckets and catalog do not belong together, and that
@@ -38,12 +40,13 @@ var ErrForeign = errors.New("wrong bucket")
 
 // Claim is for a node that has no catalog yet. It returns the repository that
 // these founders have made in the buckets, and makes one if they are unclaimed.
-// Founders that race agree, because the marker can be created only once.
-func Claim(ctx context.Context, buckets []s3.Bucket, founders []string) (*Layers, error) {
+// Founders that race agree, because the marker can be created only once. For shards, see FoundedShards.
+func Claim(ctx context.Context, buckets []s3.Bucket, founders []string, shards int) (*Layers, error) {
 	m := marker{
 		Repository: ids.Repository(strings.ToLower(rand.Text()[:12])),
 		Founders:   slices.Sorted(slices.Values(founders)),
 		Buckets:    len(buckets),
+		Shards:     shards,
 	}
 	var layers *Layers
 	for i, bucket := range buckets {

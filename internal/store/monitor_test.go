@@ -33,7 +33,7 @@ type testNode struct {
 // found makes a repository, which has an ownership record in each bucket.
 func found(t *testing.T, buckets ...s3.Bucket) ids.Repository {
 	t.Helper()
-	l, err := Claim(t.Context(), buckets, founders)
+	l, err := Claim(t.Context(), buckets, founders, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -187,7 +187,7 @@ func TestAStoreThatMishandlesAConditionIsRefused(t *testing.T) {
 			onOneBucket(t, func(t *testing.T, b *memoryBucket, running *testNode) {
 				unused := newMemoryBucket()
 				*flaw(unused) = true
-				_, err := Claim(t.Context(), []s3.Bucket{unused}, founders)
+				_, err := Claim(t.Context(), []s3.Bucket{unused}, founders, 0)
 				wantError(t, "founding", err, s3.ErrUnfit)
 				if len(unused.objects) > 0 {
 					t.Errorf("a refused founding left %d objects", len(unused.objects))
@@ -292,7 +292,7 @@ func TestAMissingMarkerIsReportedAndCanBePutBack(t *testing.T) {
 		started.wantProblems("bucket_marker_missing", "bucket_marker_missing")
 		started.wantNoLayerTouched()
 		wantError(t, "a record and a claim, which pins need after a cold start", errors.Join(started.advance(), started.claimSerials()), nil)
-		if _, err := Claim(t.Context(), []s3.Bucket{first, second}, founders); err == nil || errors.Is(err, ErrForeign) {
+		if _, err := Claim(t.Context(), []s3.Bucket{first, second}, founders, 0); err == nil || errors.Is(err, ErrForeign) {
 			t.Errorf("a node with an empty directory got %v, and should wait", err)
 		}
 

@@ -21,7 +21,7 @@ func checkedLayers(t *testing.T, cluster ids.Repository, bucket s3.Bucket) *Laye
 // An old machine may come back with an old config too.
 func TestOnlyTheFirstBucketCanSayThatThereIsNoRecord(t *testing.T) {
 	first, second, foreign := newMemoryBucket(), newMemoryBucket(), newMemoryBucket()
-	layers, err := Claim(t.Context(), []s3.Bucket{first, second}, []string{"a"})
+	layers, err := Claim(t.Context(), []s3.Bucket{first, second}, []string{"a"}, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -53,7 +53,7 @@ func TestAStoreOnWhichTwoConditionalWritesCanWinIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			onOneBucket(t, func(t *testing.T, b *memoryBucket, founder *testNode) {
 				unused := &racyBucket{memoryBucket: newMemoryBucket(), overlooked: overlooked}
-				_, err := Claim(t.Context(), []s3.Bucket{unused}, founders)
+				_, err := Claim(t.Context(), []s3.Bucket{unused}, founders, 0)
 				wantError(t, "founding", err, s3.ErrUnfit)
 				if len(unused.objects) > 0 {
 					t.Errorf("a refused founding left %d objects", len(unused.objects))

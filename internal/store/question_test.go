@@ -12,7 +12,7 @@ import (
 func TestTheOriginalHearsACopyThatSharesAnyOfItsBuckets(t *testing.T) {
 	for copied := range 2 {
 		buckets := []s3.Bucket{newMemoryBucket(), newMemoryBucket()}
-		original, err := Claim(t.Context(), buckets, []string{"a"})
+		original, err := Claim(t.Context(), buckets, []string{"a"}, 0)
 		if err != nil {
 			t.Fatal(err)
 		}

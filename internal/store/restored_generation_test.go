@@ -36,9 +36,9 @@ func TestAFalse404BindsNoNewNodeToAnEarlierGeneration(t *testing.T) {
 	restore, _ := json.Marshal(Restore{Founders: founders}) // these fields cannot fail
 	bucket.objects[old.ownKey(restoreName(1))] = restore
 	denier := []s3.Bucket{&restoreDenier{Bucket: bucket}}
-	joined, err := Claim(t.Context(), denier, founders)
+	joined, err := Claim(t.Context(), denier, founders, 0)
 	if err != nil && !errors.Is(err, ErrForeign) { // a node tries again after any other error
-		joined, err = Claim(t.Context(), denier, founders)
+		joined, err = Claim(t.Context(), denier, founders, 0)
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -28,6 +28,7 @@ func SaveWithoutDefaults(c config.Node, path string) error {
 	if err != nil {
 		return err
 	}
+	delete(defaults, "shards") // Without it, a new repository would get many more.
 	removeDefaults(settings, defaults)
 	text, err := toml.Marshal(settings)
 	if err != nil {

@@ -29,7 +29,7 @@ func ChooseShard(tx *schema.Tx, token ids.Token, parent schema.Layer) ids.Shard 
 	if tx.State.Shards < 2 {
 		return tx.Shard
 	}
-	to := ids.Shard(crc32.ChecksumIEEE(token[:]) % uint32(tx.State.Shards))
+	to := ids.Shard(crc32.ChecksumIEEE(token[:]) % uint32(ShardsInUse(tx)))
 	if to == tx.Shard || !worthForwarding(tx, to) {
 		return tx.Shard
 	}
@@ -37,6 +37,14 @@ func ChooseShard(tx *schema.Tx, token ids.Token, parent schema.Layer) ids.Shard 
 		return tx.Shard
 	}
 	return to
+}
+
+// ShardsInUse returns how many shards, from the first, are given new hosts and forwarded layers.
+func ShardsInUse(tx *schema.Tx) int {
+	if tx.Env.ShardsInUse == 0 {
+		return tx.State.Shards
+	}
+	return min(tx.Env.ShardsInUse, tx.State.Shards)
 }
 
 // worthForwarding reports whether another shard is healthy and should take some of the load. It

@@ -23,7 +23,7 @@ func HolderID(tx *catalog.Tx, number uint32) ids.Holder {
 
 // defaultHome spreads machines over the shards. The home is part of the ID, so it stays when shards are added.
 func defaultHome(tx *catalog.Tx, number uint32) ids.Shard {
-	return ids.Shard(number % uint32(tx.State.Shards))
+	return ids.Shard(number % uint32(policy.ShardsInUse(&tx.Tx)))
 }
 
 // Register returns the holder for one boot of a host. It runs on shard 0.

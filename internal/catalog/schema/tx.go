@@ -28,6 +28,8 @@ type Env struct {
 	Backlog float64 // how many decisions have lately been waiting for a commit
 	// Crowding says whether the replicas have memory for more layers and snapshots.
 	Crowding engine.Crowding
+	// ShardsInUse is how many shards, from the first, are given new hosts and forwarded layers. It is 0 for all.
+	ShardsInUse int
 
 	FullMarkOnly bool // dropping a hold or a head proposes nothing
 
