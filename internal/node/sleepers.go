@@ -17,10 +17,11 @@ import (
 )
 
 const (
-	// A sleeping shard does its periodic work once in this many of the question's polls, and at least
-	// roundsPerWindow times in each token window.
-	pollsPerRound   = 10
-	roundsPerWindow = 20
+	// A sleeping shard does its periodic work once in this many of the question's polls, or in more once it has
+	// slept for long. It does so at least roundsPerWindow times in each token window.
+	pollsPerRound     = 10
+	pollsPerLongRound = 30
+	roundsPerWindow   = 20
 	// A shorter sleep would save nothing.
 	shortestRound = time.Second
 
@@ -46,11 +47,12 @@ type heardLoads struct {
 
 // sleepTasks returns the task that puts a shard to sleep. Shard 0 has none, since every node keeps calling it.
 func (n *node) sleepTasks(local *server.Local) []task.Task {
-	round := min(pollsPerRound*n.question.every, n.config.Collector.TokenWindow/roundsPerWindow)
+	longest := n.config.Collector.TokenWindow / roundsPerWindow
+	round := min(pollsPerRound*n.question.every, longest)
 	if local.ID == 0 || round < shortestRound {
 		return nil
 	}
-	return []task.Task{local.Sleeping(round)}
+	return []task.Task{local.Sleeping(round, min(pollsPerLongRound*n.question.every, longest))}
 }
 
 // lead looks after an epoch until resign is called.

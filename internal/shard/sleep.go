@@ -12,26 +12,33 @@ import (
 )
 
 // Sleeping returns the task that begins a rest once no decision has changed the rows for a quarter of a round.
-// It begins the next rest after each round, so no periodic work is later than that. See journal/idle-shards.md.
-func (s *Shard) Sleeping(round time.Duration) task.Task {
+// It begins the next rest after each round, so no periodic work is later than that. Once the shard has
+// slept for longRound, its rounds are that long. See journal/idle-shards.md.
+func (s *Shard) Sleeping(round, longRound time.Duration) task.Task {
 	var stirsBefore uint64
+	var slept time.Duration
 	return task.Task{Name: "fall asleep", Step: func(ctx context.Context) (time.Duration, error) {
 		stirs := s.Rest.Stirs()
 		if stirs != stirsBefore {
-			stirsBefore = stirs
+			stirsBefore, slept = stirs, 0
 			return round / 4, nil
+		}
+		next := round
+		if slept >= longRound {
+			next = longRound
 		}
 		// The tasks read committed rows, and this decision is committed after all that stirs counts.
 		maySleep, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (bool, error) {
 			tx.Housekeeping()
-			return tx.State.Serving() == nil && !fallsDueWithin(tx, 2*round), nil
+			return tx.State.Serving() == nil && !fallsDueWithin(tx, next+round), nil
 		})
 		if !maySleep {
 			s.Rest.Stir()
 			return round / 4, err
 		}
 		s.Rest.Begin(stirs)
-		return round, nil
+		slept += next
+		return next, nil
 	}}
 }
 

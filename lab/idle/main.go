@@ -29,8 +29,8 @@ var (
 	nodes    = flag.Int("nodes", 48, "how many nodes")
 	shards   = flag.Int("shards", 256, "how many shards")
 	startIn  = flag.Duration("start-timeout", 3*time.Minute, "how long the cluster may take to start")
-	settle   = flag.Duration("settle", 20*time.Second, "how long to wait before measuring")
-	duration = flag.Duration("duration", 20*time.Second, "how long to measure")
+	settle   = flag.Duration("settle", time.Minute, "how long to wait before measuring")
+	duration = flag.Duration("duration", 30*time.Second, "how long to measure")
 	profiles = flag.String("profiles", "", "a directory for a profile of each node, which is taken afterwards")
 )
 
@@ -83,6 +83,9 @@ func run(ctx context.Context) error {
 		return err
 	}
 	report(before, after)
+	if err := reportFootprint(cluster.Nodes()[*nodes-1].PID()); err != nil {
+		return err
+	}
 	if *profiles == "" {
 		return nil
 	}
@@ -176,6 +179,23 @@ func report(before, after sample) {
 	fmt.Printf("commits a second: %.0f; elections: %d\n", float64(after.entries-before.entries)/seconds, after.terms-before.terms)
 	written, read := float64(after.writes-before.writes)/seconds, float64(after.reads-before.reads)/seconds
 	fmt.Printf("store: %.1f writes and listings and %.1f reads a second, $%.0f a month\n", written, read, month*(written*writePrice+read*readPrice))
+}
+
+func reportFootprint(pid int) error {
+	pages, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	if err != nil {
+		return err
+	}
+	var mapped, resident int
+	if _, err := fmt.Sscan(string(pages), &mapped, &resident); err != nil {
+		return err
+	}
+	descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
+	if err != nil {
+		return err
+	}
+	fmt.Printf("the last node has %d MiB and %d descriptors\n", resident*os.Getpagesize()>>20, len(descriptors))
+	return nil
 }
 
 func saveProfile(node *local.Process) error {

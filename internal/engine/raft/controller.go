@@ -40,9 +40,10 @@ const (
 	changeTimeout = time.Second
 	planEvery     = 500 * time.Millisecond
 	digestEvery   = time.Second
-	// An idle shard slows its digests down, once it has compared all of its rows. It takes one
-	// after a third of this time if it is awake anyway, as it is for its tasks' rounds.
-	idleDigestEvery = 15 * time.Second
+	// An idle shard slows its digests down, once it has compared all of its rows. It takes them
+	// when it is awake anyway, as it is for its tasks' rounds, and seldom wakes for one.
+	idleDigestEvery     = 5 * time.Second
+	sleepingDigestEvery = 40 * time.Second
 )
 
 // A leaderController does the work that only a shard's leader does: handovers, changes of members,
@@ -131,8 +132,8 @@ func (st *leaderController) digestIfDue(s *shard) {
 	every := digestEvery
 	if st.idlePasses > 1 {
 		every = idleDigestEvery
-		if !st.asleep() {
-			every /= 3
+		if st.asleep() {
+			every = sleepingDigestEvery
 		}
 	}
 	if time.Since(st.digested) <= every || st.k.e.room.Load() != ample {

@@ -233,18 +233,17 @@ func (e *Engine) runReplicas(ctx context.Context, lead engine.Lead) error {
 	workers.Go(func() { e.tendSleepers(ctx) })
 	started := map[ids.Shard]bool{}
 	watched := time.Now()
+	var changed <-chan struct{}
 	for ctx.Err() == nil {
-		changed := e.peers.Changed()
+		if latest := e.peers.Changed(); latest != changed {
+			changed = latest
+			e.superviseOwnShards()
+		}
 		e.measureRoom()
 		e.measureMemory()
 		e.watchReplicas(time.Since(watched))
 		watched = time.Now()
 		e.attendToPartners()
-		for shard, members := range e.peers.Members() {
-			if members.At(e.self.URL) != 0 {
-				e.addSupervisor(shard, 0)
-			}
-		}
 		for shard, k := range *e.supervisors.Load() {
 			if !started[shard] {
 				started[shard] = true
@@ -259,6 +258,14 @@ func (e *Engine) runReplicas(ctx context.Context, lead engine.Lead) error {
 	e.background.stop()
 	e.wal.Close()
 	return e.lock.Close()
+}
+
+func (e *Engine) superviseOwnShards() {
+	for shard, members := range e.peers.Members() {
+		if members.At(e.self.URL) != 0 {
+			e.addSupervisor(shard, 0)
+		}
+	}
 }
 
 // pause waits for a change, or for a tick.

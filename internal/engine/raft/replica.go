@@ -102,7 +102,7 @@ func (r *replica) describe(status *cluster.Replica) {
 	}
 	status.Consents = r.leaderless.Load() && !status.Leads
 	status.Ready = r.ready.Load() && !r.hang.hung()
-	status.Asleep = r.asleep()
+	status.Asleep = r.dormant()
 	status.Demoted = r.stall.demoted.Load()
 	status.Load = int(r.meter.rate.Load())
 	if digests := r.rows.Digests(); len(digests) > 0 {

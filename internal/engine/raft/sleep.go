@@ -65,9 +65,8 @@ func (r *replica) leadsIdly() bool {
 
 func (r *replica) asleep() bool { return r.sleep.nap.Load() != nil }
 
-// dormant reports whether the replica runs, and is asleep or has only just woken.
-func (k *supervisor) dormant() bool {
-	r := k.phase.Load().replica
+// dormant reports whether the replica is asleep or has only just woken. One that is nil is not.
+func (r *replica) dormant() bool {
 	if r == nil {
 		return false
 	}
@@ -81,7 +80,7 @@ func (k *supervisor) dormant() bool {
 // attendToPartners keeps the reports fresh on which the node's waking replicas act.
 func (e *Engine) attendToPartners() {
 	for _, k := range *e.supervisors.Load() {
-		if k.phase.Load().id != 0 && !k.dormant() {
+		if now := k.phase.Load(); now.id != 0 && !now.replica.dormant() {
 			e.peers.Attend(k.members())
 		}
 	}

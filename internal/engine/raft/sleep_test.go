@@ -22,8 +22,8 @@ func (c *testCluster) awaitSleep() {
 		}
 		for id := range ids.Shard(c.config.Shards) {
 			for _, n := range c.nodes {
-				if status := n.hosted(id); !status.Asleep {
-					return fmt.Errorf("shard %d's replica on %s is %+v", id, n.url, status)
+				if r := n.engine.Load().running(id); r == nil || !r.asleep() {
+					return fmt.Errorf("shard %d's replica on %s is %+v", id, n.url, n.hosted(id))
 				}
 			}
 		}
