@@ -62,6 +62,8 @@ func newPeerClient(self string, own *certs.Credential) *peerClient {
 			Protocols: &protocols, DialContext: dial, DisableCompression: true,
 			TLSClientConfig: own.ClientTLS(), TLSHandshakeTimeout: handshakeTimeout,
 			HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
+			// Without this, every node would ping every other each second, for ever.
+			IdleConnTimeout: 20 * time.Second,
 		})},
 	}
 }
