@@ -44,7 +44,28 @@ No layer's deletion depends on a scan. Only an upload that lands after its layer
 
 A late upload of a layer that was open for more than an hour or two still waits for the full scan. So does one in the first gap, if the leader changes just then.
 
+## Many shards
+
+The first version left this open: with 180 shards that each have garbage every few seconds, nearly each of the 35 deletions a second got its own head.
+These are dollars a month for the same load and nodes, with 180 shards.
+
+| Change | Before | After | What it costs |
+|---|--:|--:|---|
+| All shards share five records a second | 560 | 80 | Garbage waits up to 36 s, once a shard has used its 600 saved records, and unless a publish writes a head sooner. |
+| The background's decisions are shipped after 90 s instead of 10 | up to 290, once the row above is in | 0 | After a crash, more DELETEs are repeated. |
+| An idle shard reads its records every 90 s instead of 10 | 19 | 2 | An idle shard reports a damaged record later. A claim is still noticed through the question. |
+| A quick scan of recent layers rests for 38 minutes instead of 20 | 62 | 33 | A late upload stays that long. |
+| The full scan, the scrub, the bases and the other polls | 179 | 179 | |
+| Together | 820 | 294 | |
+
+Tests count the first and the fourth row, and time the second. The third and the last are computed. Nothing changes up to 19 shards.
+The price is the aim of 5 s for reclamation, which a lightly used cluster with many shards in use now misses. P4's hour is far off.
+
+The scan of recent layers was meant to skip an idle shard, and never did. It went by the counter of serials, which every report of usage moves. It now goes by the counts of layers.
+
+Asking for each recently deleted key would replace the listings. But at this load a pass needs 1,150 reads on a shard, which cost as much as 92 listings, against 32. Not built.
+
 ## What is left
 
-With 180 shards that each have garbage every few seconds, nearly each of the 35 deletions a second gets its own head, which is $560. Only a longer wait would help, against the aim of 5 s.
+Beyond 180 shards in use, each adds $0.18 for its recent layers, which P4 demands. Early answers are still shipped within 10 s, which can cost $1.60 a shard; that counts among the calls' writes.
 Sixty nodes' probes would cost $930. Of that, $390 is the listing of revocations every 2 s, which a read of one object could replace.

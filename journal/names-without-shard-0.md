@@ -43,7 +43,14 @@ A name that was set in shard 0's last second, or whose change was begun and aban
 The model `copies` has 28,813 states and five broken variants. The simulation reads half of its names from the copies, wherever it has three shards.
 Its ordinary renames seldom left a name alone until it was copied: 9 of 100 schedules read a copy. So the family `NameCopies` has a client that waits for that.
 
+## Keeping the three apart
+
+The planner spread all shards alike, so one node could lead all three, and after growth they could share all their nodes.
+For these three it now ranks nodes by zone, then by how many of the other two they have, and only then by load. One of them moves at a time.
+A chain of handovers may pass through a node that leads one of them only by taking that one away. A separate pass alone would have been undone by the next balancing.
+
+Nodes gossip that they plan so, and none does until all do. A leader of the earlier version would otherwise move its shard back.
+
 ## Not done
 
-The planner does not know that shards 0, 1 and 2 should share no two nodes. It spreads all shards, which at the founding of six or more nodes has nearly that effect.
 A host that has never registered still needs shard 0.

@@ -19,7 +19,9 @@ func (w *world) waitUntilAsleep(shards int) {
 	eventually(w, "the shards sleep", func() bool {
 		for _, node := range w.cluster.Nodes() {
 			status, err := raft.StatusOf(w.ctx, nil, node.URL)
-			w.check(err)
+			if err != nil { // It may still be starting.
+				return false
+			}
 			for shard, replica := range status.Hosted {
 				if replica.Asleep {
 					slept[int(shard)] = true
