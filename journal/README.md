@@ -146,6 +146,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Heartbeats, suspects and the fence agent](heartbeats.md)
 - [A log of fences](a-log-of-fences.md)
 - [Idle shards](idle-shards.md)
+- [How many shards a cluster is founded with](how-many-shards.md)
 - [A hot snapshot](a-hot-snapshot.md)
 - [Reading without the shard](renewing-urls.md)
 - [Retries, failover and abandoned requests in the SDK](sdk-retries.md)

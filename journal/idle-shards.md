@@ -64,7 +64,7 @@ A large shard that stays idle compares its unchanged rows ten times more slowly 
 One replica moved at a time in the whole cluster. Now each node may receive one, and the plan counts the moves under way as done.
 In the planner's tests, a returning zone of four nodes gets four at once. Growth from 3 nodes to 60 begins 57 at once, and under a tenth of its moves are needless. Neither was timed on real nodes.
 
-## The default stays at four shards
+## The default stayed at four shards at first
 
 To grow twentyfold, three nodes would need 64 shards. `tidemark-lab bench --large-bucket=false --working-set 1000 --rate 600` ran for 6 s on the same three cores.
 
@@ -75,4 +75,31 @@ To grow twentyfold, three nodes would need 64 shards. `tidemark-lab bench --larg
 
 Each is one run. Another with four shards gave 1,558 µs, but other processes then filled the cores. Capacity was not compared, and should suffer more, since fewer calls share a commit.
 Hosts and roots are spread over all shards, so hardly any sleeps. A shard that deletes all the time costs $5 a month at the store, which is $320 against $20.
-Many shards could be the default if a small cluster placed its hosts and roots on only a few of them. That is not built.
+Many shards could be the default if a small cluster placed its hosts and roots on only a few of them. That [was built later](how-many-shards.md).
+
+## A second reading
+
+It found no wrong answer and no loss. Every answer still needs a commit, so sleep can only cost time. It found two such delays:
+
+- A request for a report that was made during sleep could be held for 10 s after the shard had woken. Meanwhile a frozen member counted as live, and a replica at the gate lacked fresh reports. A node now gives such requests up.
+- A leader woke for a handover, found its followers' last pulses too old, and slept again before its next try. It now stays awake for that.
+
+## Waking less often
+
+Eighteen nodes with 96 shards ran on three cores of a machine with a load above 100. Each row is one run, and has those above it.
+The busiest node leads shard 0, whose work hardly changed, so it shows how the machine's speed varied.
+
+| | Cores of the median node | Of the busiest | Commits a second |
+|---|--:|--:|--:|
+| Before | 0.083 | 0.177 | 122 |
+| Pulses every 250 ms, half the acknowledgements, and the node's timers on one grid of 125 ms | 0.051 | 0.157 | 122 |
+| Rounds of 30 s after half a minute, and digests only in those | 0.055 | 0.183 | 84 |
+| Idle connections to peers are closed | 0.055 | 0.196 | 81 |
+
+The three parts of the second row were not measured apart. The last two rows gained less than the noise, although I had expected a sixth from the rounds.
+The last is for larger clusters: a trace showed that each node pinged every other once a second.
+
+The slower pulse has a price. A sleeping shard's frozen or cut-off leader is noticed 150 to 400 ms after the fault, where it was 90 to 150. A killed one is noticed at once, as before.
+
+**The target is still missed by a tenth, with 18 nodes.** The nodes of shard 0 miss it by far, since every node calls that three times a second, and each call is a commit.
+Reads that share a confirmation of the lead would mend that. Aligning all nodes' grids by the wall clock would batch the pulses, but mostly on one machine, so it was not tried.
