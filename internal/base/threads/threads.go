@@ -30,6 +30,8 @@ const (
 	// Threads that have been this busy since the last look are doubled at once.
 	lookEvery = 50 * time.Millisecond
 	saturated = 0.9
+	// A process that uses fewer cores than this looks only when it wakes anyway.
+	idleCores = 0.15
 
 	// Other changes are decided once in a window. Threads are taken away until they are this busy.
 	looksInWindow = 20
@@ -136,7 +138,7 @@ func Keep(ctx context.Context) {
 	cpu := delay.NewCPUMeter(1)
 	waits := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	var before load
-	for clock.Sleep(ctx, lookEvery) {
+	for wait := lookEvery; clock.Sleep(ctx, wait); {
 		metrics.Read(waits)
 		total := countWaits(waits[0].Value.Float64Histogram())
 		l := load{cpu.Read(time.Now()), total.woken - before.woken, total.late - before.late}
@@ -148,6 +150,10 @@ func Keep(ctx context.Context) {
 			setting.collected = false
 			setting.forLoad = g.look(l)
 		})
+		wait = lookEvery
+		if l.cores < idleCores && g.threads == fewest {
+			wait = max(wait, clock.UntilNext(clock.Grid))
+		}
 	}
 }
 
