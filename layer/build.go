@@ -337,6 +337,7 @@ func (job *buildJob) finish() (*Object, error) {
 	}
 	o := job.object
 	o.index = job.index
+	o.sums = job.blocks.numbers.sums
 	o.add(job.blocks.pages...)
 	err := o.addTail()
 	if err != nil {

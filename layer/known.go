@@ -83,17 +83,41 @@ func (c *Chain) loadTable(ctx context.Context, depth int, blocks int64) *sumTabl
 	return table
 }
 
-// find returns a pointer to a block with a sum, or 0. It is safe for concurrent use.
-func (k *knownBlocks) find(sum Sum) int64 {
+// rememberLastLayer gives the pool the table of a layer that this process has built. The next build would otherwise wait for it.
+func (c *Chain) rememberLastLayer(sums []Sum) {
+	if c.options.Pool == nil || len(sums) == 0 {
+		return
+	}
+	tables := c.options.Pool.tables
+	blocks := min(int64(len(sums)), tables.mostBlocks())
+	entry, isNew := tables.take(Identity(c.source.Chain()[c.Depth()-1]), blocks, true)
+	if isNew {
+		table := newSumTable(int(blocks))
+		table.sums = append(table.sums, sums[:blocks]...)
+		table.fillSlots(0)
+		entry.set(table)
+	}
+	if entry != nil {
+		tables.give(entry)
+	}
+}
+
+// point gives a pointer to each block that lacks one and that an ancestor has. It is safe for concurrent use.
+func (k *knownBlocks) point(blocks []pendingBlock) {
 	for _, a := range k.ancestors {
 		if a.table == nil {
 			continue
 		}
-		if number, found := a.table.find(sum); found && a.visible.has(number) {
-			return pointerTo(a.depth, int64(number)*BlockSize)
+		a.table.warm(blocks)
+		for i := range blocks {
+			if blocks[i].pointer != 0 {
+				continue
+			}
+			if number, found := a.table.find(blocks[i].sum); found && a.visible.has(number) {
+				blocks[i].pointer = pointerTo(a.depth, int64(number)*BlockSize)
+			}
 		}
 	}
-	return 0
 }
 
 func (k *knownBlocks) release() {

@@ -25,6 +25,7 @@ type Object struct {
 
 	index    *index
 	segments []segment
+	sums     []Sum // of its first maxRemembered blocks
 }
 
 // A segment is a range of an Object. Usually its bytes are in a scratch file. An unencrypted chunk

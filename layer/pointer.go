@@ -79,15 +79,12 @@ func (o *Object) Reach() int {
 
 // findPointers looks for the worker's blocks in the ancestors.
 func (w *worker) findPointers(in *Input) {
-	for i := range w.blocks {
-		b := &w.blocks[i]
-		if in.from != nil {
-			b.pointer = keptPointer(in.from, b.offset, w.job.index.depth)
-		}
-		if b.pointer == 0 {
-			b.pointer = w.job.known.find(b.sum)
+	if in.from != nil {
+		for i, b := range w.blocks {
+			w.blocks[i].pointer = keptPointer(in.from, b.offset, w.job.index.depth)
 		}
 	}
+	w.job.known.point(w.blocks)
 }
 
 // keptPointer returns a pointer for a block of a file if one of the first kept layers stores it, and otherwise 0.

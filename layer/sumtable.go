@@ -13,8 +13,6 @@ type sumTable struct {
 	sums []Sum        // by number
 	// slots is a hash table with linear probing. It is at most half full, and its length is a power of two.
 	slots []sumSlot
-	// loaded keeps the compiler from dropping the loads of warm.
-	loaded uint32
 }
 
 // A sumSlot is 0 if it is free. Its low numberBits have a block's number plus one. The others have a part of
@@ -43,7 +41,10 @@ func (t *sumTable) start(sum Sum) (place int, tag uint32) {
 }
 
 // warm brings the slots of some blocks into the processor's cache. No load depends on another, so they overlap.
-func (t *sumTable) warm(blocks []pendingBlock) {
+// Its result only keeps the compiler from dropping them.
+//
+//go:noinline
+func (t *sumTable) warm(blocks []pendingBlock) (loaded sumSlot) {
 	var places [64]int
 	for len(blocks) > 0 {
 		count := min(len(blocks), len(places))
@@ -51,10 +52,11 @@ func (t *sumTable) warm(blocks []pendingBlock) {
 			places[i], _ = t.start(blocks[i].sum)
 		}
 		for _, place := range places[:count] {
-			t.loaded += uint32(t.slots[place])
+			loaded += t.slots[place]
 		}
 		blocks = blocks[count:]
 	}
+	return loaded
 }
 
 // search returns the slot that has a sum, or else the free one that it would get.
