@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/lab/guest"
@@ -25,7 +26,25 @@ func (b *bench) template(ctx context.Context) error {
 			err = b.compareResumes(ctx, round, floor, resumption{name: "template, new", snapshot: template, command: newCommand})
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return b.OnNewHost(ctx, func(h *testbed.Host) error { return b.countFill(ctx, h, template) })
+}
+
+// countFill counts all that a cold host fetches for a VM that lives on.
+func (b *bench) countFill(ctx context.Context, h *testbed.Host, template string) error {
+	const untilTheFillHasBegun = 6 * time.Second
+	before := b.Store.Counts()
+	if _, err := h.Run(ctx, volume, template); err != nil {
+		return err
+	}
+	time.Sleep(untilTheFillHasBegun)
+	b.AwaitQuiet(ctx)
+	served := b.Store.Counts().Since(before)
+	b.results.add("template, with the fill, GETs", float64(served.Requests))
+	b.results.add("template, with the fill, fetched MiB", mebibytes(served.Downloaded))
+	return nil
 }
 
 // gatherWorkingSet resumes the sandbox, runs the seen command, and returns a checkpoint that was taken as a template.

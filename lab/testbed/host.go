@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/client/agentclient"
 	"github.com/tidemark/tidemark/internal/agent/witness"
 	"github.com/tidemark/tidemark/lab/guest"
+	"github.com/tidemark/tidemark/lab/slowstore"
 )
 
 // A Host is an agent with a mount and a cache of its own, and the VMs on its volumes.
@@ -66,6 +67,8 @@ func (t *Testbed) NewHost(ctx context.Context) (*Host, error) {
 			return nil, errors.Join(h.Explain(err), h.Close())
 		}
 		if status.Holder != "" {
+			// A new agent's first pin waits for its ticket, which takes a write to the store. A host in service has one.
+			time.Sleep(10 * slowstore.Delay)
 			return h, nil
 		}
 		time.Sleep(10 * time.Millisecond)

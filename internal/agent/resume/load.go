@@ -17,8 +17,8 @@ import (
 const (
 	// A file of up to smallFile bytes is assumed to be the state of the VM's devices.
 	smallFile = 8 << 20
-	// maxSmallFiles limits how many small files are prefetched.
-	maxSmallFiles = 8
+	// maxFetchedFiles limits how many small files are prefetched, and of how many disks the first sector.
+	maxFetchedFiles = 8
 	// maxRun is the most bytes that are fetched and decoded in one step. They fit in one request.
 	maxRun = 1000 << 10
 	// streams is how many such steps run at once for one working set.
@@ -41,6 +41,9 @@ func (m *memory) open() {
 	set, err := readWorkingSet(m.ctx, m.chain, m.image.Size())
 	m.report("reading a working set", err)
 	m.set = set
+	if len(set) > 0 {
+		m.fetchFirstSectors()
+	}
 }
 
 // readWorkingSet returns nil if the chain has none.
@@ -58,12 +61,22 @@ func readWorkingSet(ctx context.Context, chain *cache.Chain, memorySize int64) (
 
 // fetchSmallFiles starts to fetch the state of the VM's devices, which the VMM reads before any memory.
 func (m *memory) fetchSmallFiles() {
-	small := slices.DeleteFunc(m.chain.Layers().Images(), func(file *layer.Image) bool {
-		return file.Size > smallFile || file.Hidden() || file.Name == m.image.Name()
+	m.fetchBeginnings(smallFile, func(file *layer.Image) bool { return file.Size <= smallFile })
+}
+
+// fetchFirstSectors starts to fetch the disks' partition tables, which QEMU reads before it resumes its VM.
+func (m *memory) fetchFirstSectors() {
+	m.fetchBeginnings(layer.BlockSize, func(file *layer.Image) bool { return file.Size > smallFile })
+}
+
+// fetchBeginnings starts to fetch the first bytes of some of the files beside the memory.
+func (m *memory) fetchBeginnings(length int64, isWanted func(*layer.Image) bool) {
+	files := slices.DeleteFunc(m.chain.Layers().Images(), func(file *layer.Image) bool {
+		return !isWanted(file) || file.Hidden() || file.Name == m.image.Name()
 	})
-	for _, file := range small[:min(len(small), maxSmallFiles)] {
+	for _, file := range files[:min(len(files), maxFetchedFiles)] {
 		go func() {
-			err := m.chain.Prefetch(m.ctx, file.Name, []layer.Extent{{Length: file.Size}}, cache.Soon)
+			err := m.chain.Prefetch(m.ctx, file.Name, []layer.Extent{{Length: length}}, cache.Soon)
 			m.report("fetching "+file.Name, err)
 		}()
 	}
@@ -195,14 +208,12 @@ func (m *memory) loadRun(ctx context.Context, p *plan, run []*layer.Chunk) error
 	if err != nil {
 		return err
 	}
-	select {
-	case m.decoding <- struct{}{}:
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	giveBack, err := m.takeCore(ctx)
+	if err != nil {
+		return err
 	}
 	// The read of a damaged chunk retries for ever, so we give up our decoding slot after a while.
 	// Otherwise the read would keep other volumes from decoding.
-	giveBack := sync.OnceFunc(func() { <-m.decoding })
 	defer giveBack()
 	timer := time.AfterFunc(maxYield, giveBack)
 	defer timer.Stop()
@@ -211,6 +222,21 @@ func (m *memory) loadRun(ctx context.Context, p *plan, run []*layer.Chunk) error
 			return addPieces(b, p.pieces[chunk], data)
 		})
 	})
+}
+
+// takeCore waits for a turn to decode. Its result may be called more than once.
+func (m *memory) takeCore(ctx context.Context) (giveBack func(), err error) {
+	if err := m.ownDecoding.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	if err := m.decoding.Acquire(ctx, 1); err != nil {
+		m.ownDecoding.Release(1)
+		return nil, err
+	}
+	return sync.OnceFunc(func() {
+		m.decoding.Release(1)
+		m.ownDecoding.Release(1)
+	}), nil
 }
 
 // addPieces adds some pieces of one chunk to a batch. If the chunk's data is nil, they are zeros.

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/volume"
@@ -49,7 +51,8 @@ type Prefetcher struct {
 	cores  *idleMeter
 	// These are semaphores. decoding limits the goroutines that decode working sets, and following
 	// limits those that prefetch after a read or a fault.
-	decoding, following chan struct{}
+	decoding  *semaphore.Weighted
+	following chan struct{}
 
 	mu       sync.Mutex
 	images   map[*volume.Image]*memory
@@ -86,6 +89,8 @@ type memory struct {
 	// pushing is the set of neighbourhoods that are being pushed.
 	pushing sync.Map
 	pushed  pushedPages
+	// ownDecoding keeps this file's decoding to half of the cores. Its VMM is starting meanwhile, at a lower priority than ours.
+	ownDecoding *semaphore.Weighted
 
 	mu       sync.Mutex
 	loading  bool
@@ -101,13 +106,15 @@ func New(o Options) *Prefetcher {
 		stages:    newStages(),
 		budget:    newBudget(o.FillRate),
 		cores:     &idleMeter{read: readCores},
-		decoding:  make(chan struct{}, min(runtime.GOMAXPROCS(0), runtime.NumCPU())),
+		decoding:  semaphore.NewWeighted(coreCount()),
 		following: make(chan struct{}, maxFollowing),
 		images:    map[*volume.Image]*memory{},
 		learners:  map[*volume.Volume]*learner{},
 		disks:     map[*volume.Volume]*disks{},
 	}
 }
+
+func coreCount() int64 { return int64(min(runtime.GOMAXPROCS(0), runtime.NumCPU())) }
 
 // Start begins to load the working set of a volume that has just been opened, and
 // then to fill the cache. It returns at once.
@@ -166,7 +173,7 @@ func (p *Prefetcher) memoryOf(image *volume.Image) (m *memory, isNew bool) {
 		return m, false
 	}
 	m = &memory{
-		job: p.newJob("head", image.Head()), image: image,
+		job: p.newJob("head", image.Head()), image: image, ownDecoding: semaphore.NewWeighted(max(1, coreCount()/2)),
 		opened: make(chan struct{}), listed: make(chan struct{}),
 		fetched: map[region]bool{}, faults: map[region]int{},
 	}
