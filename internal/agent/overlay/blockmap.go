@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -107,13 +108,10 @@ func (e edit) set(from, to int64, kind Kind) {
 	}
 }
 
-// after returns the page as an edit would leave it.
-func (m blockMap) after(edited []byte, offset int64) (next page) {
-	if p := m[offset/pageSize]; p != nil {
-		next = *p
-	}
-	copy(next[offset%pageSize:], edited)
-	return next
+// preview sets next to the page as an edit would leave it.
+func (m blockMap) preview(e edit, next *page) {
+	*next = *cmp.Or(m[e.offset/pageSize], &allInherited)
+	copy(next[e.offset%pageSize:], e.marks)
 }
 
 // set gives the map a copy of a page.

@@ -244,20 +244,25 @@ func (d *delta) mark(from, to int64, kind Kind) error {
 	return nil
 }
 
+// editedPages spares the first write to each block a page of garbage.
+var editedPages = sync.Pool{New: func() any { return new(page) }}
+
 func (d *delta) applyEdit(e edit, mayExceedBudget bool) error {
 	number := e.offset / pageSize
-	next := d.blocks.after(e.marks, e.offset)
-	growth := costOfPage(&next) - costOfPage(d.blocks[number])
+	next := editedPages.Get().(*page)
+	defer editedPages.Put(next)
+	d.blocks.preview(e, next)
+	growth := costOfPage(next) - costOfPage(d.blocks[number])
 	if err := d.dir.budget.checkMap(d.priority, growth); err != nil && !mayExceedBudget && !d.generation.frozen.Load() {
 		return err
 	}
-	sum := d.mapSum + sumOfPage(number, &next) - sumOfPage(number, d.blocks[number])
+	sum := d.mapSum + sumOfPage(number, next) - sumOfPage(number, d.blocks[number])
 	if err := d.writeMap("mark blocks", e.marks, headerSize+e.offset, sum); err != nil {
 		return err
 	}
 	d.dir.budget.disk.used.Add(d.blocks.writtenGrowth(e.marks, e.offset))
 	d.mu.Lock()
-	d.blocks.set(number, &next)
+	d.blocks.set(number, next)
 	d.mu.Unlock()
 	d.dir.budget.mapBytes.add(growth)
 	return nil
