@@ -63,6 +63,7 @@ type Server struct {
 	large          largeTransfers
 
 	idle     atomic.Int32 // readers that wait for a request
+	streak   streak
 	readers  sync.WaitGroup
 	stopping atomic.Bool
 	ended    chan error
@@ -162,8 +163,7 @@ func (s *Server) startReader() {
 }
 
 // read is the loop of one reader. It answers each request itself, which is faster than handing it
-// to another goroutine. Before it does, it makes sure that another reader is waiting for the next
-// request.
+// to another goroutine.
 func (s *Server) read() {
 	smallRequest := make([]byte, 0, 4096)
 	var smallReply []byte
@@ -175,10 +175,7 @@ func (s *Server) read() {
 			s.end(err)
 			return
 		}
-		idle := s.idle.Add(-1)
-		if idle == 0 {
-			s.startReader()
-		}
+		began := s.beginRequest()
 		if n <= smallTransfer {
 			// A request may wait for minutes, and must not keep a large buffer meanwhile.
 			smallRequest = append(smallRequest[:0], buffer[:n]...)
@@ -187,9 +184,7 @@ func (s *Server) read() {
 		} else {
 			s.answerLargeWrite(buffer[:n], func() { s.requestBuffers.put(buffer) })
 		}
-		idle = s.idle.Add(1)
-		if idle > maxIdleReaders {
-			s.idle.Add(-1)
+		if isNeeded := s.endRequest(began); !isNeeded {
 			return
 		}
 	}
