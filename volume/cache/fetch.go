@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,9 @@ type want struct {
 	span
 	// around, if set, is a wider span. If the store has to be asked for the wanted bytes, the same
 	// request also fetches the missing pages of around that are next to them.
-	around   span
+	around span
+	// longest, if set, replaces the priority's requestSize.
+	longest  int64
 	priority Priority
 	timeout  time.Duration // the timeout of the requests that it causes
 	// fresh means not to use the bytes that are already cached, because they have proved wrong.
@@ -182,6 +185,7 @@ func (f *fetcher) claim(w want, firstPage int64, marks []byte) ([]*fetch, error)
 		i := page - firstPage
 		return i >= 0 && i < int64(len(marks)) && isMissing(marks[i]) && f.find(w, page) == nil
 	}
+	mostPages := cmp.Or(w.longest, w.priority.requestSize()) / pageSize
 	var fetches []*fetch
 	for page := w.firstPage(); page < w.firstPage()+w.pages(); page++ {
 		if !isMissing(marks[page-firstPage]) {
@@ -190,10 +194,10 @@ func (f *fetcher) claim(w want, firstPage int64, marks []byte) ([]*fetch, error)
 		if unclaimed(page) {
 			from := page
 			to := page + 1
-			for to-from < w.priority.requestSize()/pageSize && unclaimed(to) {
+			for to-from < mostPages && unclaimed(to) {
 				to++
 			}
-			for to-from < w.priority.requestSize()/pageSize && unclaimed(from-1) {
+			for to-from < mostPages && unclaimed(from-1) {
 				from--
 			}
 			f.start(w, from, to-from)

@@ -32,6 +32,9 @@ func (c *Chain) Prefetch(ctx context.Context, name string, ranges []layer.Extent
 // database, each page may point to another one.
 const mostWidened = 32
 
+// aroundSize is the unit in which it fetches them. See journal/crowds-and-herds.md.
+const aroundSize = 2 << 20
+
 // PrefetchAround is a Prefetch with priority Soon that fetches whole aligned megabytes of the layers. A range of a VM's
 // memory points to small pieces of many files in its disk image, and the next ranges point to their neighbours.
 func (c *Chain) PrefetchAround(ctx context.Context, name string, r layer.Extent) error {
@@ -41,12 +44,12 @@ func (c *Chain) PrefetchAround(ctx context.Context, name string, r layer.Extent)
 	}
 	widened := map[pageID]bool{} // by their first pages
 	for i, w := range wants {
-		around := w.widened(requestSize, w.object.size)
+		around := w.widened(aroundSize, w.object.size)
 		first := pageID{w.object.id, around.firstPage()}
-		hasRoom := widened[first] || len(widened) < mostWidened
+		hasRoom := widened[first] || len(widened)*aroundSize < mostWidened<<20
 		if hasRoom && slices.ContainsFunc(c.cache.disk.read(w.object.id, w.span, nil), isMissing) {
 			widened[first] = true
-			wants[i].around = around
+			wants[i].around, wants[i].longest = around, aroundSize
 		}
 	}
 	return c.prefetch(ctx, wants, Soon)
