@@ -280,6 +280,22 @@ func TestAnAncestorsDamagedSumsOnlyCostSpace(t *testing.T) {
 	}
 }
 
+func TestTheSumsOfALayerThatWasJustBuiltAreNotReadAgain(t *testing.T) {
+	var s stack
+	files := map[string][]byte{"state": noise(100), "disk": noise(ChunkSize)}
+	files["memory"] = files["disk"][BlockSize:]
+	s.push(t, named("state", files["state"]))
+	chain := must(OpenWith(t.Context(), &s, OpenOptions{Pool: NewIndexPool(1 << 20)}))
+	built := buildOn(t, chain, named("disk", files["disk"]))
+	longer := s.with(1, built)
+	longer.onRead = func() { t.Error("a build has read from its parent") }
+	top := buildOn(t, must(chain.Extend(longer, built)), named("memory", files["memory"]))
+	if top.Reach() != 2 {
+		t.Error("a layer does not point to the one before")
+	}
+	wantFiles(t, longer.with(2, top).open(t), files)
+}
+
 func TestTablesStayWithinTheirLimit(t *testing.T) {
 	c := newTableCache(2 * tableCost(100))
 	take := func(name string) *tableEntry {
