@@ -30,7 +30,32 @@ We wrongly expected a copy of zeros past a file's ragged end to loop for ever. I
 ## Read, and left
 
 - **Scattered pointers cost a chunk for each page.** So restoring such memory can fetch 16 times its size. Storing the pages of sparsely used chunks again would trade space for that.
-- A block that is written again becomes a pointer even if the store has damaged the ancestor's copy. Before, that held only for a block in its old place.
+- A block that is written again becomes a pointer even if the store has damaged the ancestor's copy. Before, that held only for a block in its old place. [See below](#pointers-to-a-damaged-ancestor).
 - While one store answers only 503, the host's window slows the prefetches from the others too. Reads do not wait.
 - A QEMU with a balloon now needs the opener, which must read its memory. Under Yama, we expect one that is not root and has `-daemonize` to fail at its start, as releases before 8.2 would have.
 - `push` recognises a volume by the table of mounts. If that lacks the mount or cannot be parsed, `--diff` takes a volume's holes at its word. So does the program of 1eaaa134.
+
+## Pointers to a damaged ancestor
+
+No promise was broken. The promises assume that the store keeps what it has confirmed, and every snapshot with such a pointer has the damaged layer in its chain.
+But a user lost a way out. A guest whose read had failed could install the file again, and the next checkpoint pointed straight back to the damaged chunk.
+
+The cache now remembers up to 1,024 layers of which the store has denied some bytes or given wrong ones. A build neither points to those, nor leaves a hole over their blocks.
+`TestACheckpointStoresAgainWhatItsHostHasFoundDamaged` writes the lost bytes in both their old place and a new one, and reads the snapshot on another host.
+
+| Option | Why not |
+|---|---|
+| Read each target from the store before pointing to it | Scattered pointers take a request for each chunk. The store could still damage it afterwards. |
+| End the doubt when a later read succeeds | That read may be of another chunk. A needless doubt only costs space. |
+
+**What is left:** damage that the host's present server has not met. The host may have read the block before, or from its cache. If its old place is then overwritten, the snapshot is unreadable there, where format 2 would have had a second copy.
+Only the scrub finds such damage, and the shard then confirms no snapshot on that layer.
+
+## A checkpoint that fills the disk
+
+This loses nothing that was confirmed, in either meaning of the word, so nothing was changed.
+
+- **On a host,** a capture is exempt from its volume's share of the disk, because only a checkpoint frees that share. If it fills the disk it fails, and the next one copies every page again: `TestATrackedCaptureThatFailsLosesNoPage`.
+  Other volumes meet a full disk as [the guide](../docs/how-to/agent.md) describes: `TestAFullStateDiskRefusesWritesAndLosesNone`. That includes the reported loss of a shared mapping's unsaved stores.
+- **On a node,** [a checkpoint of the rows may use three quarters of the reserve](breaking-the-new-core.md#what-is-left). Writes are then refused before they are committed, and a checkpoint that finds no room leaves the last one and its log:
+  `TestAFullDiskRefusesWritesAndRecovers`, `TestAFullDiskLeavesTheLastCheckpoint` and `TestADiskWithNoRoomForACheckpointSaysSoAndLosesNothing`.

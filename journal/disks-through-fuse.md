@@ -46,3 +46,27 @@ On a full disk, the bytes of a write that had failed with `ENOSPC` could be read
 ## The agent's memory
 
 With 20 different volumes, each read whole, written with 64 MiB and checkpointed, twice and all at once, the server's peak was 463 MiB under `--max-memory 1GiB`, and 231 MiB under 256 MiB, in one run each. The smaller setting took 10 s instead of 6.
+
+## Keeping a reader awake
+
+Small requests were the worst gap of [all that we timed](durable-sooner.md#whole-files-again). A read of 4 KiB that reaches the agent had under 2% of a local file's speed.
+In a profile of first writes, the overlay took 31%. Most of the rest was switching between threads and waking them. The kernel gives each request to the reader that has slept longest, so eight threads took turns.
+
+These are thousands of random requests of 4 KiB a second, from `fio` on three cores at a load of about 100. Each cell has the medians of three runs, in turn with the unchanged agent, whose figure comes first.
+
+| | Overwrites | First writes | Direct reads | Four writers |
+|---|--:|--:|--:|--:|
+| A reader polls for 100 µs after its answer, while the others sleep | 9.3; 9.4 | 6.9; 9.0 | 10.4; 17.8 | 7.5; 8.4 |
+| The same, in a second run | 8.8; 10.0 | 8.7; 9.6 | 10.0; 9.8 | 5.7; 6.6 |
+| A trial with one polling reader and no other | 8.8; 14.1 | 8.7; 14.8 | 10.0; 22.2 | 5.7; 9.3 |
+| One reader during a streak, which sleeps | 7.9; 8.1 | 7.0; 7.6 | 9.0; 9.8 | 6.7; 6.7 |
+| **One reader during a streak, which polls** | 7.9; **12.4** | 7.0; **10.0** | 9.0; **18.2** | 6.7; **10.2** |
+
+Neither half gains much alone. Beside sleepers, the caller still pays for waking one, and that one may take the request. That design is `lab/alternatives/polling`.
+The last three rows also make no garbage of a map's page at each first write. That was 4% of the profile, and its gain is lost in the noise.
+
+The trial would let one request that waits for the store stop the host. So a streak begins only after 32 quick requests, one at a time, and ends at the first that is slow, late or not alone.
+A watcher starts another reader after 1 to 2 ms with no progress. That delay is one price. The other is a core that polls during a streak, though it yields to any other thread.
+
+**Small writes are still far from a local file.** Each must wake its caller on another core, and must reach the overlay and its checksums before it returns.
+FUSE's write-back cache would hide that, but would move the writing into a checkpoint's pause, and report a full disk too late. It was not built.

@@ -35,7 +35,7 @@ const mostWidened = 32
 // aroundSize is the unit in which it fetches them. See journal/crowds-and-herds.md.
 const aroundSize = 2 << 20
 
-// PrefetchAround is a Prefetch with priority Soon that fetches whole aligned megabytes of the layers. A range of a VM's
+// PrefetchAround is a Prefetch with priority Soon that fetches whole units of aroundSize. A range of a VM's
 // memory points to small pieces of many files in its disk image, and the next ranges point to their neighbours.
 func (c *Chain) PrefetchAround(ctx context.Context, name string, r layer.Extent) error {
 	wants, err := c.plan(name, []layer.Extent{r}, Soon)
