@@ -67,3 +67,55 @@ The large file is 512 MiB of Go's module cache, and its child changes 2,000 bloc
 
 The squash was the worst: it used 3 processor seconds in 7 s. It had a worker for each core, and each waited for the store in turn. It now has 32, which alone took it from 6.8 s to 3.2.
 A restore still fetches a chunk once for each file that uses it.
+
+## A long-running VM, step by step
+
+Timers in the agent gave these for the scenario `long` of `make bench-vm`. The agent, the guest, three nodes and the store shared **three** cores at a load of 166, under `perf`. Each cell has the time and then the agent's processor time, in ms.
+
+| | 10 MiB, median of three | 1 GiB, mean of two | That GiB on four cores of the agent's own, computed |
+|---|--:|--:|--:|
+| Capture | 64; 85 | 920; 1,510 | 600, since a file takes one write at a time |
+| Build | 42; 106 | 2,910; 6,520 | 1,630 |
+| Hash the parts | 3; 7 | 250; 630 | 160 |
+| Upload, and seed the cache | 54; 12 | 1,240; 730 | 360 |
+| Add the row, publish and record | 82; 16 | 160; 100 | 80 |
+| **In all** | **259; 260** | **5,490; 9,510** | **2,830** |
+
+| The GiB's processor time | |
+|---|--:|
+| libzstd at level 1 | 38% |
+| The kernel, mostly copying pages and giving them to files | 27% |
+| SHA-256 of blocks, chunks and parts | 18% |
+| AES-GCM, CRCs and xxHash | 6% |
+| Looking for blocks in the ancestors | 3% |
+
+**The roofline is the processor's:** 9.5 s on four cores are 2.4 s at this machine's loaded speed, and the last part and the publish come after that. On three shared cores, no design reaches the must of 3 s.
+A perfect overlap would gain at most the difference, about 0.35 s. Firecracker's guest writes noise, so its layer has 17 parts of 64 MiB, which take 0.69 s. There it would gain about 0.5 s.
+The overlap is therefore still not built. Of the two designs above, one changes I4, and the other defeats the rule by which a checkpoint replaces the layer that it has rewritten.
+
+| What else could shorten it | Computed gain | Why not |
+|---|--:|---|
+| 64 parts | 0.17 s; 0.34 with noise | A URL for each in every pin, and the last release's nodes refuse them. 17 streams already take 14 Gbit/s. |
+| Hash the blocks during the capture, whose cores are partly idle | 0.2 s | Each later write would have to drop a sum, and a stale one loses a page. |
+| SHA-256 of 16 blocks at once, with AVX-512 | 0.15 s | We would have to write it ourselves. |
+| zstd's negative levels | Not computed | They store more, and storage is the largest bill. |
+
+Two things were changed:
+
+- **A new layer's table of sums is kept.** The checkpoint after one of 2 GiB spent 72 to 87 ms, and 85 to 120 ms of processor time, on loading what the host had just computed. That was the one checkpoint of 10 MiB above the musts, and it is the one that a move waits for. The table is now made during the upload. A test shows that the reading is gone; it was not timed again.
+- **An ancestor's slots are prefetched** for a whole batch before they are searched. The search was 3 to 5% of the profile, and the gain was not measured.
+
+With 1% of requests taking 300 ms, 200 checkpoints of a real guest that changed 1 MiB had a median of 177 ms and a p99 of 277, a ratio of 1.6.
+
+## Whole files, again
+
+The scenario `files` takes an archive of `/usr/lib`. The child changes one block in 64, and adds a copy of the file. One run on the same three cores, in seconds:
+
+| | 100 KiB | 512 MiB |
+|---|--:|--:|
+| Push | 0.26 | 2.8 |
+| Push of the child | 0.31 | 1.0 |
+| Restore of both files | 0.19 | 2.2 |
+| Squash | 0.48 | 2.6 |
+
+A large push runs at the speed of a checkpoint, and the small cases wait for round trips. A volume's small requests were much further from a local file's, so [those were improved](disks-through-fuse.md#keeping-a-reader-awake).
