@@ -99,7 +99,7 @@ The busiest node leads shard 0, whose work hardly changed, so it shows how the m
 The three parts of the second row were not measured apart. The last two rows gained less than the noise, although I had expected a sixth from the rounds.
 The last is for larger clusters: a trace showed that each node pinged every other once a second.
 
-The slower pulse has a price. A sleeping shard's frozen or cut-off leader is noticed 150 to 400 ms after the fault, where it was 90 to 150. A killed one is noticed at once, as before.
+The slower pulse has a price. A sleeping shard's frozen or cut-off leader is noticed 150 to 400 ms after the fault, where it was 90 to 150. A killed one is noticed at once, as before. My first version waited for its next pulse too, which only the timings in a test showed.
 
 **The target is still missed by a tenth, with 18 nodes.** The nodes of shard 0 miss it by far, since every node calls that three times a second, and each call is a commit.
 Reads that share a confirmation of the lead would mend that. Aligning all nodes' grids by the wall clock would batch the pulses, but mostly on one machine, so it was not tried.

@@ -126,6 +126,9 @@ func (d *detector) silence(now time.Time) (silent, timeout time.Duration) {
 	silent, longestGap := now.Sub(d.lastSign), d.gaps.longest
 	if d.pulse != nil && d.term >= d.ownTerm {
 		overdue, longest := d.pulse.overdue(now)
+		if d.hungUp {
+			overdue += pulseEvery // No pulse is on its way.
+		}
 		silent, longestGap = min(silent, overdue), longest+beatEvery
 	}
 	if d.hungUp {

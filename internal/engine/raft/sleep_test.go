@@ -152,6 +152,11 @@ func TestALatePulseIsNoticedAsSoonAsAMissingHeartbeat(t *testing.T) {
 	if waited := standsAfter(d, now, 7); waited != pulseEvery+shortestSilence {
 		t.Errorf("it stands after a silence of %v", waited)
 	}
+	d = asleep(1)
+	d.hangUp(1)
+	if waited := standsAfter(d, now, 7); waited != 0 {
+		t.Errorf("it waits %v for the pulse of a node that has hung up", waited)
+	}
 	d = asleep(2)
 	pulseFor(pulseEvery+shortestSilence, 3)
 	if waited := standsAfter(d, now, 7); waited != 0 {
