@@ -17,6 +17,8 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"go/parser"
+	"go/token"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,8 +31,9 @@ import (
 var plant = flag.Bool("plant", false, "run each mutant's test, and rewrite the table in README.md if all are caught")
 
 const (
-	root  = "../.."
-	table = "README.md"
+	module = "github.com/tidemark/tidemark"
+	root   = "../.."
+	table  = "README.md"
 
 	// A panic, or a schedule that spins, does not match: the oracle must object.
 	violation = `(seed \d+: [a-zA-Z ,]+?): .*\n +\d+\.\d{3} `
@@ -93,18 +96,21 @@ func (m *mutant) set(word, rest string) bool {
 	return true
 }
 
-func read(t *testing.T, path string) string {
-	data, err := os.ReadFile(path)
+func check(t *testing.T, err error) {
+	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func read(t *testing.T, path string) string {
+	data, err := os.ReadFile(path)
+	check(t, err)
 	return string(data)
 }
 
 func write(t *testing.T, path string, data []byte) {
-	if err := os.WriteFile(path, data, 0o644); err != nil {
-		t.Fatal(err)
-	}
+	check(t, os.WriteFile(path, data, 0o644))
 }
 
 // apply returns the text of each file that the mutant changes.
@@ -117,9 +123,20 @@ func (m *mutant) apply(t *testing.T) map[string]string {
 		if n := strings.Count(changed[e.file], e.old); n != 1 {
 			t.Errorf("%s no longer applies: %s has %q %d times; plant the same bug in the new code, in lab/mutants/testdata", m.name, e.file, e.old, n)
 		}
-		changed[e.file] = strings.Replace(changed[e.file], e.old, e.new, 1)
+		changed[e.file] = e.applyTo(changed[e.file])
 	}
 	return changed
+}
+
+// applyTo puts the new text on one line if it can, because later lines' numbers are part of the package's export data.
+func (e edit) applyTo(text string) string {
+	if strings.Contains(e.new, "\n") && !strings.Contains(e.new, "//") {
+		joined := strings.Replace(text, e.old, strings.ReplaceAll(e.new, "\n", "; "), 1)
+		if _, err := parser.ParseFile(token.NewFileSet(), e.file, joined, parser.SkipObjectResolution); err == nil {
+			return joined
+		}
+	}
+	return strings.Replace(text, e.old, e.new, 1)
 }
 
 // run builds the mutant's test with these files changed, and runs it. A test
@@ -187,7 +204,20 @@ func TestMutants(t *testing.T) {
 	}
 }
 
+// speedUpBuilds leaves a debugger's tables out of every later build, and has them share what they compile.
+func speedUpBuilds(t *testing.T) {
+	reuse := filepath.Join(t.TempDir(), "reuse")
+	build := exec.Command("go", "build", "-o", reuse, "./reuse")
+	build.Stderr = t.Output()
+	check(t, build.Run())
+	usual := os.Getenv("GOFLAGS")
+	flags := fmt.Sprintf("%s -toolexec=%s -ldflags=-s -gcflags=%s/...=-dwarf=false", usual, reuse, module)
+	check(t, os.Setenv("GOFLAGS", flags)) // t.Setenv would forbid parallel subtests.
+	t.Cleanup(func() { check(t, os.Setenv("GOFLAGS", usual)) })
+}
+
 func plantAll(t *testing.T, all []*mutant) {
+	speedUpBuilds(t)
 	failures := make([]string, len(all))
 	controlled := map[string]bool{}
 	t.Run("planted", func(t *testing.T) {
