@@ -237,6 +237,20 @@ func TestVersioningIsNoticedFromTheFirstReply(t *testing.T) {
 	})
 }
 
+func TestAStaleOrMissingRecordMakesANodeUnusable(t *testing.T) {
+	onOneBucket(t, func(t *testing.T, _ *memoryBucket, n *testNode) {
+		read, err := n.ReadRecords(t.Context(), 0)
+		wantError(t, "read", err, nil)
+		synctest.Wait() // The monitor now looks again only if time passes.
+		n.NoteStale(0, read)
+		n.wantUsable(false)
+		n.NoteStale(0, nil)
+		n.wantUsable(true)
+		n.NoteMissing(0, true)
+		n.wantUsable(false)
+	})
+}
+
 func TestASilentStoreAndAWrongClockMakeANodeUnusable(t *testing.T) {
 	onOneBucket(t, func(t *testing.T, b *memoryBucket, n *testNode) {
 		b.with(func() { b.down = true })

@@ -60,24 +60,24 @@ func TestAVolumeWhoseOwnLayersFillItsQuotaIsStillSaved(t *testing.T) {
 	h := newHost(t, r)
 	v := create(t, h, "sandbox", map[string]int64{"disk": 4 * size})
 	want := files{"disk": make([]byte, 4*size)}
-	rewrite := func(length int) {
-		want = want.written("disk", noise(length), 0)
-		write(t, v, "disk", want["disk"][:length], 0)
+	rewrite := func(offset, length int) {
+		want = want.written("disk", noise(length), offset)
+		write(t, v, "disk", want["disk"][offset:][:length], int64(offset))
 	}
-	for range 2 { // too few layers for a merge
-		rewrite(size)
+	for i := range 2 { // These are too few layers for a merge, and the second cannot take the place of the first.
+		rewrite(i*size, size)
 		must(t, r.sdk.DeleteSnapshot(t.Context(), publish(t, h, v).Id))
 	}
 	_, err := r.sdk.SetQuota(t.Context(), client.NamespaceScope("default"), &api.Quota{Bytes: new(int64(size * 11 / 4))})
 	must(t, err)
 
-	rewrite(size * 5 / 2)
+	rewrite(0, size*5/2)
 	if err := tryCheckpoint(h, v); !errors.Is(err, api.QuotaExceeded) {
 		t.Fatalf("a checkpoint that makes the chain larger ended with %v", err)
 	}
 	must(t, v.File("disk").PunchHole(h.ctx(), 0, 4*size))
 	clear(want["disk"])
-	rewrite(size)
+	rewrite(0, size)
 	expectSnapshot(t, r, publish(t, h, v), want)
 	if stored := v.Status().StoredBytes; stored > size*5/4 {
 		t.Errorf("the volume holds %d bytes for %d", stored, size)

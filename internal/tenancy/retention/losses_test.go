@@ -115,3 +115,21 @@ func TestALossThatIsAcceptedHasNotEnded(t *testing.T) {
 		t.Fatalf("a publish on a layer that has been given up got %v", err)
 	}
 }
+
+// The store may have sent the layer a moment before it was lost.
+func TestNoForkCountsAsKeptBeforeALossIsReported(t *testing.T) {
+	c := newTestCluster(t, 2)
+	template := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{})).Head
+	fork := must(c.publish(c.nodes[1], template, 0, &api.PublishRequest{}))
+	isKept := func() bool {
+		reply, _ := c.CheckKept(t.Context(), &api.CheckKeptRequest{Shard: 1, Snapshots: []string{fork.Id}})
+		return len(reply.GetKept()) > 0
+	}
+	if !isKept() {
+		t.Fatal("an intact fork does not count")
+	}
+	c.nodes[0].do(func(tx *catalog.Tx) { recovery.ReportLost(tx, must(ids.ParseLayer(template))) })
+	if isKept() {
+		t.Error("a fork of a lost layer counts as kept")
+	}
+}

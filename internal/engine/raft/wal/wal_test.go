@@ -134,6 +134,22 @@ func (n *node) want(stream int, want string) {
 	}
 }
 
+func TestAStreamThatWasSeparatedIsDoubtedOnlyOnce(t *testing.T) {
+	first := start(t, t.TempDir(), 1<<20)
+	root := first.powerCut(first.mustOpen(0))
+	first.Close()
+	must(t, os.RemoveAll(filepath.Join(root, "wal")))
+	for _, want := range []bool{true, false} {
+		n := start(t, root, 1<<20)
+		w := n.mustOpen(0)
+		if w.doubted != want {
+			t.Errorf("that the stream is doubted is %v", w.doubted)
+		}
+		must(t, w.Close())
+		n.Close()
+	}
+}
+
 func TestEverySavedByteOutlastsAPowerCut(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	root := t.TempDir()
