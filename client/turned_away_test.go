@@ -76,6 +76,7 @@ func TestTheRepeatOfAnAbandonedPinGivesWay(t *testing.T) {
 	f, c, host := start(t)
 	ctx, abandon := context.WithCancel(t.Context())
 	defer abandon()
+	var gaveWay atomic.Bool // Not every later request must, since a slow machine may have made two tries of the first.
 	f.inject(func(r request) bool {
 		if r.name != "Pin" {
 			return false
@@ -84,8 +85,8 @@ func TestTheRepeatOfAnAbandonedPinGivesWay(t *testing.T) {
 			abandon()
 			return r.hang()
 		}
-		if r.r.Header.Get(api.RetryHeader) == "" {
-			t.Error("the repeat competes with new pins")
+		if r.r.Header.Get(api.RetryHeader) != "" {
+			gaveWay.Store(true)
 		}
 		return false
 	})
@@ -93,4 +94,7 @@ func TestTheRepeatOfAnAbandonedPinGivesWay(t *testing.T) {
 	wantError(t, err, context.Canceled)
 	check(t, c.Close(patient(t)))
 	wantHolds(t, f, 1, 0)
+	if !gaveWay.Load() {
+		t.Error("the repeat competes with new pins")
+	}
 }

@@ -93,7 +93,7 @@ func (w *world) onTerminal(setting string, args ...string) string {
 	terminal.Close()
 	written, _ := io.ReadAll(master) // it ends with EIO once the command has exited
 	_ = cmd.Wait()                   // some commands are meant to fail
-	return strings.TrimSpace(strings.ReplaceAll(string(written), "\r\n", "\n"))
+	return strings.TrimSpace(strings.ReplaceAll(localtest.WithoutWaits(written), "\r\n", "\n"))
 }
 
 func colour(w *world) {

@@ -59,7 +59,8 @@ func textOfState(state int64) string { return fmt.Sprintf("%020d", state) }
 func (f *sandboxFleet) asAdmin(args ...string) string {
 	f.Helper()
 	env := []string{"TIDEMARK_CLUSTER=" + f.cluster.Path(), "TIDEMARK_CREDENTIAL=" + f.cluster.Admin(), "TIDEMARK_STATE=" + f.TempDir()}
-	words := strings.Fields(run(f, "", env, append([]string{localtest.Binary(f)}, args...)...))
+	output := run(f, "", env, append([]string{localtest.Binary(f)}, args...)...)
+	words := strings.Fields(localtest.WithoutWaits([]byte(output)))
 	return words[len(words)-1]
 }
 
