@@ -114,6 +114,7 @@ test-long: system-packages sdk ## Run all other tests: the models, the simulatio
 test-units:
 	@go test -race -count=1 -timeout 30m $(FAST)
 	go test ./lab/sim -run Schedules -schedules 200
+	go test -count=1 -run TypeCheck ./lab/mutants
 
 test-main-job: sdk
 	go test -count=1 -timeout 30m -run '^Test(ThreeNodes|Sandboxes|Files|Imports|UpRecovers.*|HostileIndexesCost.*)$$' ./test
