@@ -28,8 +28,10 @@ const (
 	// node can serve only a few thousand hosts that are so busy, which bounds its connections.
 	busyCalls = 50
 	busyFor   = 10 * time.Second
-	// After a call that took longer than slowCall, the next preferred node relays.
-	slowCall = 30 * time.Millisecond
+	// After a call that took longer than slowCall, another preferred node relays. The slow node is avoided for
+	// avoidFactor times as long as the call took, so that slightly slow calls do not lead back to a very slow node.
+	slowCall, longestCounted = 30 * time.Millisecond, 500 * time.Millisecond
+	avoidFactor              = 200
 	// The connection to a node that has had no call for idleAfter is closed, unless it is preferred.
 	idleAfter = 20 * time.Second
 )
@@ -44,10 +46,11 @@ type node struct {
 	client *mux.Client // nil while it is not in use
 	used   time.Time
 
-	preferred bool
-	calls     int // calls for the shards that it leads, since the time in counted
-	counted   time.Time
-	busyUntil time.Time
+	preferred    bool
+	calls        int // calls for the shards that it leads, since the time in counted
+	counted      time.Time
+	busyUntil    time.Time
+	avoidedUntil time.Time // as a relay, while another will do
 
 	down    bool      // it gets no calls until it answers a probe
 	heard   time.Time // when it last sent a reply of any kind
@@ -149,17 +152,17 @@ func (r *Router) other(start int, avoid *node, now time.Time) *node {
 	return best
 }
 
-// avoidRelay switches to the next preferred node for relaying, if n is the current relay. The delay
+// avoidRelay notes a slow call on n, and lets the preferred node relay whose turn comes first. The delay
 // may have been the leader's fault rather than n's, but switching costs nothing.
-func (r *Router) avoidRelay(n *node) {
-	preferred := r.preferred()
-	for i := range preferred {
-		at := (r.relay + i) % len(preferred)
-		if preferred[at] == n {
-			r.relay = at + 1
+func (r *Router) avoidRelay(n *node, took time.Duration, now time.Time) {
+	n.avoidedUntil = now.Add(avoidFactor * min(took, longestCounted))
+	var best *node
+	for i, other := range r.preferred() {
+		if other.down || other == n {
+			continue
 		}
-		if preferred[at] == n || !preferred[at].down {
-			return
+		if best == nil || other.avoidedUntil.Before(best.avoidedUntil) {
+			best, r.relay = other, i
 		}
 	}
 }

@@ -27,7 +27,7 @@ func TestAFleetsConnectionsAreFewAndEvenlySpread(t *testing.T) {
 		for _, leader := range r.nodes {
 			n := r.choose(leader, nil, now)
 			used[n] = true
-			r.avoidRelay(n) // as if every call were slow
+			r.avoidRelay(n, 2*slowCall, time.Now()) // as if every call were slow
 		}
 		for n := range used {
 			connections[n.url]++
@@ -61,9 +61,24 @@ func TestABusyLeaderIsCalledDirectlyUntilItIsIdle(t *testing.T) {
 func TestASlowRelayIsLeft(t *testing.T) {
 	r := routerOf(60)
 	relay := r.choose(r.nodes[59], nil, time.Now())
-	r.avoidRelay(relay)
+	r.avoidRelay(relay, 2*slowCall, time.Now())
 	if r.choose(r.nodes[59], nil, time.Now()) == relay {
 		t.Error("it still relays")
+	}
+}
+
+func TestSlightlySlowCallsDoNotLeadBackToAVerySlowRelay(t *testing.T) {
+	r := routerOf(60)
+	now := time.Now()
+	verySlow := r.choose(r.nodes[59], nil, now)
+	r.avoidRelay(verySlow, 10*slowCall, now)
+	for range 10 {
+		now = now.Add(time.Second)
+		relay := r.choose(r.nodes[59], nil, now)
+		if relay == verySlow {
+			t.Fatal("it relays again")
+		}
+		r.avoidRelay(relay, slowCall+time.Millisecond, now)
 	}
 }
 

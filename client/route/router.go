@@ -343,7 +343,7 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	// A long call that succeeds is no sign of a slow node, and its next page is cheapest on the same one.
 	isSlow := now.Sub(a.started) > slowCall && !(a.long && succeeded)
 	if a.lane == mostCalls && isSlow {
-		r.avoidRelay(a.node)
+		r.avoidRelay(a.node, now.Sub(a.started), now)
 	}
 	switch {
 	case a.shard < 0:

@@ -16,7 +16,7 @@ const (
 	slowDelay  = 10 * time.Millisecond
 	slowFactor = 3
 	// If even the typical delay is over slowDelay, the cluster may be overloaded, and moving shards
-	// would make that worse. Then strictFactor applies instead of slowFactor.
+	// would make that worse. Then strictFactor applies instead of slowFactor, but see delayLimit.
 	strictFactor = 10
 	// A node whose delay is less than 1.5 times its limit counts as slow only after this long.
 	mildTimeout = 2 * time.Second
@@ -74,11 +74,7 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 		acks = v.leastDelay(measured.Acks)
 	}
 	measured.Delay = max(measured.Own, acks)
-	typical := v.typicalDelay(self)
-	limit := max(slowDelay, slowFactor*typical)
-	if typical > slowDelay {
-		limit = strictFactor * typical
-	}
+	limit := v.delayLimit(self)
 	if h.slow {
 		limit = limit * 2 / 3 // so that a node near the limit does not go back and forth
 	}
@@ -119,6 +115,28 @@ func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Spee
 	measured.Slow = h.slow
 	measured.OnProbation = now.Before(h.until) && !measured.Stays
 	return measured
+}
+
+// delayLimit returns the delay above which a node is late.
+//
+// A sound cluster may stay a little over slowDelay for good. So for the only node that stands out, the factor
+// grows gradually with the typical delay. That starts no cascade, since a second node gets strictFactor (journal/run-at-scale.md).
+func (v View) delayLimit(self string) time.Duration {
+	typical := v.typicalDelay(self)
+	if typical <= slowDelay {
+		return max(slowDelay, slowFactor*typical)
+	}
+	factor := min(slowFactor*float64(typical)/float64(slowDelay), strictFactor)
+	limit := time.Duration(factor * float64(typical))
+	for url, node := range v.Nodes {
+		if url == self || !node.Live {
+			continue
+		}
+		if node.Speed.OnProbation || node.Speed.Delay > limit {
+			return strictFactor * typical
+		}
+	}
+	return limit
 }
 
 // overloaded reports whether the node has been given more work than it was carrying. If that makes

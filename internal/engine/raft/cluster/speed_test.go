@@ -142,6 +142,7 @@ func TestWhenALateNodeCountsAsSlow(t *testing.T) {
 		{"with more than its share", "ab:10 ab:10 ba:10", 50 * ms, 2 * ms, longestExcuse},
 		{"with one heavy shard", "ab:20 ba:10", 50 * ms, 2 * ms, time.Second},
 		{"in an overloaded cluster", "ab:10 ba:10", 100 * ms, 20 * ms, time.Hour},
+		{"far behind in a cluster that is a little late", "ab:10 ba:10", 110 * ms, 12 * ms, time.Second},
 	} {
 		v := seated(strings.Fields(test.shards)...)
 		v.setSpeed("b", Speed{Delay: test.typical})
