@@ -67,6 +67,10 @@ func (c *Client) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.G
 	return call(ctx, c, getLayer, req, c.RepositoryServiceClient.GetLayer)
 }
 
+func (c *Client) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
+	return call(ctx, c, getHold, req, c.RepositoryServiceClient.GetHold)
+}
+
 func (c *Client) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error) {
 	return call(ctx, c, getSnapshot, req, c.RepositoryServiceClient.GetSnapshot)
 }

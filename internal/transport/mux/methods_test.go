@@ -25,6 +25,10 @@ func (laterMethods) AnswerRollCall(context.Context, *api.AnswerRollCallRequest) 
 	return &api.AnswerRollCallResponse{}, nil
 }
 
+func (laterMethods) GetHold(context.Context, *api.GetHoldRequest) (*api.GetHoldResponse, error) {
+	return &api.GetHoldResponse{}, nil
+}
+
 // A node ends a trunk on which it gets a method that it does not know, with all the calls on it.
 func TestOnlyTheMethodsThatANodeStatesUseItsTrunk(t *testing.T) {
 	services := laterMethods{NewClient("", nil)}
@@ -37,7 +41,7 @@ func TestOnlyTheMethodsThatANodeStatesUseItsTrunk(t *testing.T) {
 	for name, node := range map[string]struct {
 		accept http.Handler
 		want   int32
-	}{"ItStatesThem": {stating, 3}, "ItStatesNone": {silent, 0}} {
+	}{"ItStatesThem": {stating, 4}, "ItStatesNone": {silent, 0}} {
 		t.Run(name, func(t *testing.T) {
 			onTrunk.Store(0)
 			routes := http.NewServeMux()
@@ -61,6 +65,9 @@ func TestOnlyTheMethodsThatANodeStatesUseItsTrunk(t *testing.T) {
 			}
 			if _, err := c.AnswerRollCall(t.Context(), &api.AnswerRollCallRequest{}); err != nil {
 				t.Errorf("AnswerRollCall: %v", err)
+			}
+			if _, err := c.GetHold(t.Context(), &api.GetHoldRequest{}); err != nil {
+				t.Errorf("GetHold: %v", err)
 			}
 			if got := onTrunk.Load(); got != node.want {
 				t.Errorf("%d calls used the trunk, and not %d", got, node.want)

@@ -54,6 +54,7 @@ const (
 	confirmLosses
 	answerRollCall
 	ridingRelease // a release whose success waits for another reply
+	getHold
 	methods
 )
 

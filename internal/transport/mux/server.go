@@ -90,6 +90,7 @@ func NewHandler(s Services, wrap Wrapper) *Handler {
 		deleteSnapshot: serve(api.RepositoryServiceDeleteSnapshotProcedure, s.DeleteSnapshot),
 		seal:           serve(api.RepositoryServiceSealProcedure, s.Seal),
 		getLayer:       serve(api.RepositoryServiceGetLayerProcedure, s.GetLayer),
+		getHold:        serve(api.RepositoryServiceGetHoldProcedure, s.GetHold),
 		getSnapshot:    serve(api.RepositoryServiceGetSnapshotProcedure, s.GetSnapshot),
 		heartbeat:      serve(api.RepositoryServiceHeartbeatProcedure, s.Heartbeat),
 		addForwarded:   serve(api.PeerServiceAddForwardedProcedure, s.AddForwarded),
