@@ -21,7 +21,7 @@ import (
 
 const (
 	partsNamespace  = "bench-parts"
-	batchesPerShard = 3
+	batchesPerShard = 6
 )
 
 // awaitClaim keeps the later parts waiting until the first has claimed the cluster. Otherwise each could take another for a stranger.

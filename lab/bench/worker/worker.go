@@ -169,8 +169,9 @@ func (w *worker) connect() (err error) {
 	w.snapshots = newPopulation(w.Forest, w.Frontier+w.Index, w.Count)
 	// The clients share their connections to the stores, which are not what is measured. There
 	// is a bound, or a store that stalls for a moment would be buried under new connections.
+	conns := min(max(1024/w.Count, 16), 128)
 	storeHTTP := &http.Client{Transport: &http.Transport{
-		DisableCompression: true, MaxConnsPerHost: 128, MaxIdleConnsPerHost: 128, IdleConnTimeout: 30 * time.Second,
+		DisableCompression: true, MaxConnsPerHost: conns, MaxIdleConnsPerHost: conns, IdleConnTimeout: 30 * time.Second,
 	}}
 	w.clients = make([]*client.Client, max(1, w.share(w.Workload.Clients)))
 	if w.Workload.Grants {
