@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 )
+
+const declaredBytes, wrongBytes = "declared", "imposter"
 
 // ProbeChecksums uploads other bytes than were declared, as a host could, under an unused key. A store that takes them
 // may later report the declared checksum as the object's. So the Client then ignores its checksums, and seals read the bytes.
@@ -16,21 +19,37 @@ func (s *Client) ProbeChecksums(ctx context.Context, key string) error {
 	if s.ignoresChecksums.Load() {
 		return nil
 	}
-	declared, sent := []byte("declared"), []byte("imposter")
-	upload, err := s.PresignPut(key, int64(len(declared)), sha256.Sum256(declared), time.Hour)
+	// A store or its proxy may refuse wrong bytes with a 500, or by hanging up. That
+	// counts as a refusal if it happens every time, while the right bytes are taken.
+	const tries = 4
+	for try := range tries {
+		key := fmt.Sprint(key, "-", try)
+		err := s.uploadProbe(ctx, key, wrongBytes)
+		if err == nil {
+			s.ignoresChecksums.Store(true)
+			return nil
+		}
+		if s.refusesBytes(err) {
+			return nil
+		}
+		if err := s.uploadProbe(ctx, key, declaredBytes); err != nil {
+			return s.failed("upload", key, err)
+		}
+	}
+	return nil
+}
+
+// uploadProbe sends some bytes with the checksum of declaredBytes, and deletes the object if the store takes them.
+func (s *Client) uploadProbe(ctx context.Context, key, sent string) error {
+	upload, err := s.PresignPut(key, int64(len(declaredBytes)), sha256.Sum256([]byte(declaredBytes)), time.Hour)
 	if err != nil {
 		return err
 	}
-	_, err = s.sendPut(ctx, upload, sent)
-	if err == nil || errors.Is(err, ErrVersioned) {
-		s.ignoresChecksums.Store(true)
-		s.Delete(ctx, []string{key}) // the caller removes old probes
-		return nil
+	if _, err := s.sendPut(ctx, upload, []byte(sent)); err != nil && !errors.Is(err, ErrVersioned) {
+		return err
 	}
-	if s.refusesBytes(err) {
-		return nil
-	}
-	return s.failed("upload", key, err)
+	s.Delete(ctx, []string{key}) // the caller removes old probes
+	return nil
 }
 
 // refusesBytes reports whether an upload has failed for what it sent, and not for the state of the store.
