@@ -192,7 +192,7 @@ func RestoreMarkers(ctx context.Context, buckets []s3.Bucket, founders []string)
 			unmarked = append(unmarked, i)
 			present, err = inferMarker(ctx, bucket, i, len(buckets))
 		} else if err == nil {
-			m.Founders = present.Founders
+			m.Founders, m.Shards = present.Founders, present.Shards
 		}
 		if err != nil {
 			return 0, fmt.Errorf("store %d: %w", i+1, err)
