@@ -1,13 +1,13 @@
 # Trying to break the last changes
 
-A reader who had written none of them went through the product's changes from 3b6c8c98 to c8ff4299, and a scheduler's calls before they were merged.
+A reader who had written none of them went through the product's changes from 3b6c8c98 to 6e8331c3, and a scheduler's calls before they were merged.
 The aim was to lose data, get a wrong answer, leak a hold, or stop service or deletion. This was reading. No fault test and no load was run.
 
 ## Found
 
 | | Shown by | Fix |
 |---|---|---|
-| **A schedule with a TTL could leave no snapshot.** It skipped a volume with no changes, so the last checkpoint of an idle volume expired, unless that was a sandbox's head. The volume still counted as saved, and could be closed. | Reading | Passed to its author before it was merged |
+| **A schedule with a TTL could leave no snapshot.** It skipped a volume with no changes, so the last checkpoint of an idle volume expired, unless that was a sandbox's head. The volume still counted as saved, and could be closed. | Reading | Before it was merged, its author made a schedule refuse a TTL on a volume that writes no sandbox |
 | **No node served on a store that refuses wrong bytes with a 500, or by hanging up.** The new probe of checksums took only a 4xx for an answer, and is part of a node's first check. The last release works on such a store, so an upgrade would have stopped it. None of the stores that we run is known to do this. | `TestAStoreMayRefuseWrongBytesInAnyWay` | Four such failures count as a refusal, if the right bytes are taken after each |
 | **A restored marker lost the number of shards,** even if another bucket's marker had it. New nodes then used all shards at once, and a salvage asked for `shards` to be set. | `TestARestoredMarkerTakesTheNumberOfShardsFromAnother` | It is copied. If every marker is lost, so is the number, with those effects. |
 
@@ -24,7 +24,7 @@ For the probe, the other option was to distrust a store that gives no clear answ
 | A rule that stops at its budget skips the rest | Each caller starts again from the rows, or is given what is left |
 | A release time in the table `^` is lost in the trash, ignored by a copy, or alarms `fsck` | An undeletion dates the snapshot anew, a copy reads through `ReleasedAt`, and `fsck` passes over that table. No earlier format used the letter. |
 | A chain that is read before its seal has committed differs | An entry has only an ID and a spec, which never change |
-| The shorter kinds break format 10 | That format stored kinds as text |
+| The shorter kinds break format 10 | It had only text and three codes with no bytes, which are read as before |
 | A checkpoint is shrunk under the move that reads it | One lock covers both |
 | The kept table of sums is shifted by a block that is stored twice | Every stored block gets an entry |
 | A riding release is confirmed by a deposed group, or is lost | It learns groups like any call, and any failure sends it again |
