@@ -52,7 +52,7 @@ CONFIGURATIONS: list[Configuration] = [
     Check("colddisasters", "--cold-rows --extension disasters --loads recovery,decisions,trash"),
     Check("memory", "--extension memory --loads api,agent"),
     Check("overload", "--extension overload --loads api,agent,hasty", cores=2),
-    Check("tracked", "--extension tracked --loads tracked", cores=1),
+    Check("tracked", "--extension tracked --loads tracked"),
     Check("racks", "--grow --loads api,racks"),
     Check("recount", "--extension recount --loads api"),
     Check("parts", "--loads parts", cores=1),

@@ -81,6 +81,6 @@ class Rack:
 
 
 run.threads.append(run.spawn(run.deliver_late))
-run.loop(3, 1, lambda: Rack().live())
+run.loop(6, 1, lambda: Rack().live())
 run.finish()
 run.deliver_late()
