@@ -20,8 +20,16 @@ The commit is the product's.
 | 5cfa31c9 | `sleep` | 150 | 30 | 10,597 | Held. Eight faults met five or six sleeping shards each. |
 | 5cfa31c9 | `overload` | 120 | 17 | 26,565 | **Broke 38** |
 | 5cfa31c9 | `plain` | 70 | 15 | 11,941 | Held. The checker caught all 151 lies of `doctor.py` about it. |
+| 5cfa31c9 | `torture-11` | 120 | 38 | 570,422 | Held |
+| 7289453a | `tracked` | 200 | 53 | 2,208 | Held, with 389 tracked checkpoints |
+| 7289453a | `racks` | 200 | 52 | 26,190 | Held. It spared only 14 racks, so twice as many now live at once. |
+| 7289453a | `recount` | 200 | 34 | 27,045 | Held, with two lost references |
+| 7289453a | `naps` | 200 | 35 | 13,903 | Held |
+| 7289453a | `parts` | 200 | 54 | 5,285 | Held |
+| 03604bd4 | `audit-tenants` | 40 | 61 | 2,613 | Held |
+| 37eeb868 | `torture-8` | 60 | 21 | 96,348 | Held |
 
-No run lost data, or gave a wrong answer.
+No run lost data, or gave a wrong answer. With the planted bug `trackerOutlivesAFailure`, `tracked` found wrong pages within ten seconds.
 
 ## What was found
 
@@ -49,9 +57,10 @@ The limits after a flood are the check's own, since no document states one: 30 s
 
 | Gap | Promises |
 |---|---|
-| No rule | 121, 123, 127 and 129, and [the earlier gaps](promise-check-with-seed-64.md#promises-that-this-check-does-not-judge) but for 72 |
+| No rule | 121, 123, 127, 129 and 132 to 134, and [the earlier gaps](promise-check-with-seed-64.md#promises-that-this-check-does-not-judge) but for 72 |
 | Overload (38, 125) | The floods have only pins and releases, with no TLS. Nothing bounds a node's memory. |
 | Tracked writes (72, 126) | The VM has no disk, and QEMU's way is not run. The number of copied pages is recorded, and not judged. |
 | The recount (122) | Only a child's reference is lost, and never a snapshot's or a hold's. |
 | Sleep (131) | No sleeping shard meets a disaster, an upgrade or a wrong clock. A failover is allowed a minute. |
+| Defaults | Every run sets `shards`, and the promise check sets `GOMAXPROCS`. So no run has 60 shards, and only torture and the audit meet nodes that change their threads. |
 | Service that comes and goes | `recovers` takes one good status as a recovery. |

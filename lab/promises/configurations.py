@@ -55,7 +55,7 @@ CONFIGURATIONS: list[Configuration] = [
     Check("tracked", "--extension tracked --loads tracked"),
     Check("racks", "--grow --loads api,racks"),
     Check("recount", "--extension recount --loads api"),
-    Check("parts", "--loads parts", cores=1),
+    Check("parts", "--loads parts"),
     Check("sleep", "--shards 8 --extension sleep --loads api,agent"),
     Check("naps", "--nodes 5 --shards 8 --window 60 --extension sleep --loads api,agent", cores=1.5),
     Torture("torture-1", ""),
