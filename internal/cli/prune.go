@@ -147,9 +147,10 @@ func unlessUnreadable[Req, Reply any](ctx context.Context, call func(context.Con
 	}
 }
 
+// totals states no bytes. A snapshot's size is that of its whole chain, so their sum would count shared layers many times.
 func (p *pruning) totals() string {
-	totals := fmt.Sprintf("%d of the %d snapshots that match, freeing at most %s. Spared for their names: %d.",
-		p.doomed.count, p.summary.Examined, byteCount(p.doomed.bytes), p.spared)
+	totals := fmt.Sprintf("%d of the %d snapshots that match, freeing only the layers that nothing else uses. Spared for their names: %d.",
+		p.doomed.count, p.summary.Examined, p.spared)
 	if p.summary.Incomplete {
 		totals += " There are too many to list in time, so run prune again afterwards, or narrow it with --label."
 	}

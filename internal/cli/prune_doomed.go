@@ -16,7 +16,6 @@ import (
 // All but the last batch wait in a temporary file, since there may be millions.
 type doomedList struct {
 	count  int
-	bytes  int64
 	newest []*api.Snapshot // the few that the user is shown
 
 	batch []*api.Snapshot
@@ -26,7 +25,6 @@ type doomedList struct {
 func (d *doomedList) note(s *api.Snapshot) {
 	const shown = 20
 	d.count++
-	d.bytes += s.Size
 	d.newest = append(d.newest[max(len(d.newest)+1-shown, 0):], s)
 }
 
