@@ -230,6 +230,8 @@ type ApiKey struct {
 	ExpiresUnixMs int64    `protobuf:"varint,7,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // when it is created, 0 means in a year
 	Revoked       bool     `protobuf:"varint,8,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	Metrics       bool     `protobuf:"varint,9,opt,name=metrics,proto3" json:"metrics,omitempty"` // /metrics shows it the usage of every namespace
+	// The hosts whose holders it may list, and fence once they are silent. One that ends in "*" matches every host with that prefix.
+	Hosts         []string `protobuf:"bytes,360,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *ApiKey) GetMetrics() bool {
 		return x.Metrics
 	}
 	return false
+}
+
+func (x *ApiKey) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
 }
 
 // Each call makes another key. The cluster keeps no copy of the secret.
@@ -802,7 +811,7 @@ const file_access_proto_rawDesc = "" +
 	"\x13ListRevokedResponse\x12 \n" +
 	"\vcredentials\x18\x01 \x03(\tR\vcredentials\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x02 \x01(\x03R\tnowUnixMs\x12 \n" +
-	"\vunconfirmed\x18\x03 \x01(\bR\vunconfirmed\"\xeb\x01\n" +
+	"\vunconfirmed\x18\x03 \x01(\bR\vunconfirmed\"\x82\x02\n" +
 	"\x06ApiKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -812,7 +821,8 @@ const file_access_proto_rawDesc = "" +
 	"\x05admin\x18\x06 \x01(\bR\x05admin\x12&\n" +
 	"\x0fexpires_unix_ms\x18\a \x01(\x03R\rexpiresUnixMs\x12\x18\n" +
 	"\arevoked\x18\b \x01(\bR\arevoked\x12\x18\n" +
-	"\ametrics\x18\t \x01(\bR\ametrics\"]\n" +
+	"\ametrics\x18\t \x01(\bR\ametrics\x12\x15\n" +
+	"\x05hosts\x18\xe8\x02 \x03(\tR\x05hosts\"]\n" +
 	"\x13CreateApiKeyRequest\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tidemark.v1.ApiKeyR\x03key\x12\x1f\n" +
 	"\vmany_quotas\x18? \x01(\bR\n" +

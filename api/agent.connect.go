@@ -52,6 +52,12 @@ const (
 	// AgentServiceCheckpointVolumeProcedure is the fully-qualified name of the AgentService's
 	// CheckpointVolume RPC.
 	AgentServiceCheckpointVolumeProcedure = "/tidemark.v1.AgentService/CheckpointVolume"
+	// AgentServiceScheduleCheckpointsProcedure is the fully-qualified name of the AgentService's
+	// ScheduleCheckpoints RPC.
+	AgentServiceScheduleCheckpointsProcedure = "/tidemark.v1.AgentService/ScheduleCheckpoints"
+	// AgentServiceSuspendVolumeProcedure is the fully-qualified name of the AgentService's
+	// SuspendVolume RPC.
+	AgentServiceSuspendVolumeProcedure = "/tidemark.v1.AgentService/SuspendVolume"
 	// AgentServiceCloseVolumeProcedure is the fully-qualified name of the AgentService's CloseVolume
 	// RPC.
 	AgentServiceCloseVolumeProcedure = "/tidemark.v1.AgentService/CloseVolume"
@@ -67,6 +73,8 @@ const (
 	// AgentServiceListVolumesProcedure is the fully-qualified name of the AgentService's ListVolumes
 	// RPC.
 	AgentServiceListVolumesProcedure = "/tidemark.v1.AgentService/ListVolumes"
+	// AgentServiceSetCordonProcedure is the fully-qualified name of the AgentService's SetCordon RPC.
+	AgentServiceSetCordonProcedure = "/tidemark.v1.AgentService/SetCordon"
 	// AgentServiceGetAgentStatusProcedure is the fully-qualified name of the AgentService's
 	// GetAgentStatus RPC.
 	AgentServiceGetAgentStatusProcedure = "/tidemark.v1.AgentService/GetAgentStatus"
@@ -80,11 +88,14 @@ type AgentServiceClient interface {
 	PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error)
 	AttachFirecracker(context.Context, *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
+	ScheduleCheckpoints(context.Context, *ScheduleCheckpointsRequest) (*ScheduleCheckpointsResponse, error)
+	SuspendVolume(context.Context, *SuspendVolumeRequest) (*SuspendVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
 	WarmSnapshot(context.Context, *WarmSnapshotRequest) (*WarmSnapshotResponse, error)
 	InspectImage(context.Context, *InspectImageRequest) (*InspectImageResponse, error)
 	ImportImage(context.Context, *ImportImageRequest) (*ImportImageResponse, error)
 	ListVolumes(context.Context, *ListVolumesRequest) (*ListVolumesResponse, error)
+	SetCordon(context.Context, *SetCordonRequest) (*SetCordonResponse, error)
 	GetAgentStatus(context.Context, *GetAgentStatusRequest) (*GetAgentStatusResponse, error)
 }
 
@@ -135,6 +146,18 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("CheckpointVolume")),
 			connect.WithClientOptions(opts...),
 		),
+		scheduleCheckpoints: connect.NewClient[ScheduleCheckpointsRequest, ScheduleCheckpointsResponse](
+			httpClient,
+			baseURL+AgentServiceScheduleCheckpointsProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ScheduleCheckpoints")),
+			connect.WithClientOptions(opts...),
+		),
+		suspendVolume: connect.NewClient[SuspendVolumeRequest, SuspendVolumeResponse](
+			httpClient,
+			baseURL+AgentServiceSuspendVolumeProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("SuspendVolume")),
+			connect.WithClientOptions(opts...),
+		),
 		closeVolume: connect.NewClient[CloseVolumeRequest, CloseVolumeResponse](
 			httpClient,
 			baseURL+AgentServiceCloseVolumeProcedure,
@@ -165,6 +188,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("ListVolumes")),
 			connect.WithClientOptions(opts...),
 		),
+		setCordon: connect.NewClient[SetCordonRequest, SetCordonResponse](
+			httpClient,
+			baseURL+AgentServiceSetCordonProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("SetCordon")),
+			connect.WithClientOptions(opts...),
+		),
 		getAgentStatus: connect.NewClient[GetAgentStatusRequest, GetAgentStatusResponse](
 			httpClient,
 			baseURL+AgentServiceGetAgentStatusProcedure,
@@ -176,18 +205,21 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // agentServiceClient implements AgentServiceClient.
 type agentServiceClient struct {
-	openVolume        *connect.Client[OpenVolumeRequest, OpenVolumeResponse]
-	createVolume      *connect.Client[CreateVolumeRequest, CreateVolumeResponse]
-	extendVolume      *connect.Client[ExtendVolumeRequest, ExtendVolumeResponse]
-	prepareQemu       *connect.Client[PrepareQemuRequest, PrepareQemuResponse]
-	attachFirecracker *connect.Client[AttachFirecrackerRequest, AttachFirecrackerResponse]
-	checkpointVolume  *connect.Client[CheckpointVolumeRequest, CheckpointVolumeResponse]
-	closeVolume       *connect.Client[CloseVolumeRequest, CloseVolumeResponse]
-	warmSnapshot      *connect.Client[WarmSnapshotRequest, WarmSnapshotResponse]
-	inspectImage      *connect.Client[InspectImageRequest, InspectImageResponse]
-	importImage       *connect.Client[ImportImageRequest, ImportImageResponse]
-	listVolumes       *connect.Client[ListVolumesRequest, ListVolumesResponse]
-	getAgentStatus    *connect.Client[GetAgentStatusRequest, GetAgentStatusResponse]
+	openVolume          *connect.Client[OpenVolumeRequest, OpenVolumeResponse]
+	createVolume        *connect.Client[CreateVolumeRequest, CreateVolumeResponse]
+	extendVolume        *connect.Client[ExtendVolumeRequest, ExtendVolumeResponse]
+	prepareQemu         *connect.Client[PrepareQemuRequest, PrepareQemuResponse]
+	attachFirecracker   *connect.Client[AttachFirecrackerRequest, AttachFirecrackerResponse]
+	checkpointVolume    *connect.Client[CheckpointVolumeRequest, CheckpointVolumeResponse]
+	scheduleCheckpoints *connect.Client[ScheduleCheckpointsRequest, ScheduleCheckpointsResponse]
+	suspendVolume       *connect.Client[SuspendVolumeRequest, SuspendVolumeResponse]
+	closeVolume         *connect.Client[CloseVolumeRequest, CloseVolumeResponse]
+	warmSnapshot        *connect.Client[WarmSnapshotRequest, WarmSnapshotResponse]
+	inspectImage        *connect.Client[InspectImageRequest, InspectImageResponse]
+	importImage         *connect.Client[ImportImageRequest, ImportImageResponse]
+	listVolumes         *connect.Client[ListVolumesRequest, ListVolumesResponse]
+	setCordon           *connect.Client[SetCordonRequest, SetCordonResponse]
+	getAgentStatus      *connect.Client[GetAgentStatusRequest, GetAgentStatusResponse]
 }
 
 // OpenVolume calls tidemark.v1.AgentService.OpenVolume.
@@ -244,6 +276,24 @@ func (c *agentServiceClient) CheckpointVolume(ctx context.Context, req *Checkpoi
 	return nil, err
 }
 
+// ScheduleCheckpoints calls tidemark.v1.AgentService.ScheduleCheckpoints.
+func (c *agentServiceClient) ScheduleCheckpoints(ctx context.Context, req *ScheduleCheckpointsRequest) (*ScheduleCheckpointsResponse, error) {
+	response, err := c.scheduleCheckpoints.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SuspendVolume calls tidemark.v1.AgentService.SuspendVolume.
+func (c *agentServiceClient) SuspendVolume(ctx context.Context, req *SuspendVolumeRequest) (*SuspendVolumeResponse, error) {
+	response, err := c.suspendVolume.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CloseVolume calls tidemark.v1.AgentService.CloseVolume.
 func (c *agentServiceClient) CloseVolume(ctx context.Context, req *CloseVolumeRequest) (*CloseVolumeResponse, error) {
 	response, err := c.closeVolume.CallUnary(ctx, connect.NewRequest(req))
@@ -289,6 +339,15 @@ func (c *agentServiceClient) ListVolumes(ctx context.Context, req *ListVolumesRe
 	return nil, err
 }
 
+// SetCordon calls tidemark.v1.AgentService.SetCordon.
+func (c *agentServiceClient) SetCordon(ctx context.Context, req *SetCordonRequest) (*SetCordonResponse, error) {
+	response, err := c.setCordon.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetAgentStatus calls tidemark.v1.AgentService.GetAgentStatus.
 func (c *agentServiceClient) GetAgentStatus(ctx context.Context, req *GetAgentStatusRequest) (*GetAgentStatusResponse, error) {
 	response, err := c.getAgentStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -306,11 +365,14 @@ type AgentServiceHandler interface {
 	PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error)
 	AttachFirecracker(context.Context, *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
+	ScheduleCheckpoints(context.Context, *ScheduleCheckpointsRequest) (*ScheduleCheckpointsResponse, error)
+	SuspendVolume(context.Context, *SuspendVolumeRequest) (*SuspendVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
 	WarmSnapshot(context.Context, *WarmSnapshotRequest) (*WarmSnapshotResponse, error)
 	InspectImage(context.Context, *InspectImageRequest) (*InspectImageResponse, error)
 	ImportImage(context.Context, *ImportImageRequest) (*ImportImageResponse, error)
 	ListVolumes(context.Context, *ListVolumesRequest) (*ListVolumesResponse, error)
+	SetCordon(context.Context, *SetCordonRequest) (*SetCordonResponse, error)
 	GetAgentStatus(context.Context, *GetAgentStatusRequest) (*GetAgentStatusResponse, error)
 }
 
@@ -357,6 +419,18 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("CheckpointVolume")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceScheduleCheckpointsHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceScheduleCheckpointsProcedure,
+		svc.ScheduleCheckpoints,
+		connect.WithSchema(agentServiceMethods.ByName("ScheduleCheckpoints")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceSuspendVolumeHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceSuspendVolumeProcedure,
+		svc.SuspendVolume,
+		connect.WithSchema(agentServiceMethods.ByName("SuspendVolume")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceCloseVolumeHandler := connect.NewUnaryHandlerSimple(
 		AgentServiceCloseVolumeProcedure,
 		svc.CloseVolume,
@@ -387,6 +461,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("ListVolumes")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceSetCordonHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceSetCordonProcedure,
+		svc.SetCordon,
+		connect.WithSchema(agentServiceMethods.ByName("SetCordon")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceGetAgentStatusHandler := connect.NewUnaryHandlerSimple(
 		AgentServiceGetAgentStatusProcedure,
 		svc.GetAgentStatus,
@@ -407,6 +487,10 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceAttachFirecrackerHandler.ServeHTTP(w, r)
 		case AgentServiceCheckpointVolumeProcedure:
 			agentServiceCheckpointVolumeHandler.ServeHTTP(w, r)
+		case AgentServiceScheduleCheckpointsProcedure:
+			agentServiceScheduleCheckpointsHandler.ServeHTTP(w, r)
+		case AgentServiceSuspendVolumeProcedure:
+			agentServiceSuspendVolumeHandler.ServeHTTP(w, r)
 		case AgentServiceCloseVolumeProcedure:
 			agentServiceCloseVolumeHandler.ServeHTTP(w, r)
 		case AgentServiceWarmSnapshotProcedure:
@@ -417,6 +501,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceImportImageHandler.ServeHTTP(w, r)
 		case AgentServiceListVolumesProcedure:
 			agentServiceListVolumesHandler.ServeHTTP(w, r)
+		case AgentServiceSetCordonProcedure:
+			agentServiceSetCordonHandler.ServeHTTP(w, r)
 		case AgentServiceGetAgentStatusProcedure:
 			agentServiceGetAgentStatusHandler.ServeHTTP(w, r)
 		default:
@@ -452,6 +538,14 @@ func (UnimplementedAgentServiceHandler) CheckpointVolume(context.Context, *Check
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.CheckpointVolume is not implemented"))
 }
 
+func (UnimplementedAgentServiceHandler) ScheduleCheckpoints(context.Context, *ScheduleCheckpointsRequest) (*ScheduleCheckpointsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.ScheduleCheckpoints is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) SuspendVolume(context.Context, *SuspendVolumeRequest) (*SuspendVolumeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.SuspendVolume is not implemented"))
+}
+
 func (UnimplementedAgentServiceHandler) CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.CloseVolume is not implemented"))
 }
@@ -470,6 +564,10 @@ func (UnimplementedAgentServiceHandler) ImportImage(context.Context, *ImportImag
 
 func (UnimplementedAgentServiceHandler) ListVolumes(context.Context, *ListVolumesRequest) (*ListVolumesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.ListVolumes is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) SetCordon(context.Context, *SetCordonRequest) (*SetCordonResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.SetCordon is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) GetAgentStatus(context.Context, *GetAgentStatusRequest) (*GetAgentStatusResponse, error) {

@@ -26,22 +26,23 @@ const (
 
 // A volume is a directory of files that start as a snapshot's, and can be written.
 type Volume struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`                                                                                 // differs from that of any earlier volume with this name
-	Path          string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`                                                                              // its directory in the agent's mount
-	Snapshot      string                 `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                                                      // its latest checkpoint, or else the snapshot that it was opened from
-	Files         map[string]int64       `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // their sizes, by name
-	Memory        string                 `protobuf:"bytes,6,opt,name=memory,proto3" json:"memory,omitempty"`                                                                          // the file that is read-only and shared by forks, if there is one
-	Depth         int32                  `protobuf:"varint,7,opt,name=depth,proto3" json:"depth,omitempty"`                                                                           // the number of layers in its chain
-	DirtyBytes    int64                  `protobuf:"varint,8,opt,name=dirty_bytes,json=dirtyBytes,proto3" json:"dirty_bytes,omitempty"`                                               // written, stored through a mapping, zeroed, cut off or removed since the last checkpoint
-	StoredBytes   int64                  `protobuf:"varint,9,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`                                            // the size of its chain in the bucket
-	VisibleBytes  int64                  `protobuf:"varint,10,opt,name=visible_bytes,json=visibleBytes,proto3" json:"visible_bytes,omitempty"`                                        // the part of that which can still be read
-	Error         string                 `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`                                                                           // why it cannot be used, if it cannot
-	Terms         *Terms                 `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`                                                                           // the terms under which it is checkpointed, if it has a grant
-	Sandbox       *OpenedSandbox         `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                                                       // the one that it writes, if any, as it was after its last checkpoint
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id                uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`                                                                                 // differs from that of any earlier volume with this name
+	Path              string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`                                                                              // its directory in the agent's mount
+	Snapshot          string                 `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                                                                      // its latest checkpoint, or else the snapshot that it was opened from
+	Files             map[string]int64       `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // their sizes, by name
+	Memory            string                 `protobuf:"bytes,6,opt,name=memory,proto3" json:"memory,omitempty"`                                                                          // the file that is read-only and shared by forks, if there is one
+	Depth             int32                  `protobuf:"varint,7,opt,name=depth,proto3" json:"depth,omitempty"`                                                                           // the number of layers in its chain
+	DirtyBytes        int64                  `protobuf:"varint,8,opt,name=dirty_bytes,json=dirtyBytes,proto3" json:"dirty_bytes,omitempty"`                                               // written, stored through a mapping, zeroed, cut off or removed since the last checkpoint
+	StoredBytes       int64                  `protobuf:"varint,9,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`                                            // the size of its chain in the bucket
+	VisibleBytes      int64                  `protobuf:"varint,10,opt,name=visible_bytes,json=visibleBytes,proto3" json:"visible_bytes,omitempty"`                                        // the part of that which can still be read
+	Error             string                 `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`                                                                           // why it cannot be used, if it cannot
+	Terms             *Terms                 `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`                                                                           // the terms under which it is checkpointed, if it has a grant
+	Sandbox           *OpenedSandbox         `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                                                       // the one that it writes, if any, as it was after its last checkpoint
+	CheckpointEveryMs int64                  `protobuf:"varint,360,opt,name=checkpoint_every_ms,json=checkpointEveryMs,proto3" json:"checkpoint_every_ms,omitempty"`                      // see ScheduleCheckpoints; 0 if it has no schedule
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -163,6 +164,13 @@ func (x *Volume) GetSandbox() *OpenedSandbox {
 		return x.Sandbox
 	}
 	return nil
+}
+
+func (x *Volume) GetCheckpointEveryMs() int64 {
+	if x != nil {
+		return x.CheckpointEveryMs
+	}
+	return 0
 }
 
 // Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
@@ -1160,6 +1168,272 @@ func (x *CheckpointVolumeResponse) GetDirtyMemoryBytes() int64 {
 	return 0
 }
 
+// Has the agent take checkpoints by itself, through its restarts, until the volume is closed. It skips one if the
+// volume has neither a VMM nor changes. A failure shows among the agent's problems until a later checkpoint succeeds.
+// The call replaces the volume's schedule. Repeating it does not put the next checkpoint off.
+type ScheduleCheckpointsRequest struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Checkpoint    *CheckpointVolumeRequest `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`           // with no `token`, `last`, `accept_loss` or `save_as`; only a sandbox's may have `ttl_ms`
+	EveryMs       int64                    `protobuf:"varint,2,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"` // from the end of one to the start of the next, between a second and a year; 0 ends the schedule
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScheduleCheckpointsRequest) Reset() {
+	*x = ScheduleCheckpointsRequest{}
+	mi := &file_agent_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScheduleCheckpointsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScheduleCheckpointsRequest) ProtoMessage() {}
+
+func (x *ScheduleCheckpointsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScheduleCheckpointsRequest.ProtoReflect.Descriptor instead.
+func (*ScheduleCheckpointsRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ScheduleCheckpointsRequest) GetCheckpoint() *CheckpointVolumeRequest {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *ScheduleCheckpointsRequest) GetEveryMs() int64 {
+	if x != nil {
+		return x.EveryMs
+	}
+	return 0
+}
+
+type ScheduleCheckpointsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScheduleCheckpointsResponse) Reset() {
+	*x = ScheduleCheckpointsResponse{}
+	mi := &file_agent_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScheduleCheckpointsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScheduleCheckpointsResponse) ProtoMessage() {}
+
+func (x *ScheduleCheckpointsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScheduleCheckpointsResponse.ProtoReflect.Descriptor instead.
+func (*ScheduleCheckpointsResponse) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{14}
+}
+
+// Pauses a volume's VM, takes its last checkpoint, kills its VMM once that is durable, and closes the volume.
+// If the checkpoint fails or the caller hangs up, the VM runs on. If the agent dies, the VM may stay paused until the call is repeated.
+// A repeat finishes the work. It gets the same answer for a day after that, or until another volume has the name.
+// Do not resume the VM during the call.
+type SuspendVolumeRequest struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Checkpoint    *CheckpointVolumeRequest `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // with no `token`, `last`, `accept_loss` or `save_as`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspendVolumeRequest) Reset() {
+	*x = SuspendVolumeRequest{}
+	mi := &file_agent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspendVolumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspendVolumeRequest) ProtoMessage() {}
+
+func (x *SuspendVolumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspendVolumeRequest.ProtoReflect.Descriptor instead.
+func (*SuspendVolumeRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SuspendVolumeRequest) GetCheckpoint() *CheckpointVolumeRequest {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+type SuspendVolumeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the snapshot to resume. If a sandbox's VM was never started, it is the head that was opened.
+	Snapshot      string `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuspendVolumeResponse) Reset() {
+	*x = SuspendVolumeResponse{}
+	mi := &file_agent_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuspendVolumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuspendVolumeResponse) ProtoMessage() {}
+
+func (x *SuspendVolumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuspendVolumeResponse.ProtoReflect.Descriptor instead.
+func (*SuspendVolumeResponse) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SuspendVolumeResponse) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+// A cordoned agent refuses new volumes with `host_cordoned`, even after a reboot, and serves those that it has.
+// The reply waits for the opens that have begun, so a listing after it has every volume.
+type SetCordonRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cordoned      bool                   `protobuf:"varint,1,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetCordonRequest) Reset() {
+	*x = SetCordonRequest{}
+	mi := &file_agent_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetCordonRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetCordonRequest) ProtoMessage() {}
+
+func (x *SetCordonRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetCordonRequest.ProtoReflect.Descriptor instead.
+func (*SetCordonRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SetCordonRequest) GetCordoned() bool {
+	if x != nil {
+		return x.Cordoned
+	}
+	return false
+}
+
+type SetCordonResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetCordonResponse) Reset() {
+	*x = SetCordonResponse{}
+	mi := &file_agent_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetCordonResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetCordonResponse) ProtoMessage() {}
+
+func (x *SetCordonResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetCordonResponse.ProtoReflect.Descriptor instead.
+func (*SetCordonResponse) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{18}
+}
+
 // A running QEMU that maps the volume's memory file with share=off.
 type Qemu struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1170,7 +1444,7 @@ type Qemu struct {
 
 func (x *Qemu) Reset() {
 	*x = Qemu{}
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1456,7 @@ func (x *Qemu) String() string {
 func (*Qemu) ProtoMessage() {}
 
 func (x *Qemu) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1469,7 @@ func (x *Qemu) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qemu.ProtoReflect.Descriptor instead.
 func (*Qemu) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{13}
+	return file_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Qemu) GetSocket() string {
@@ -1215,7 +1489,7 @@ type NoVm struct {
 
 func (x *NoVm) Reset() {
 	*x = NoVm{}
-	mi := &file_agent_proto_msgTypes[14]
+	mi := &file_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1501,7 @@ func (x *NoVm) String() string {
 func (*NoVm) ProtoMessage() {}
 
 func (x *NoVm) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[14]
+	mi := &file_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1514,7 @@ func (x *NoVm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoVm.ProtoReflect.Descriptor instead.
 func (*NoVm) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{14}
+	return file_agent_proto_rawDescGZIP(), []int{20}
 }
 
 // A running Firecracker, of version 1.15.0 or later, with `track_dirty_pages` on.
@@ -1254,7 +1528,7 @@ type Firecracker struct {
 
 func (x *Firecracker) Reset() {
 	*x = Firecracker{}
-	mi := &file_agent_proto_msgTypes[15]
+	mi := &file_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1540,7 @@ func (x *Firecracker) String() string {
 func (*Firecracker) ProtoMessage() {}
 
 func (x *Firecracker) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[15]
+	mi := &file_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1553,7 @@ func (x *Firecracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Firecracker.ProtoReflect.Descriptor instead.
 func (*Firecracker) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{15}
+	return file_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Firecracker) GetSocket() string {
@@ -1312,7 +1586,7 @@ type CloseVolumeRequest struct {
 
 func (x *CloseVolumeRequest) Reset() {
 	*x = CloseVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[16]
+	mi := &file_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1598,7 @@ func (x *CloseVolumeRequest) String() string {
 func (*CloseVolumeRequest) ProtoMessage() {}
 
 func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[16]
+	mi := &file_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1611,7 @@ func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CloseVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{16}
+	return file_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CloseVolumeRequest) GetName() string {
@@ -1370,7 +1644,7 @@ type CloseVolumeResponse struct {
 
 func (x *CloseVolumeResponse) Reset() {
 	*x = CloseVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[17]
+	mi := &file_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1656,7 @@ func (x *CloseVolumeResponse) String() string {
 func (*CloseVolumeResponse) ProtoMessage() {}
 
 func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[17]
+	mi := &file_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1669,7 @@ func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeResponse.ProtoReflect.Descriptor instead.
 func (*CloseVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{17}
+	return file_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CloseVolumeResponse) GetWasOpen() bool {
@@ -1417,7 +1691,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_agent_proto_msgTypes[18]
+	mi := &file_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1703,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[18]
+	mi := &file_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1716,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{18}
+	return file_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListVolumesRequest) GetStartedUnixMs() int64 {
@@ -1461,7 +1735,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_agent_proto_msgTypes[19]
+	mi := &file_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1747,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[19]
+	mi := &file_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1760,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{19}
+	return file_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -1510,7 +1784,7 @@ type WarmSnapshotRequest struct {
 
 func (x *WarmSnapshotRequest) Reset() {
 	*x = WarmSnapshotRequest{}
-	mi := &file_agent_proto_msgTypes[20]
+	mi := &file_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1796,7 @@ func (x *WarmSnapshotRequest) String() string {
 func (*WarmSnapshotRequest) ProtoMessage() {}
 
 func (x *WarmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[20]
+	mi := &file_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1809,7 @@ func (x *WarmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*WarmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{20}
+	return file_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WarmSnapshotRequest) GetSnapshot() string {
@@ -1576,7 +1850,7 @@ type WarmSnapshotResponse struct {
 
 func (x *WarmSnapshotResponse) Reset() {
 	*x = WarmSnapshotResponse{}
-	mi := &file_agent_proto_msgTypes[21]
+	mi := &file_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1862,7 @@ func (x *WarmSnapshotResponse) String() string {
 func (*WarmSnapshotResponse) ProtoMessage() {}
 
 func (x *WarmSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[21]
+	mi := &file_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1875,7 @@ func (x *WarmSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*WarmSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{21}
+	return file_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WarmSnapshotResponse) GetFetchedBytes() int64 {
@@ -1626,7 +1900,7 @@ type GetAgentStatusRequest struct {
 
 func (x *GetAgentStatusRequest) Reset() {
 	*x = GetAgentStatusRequest{}
-	mi := &file_agent_proto_msgTypes[22]
+	mi := &file_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1912,7 @@ func (x *GetAgentStatusRequest) String() string {
 func (*GetAgentStatusRequest) ProtoMessage() {}
 
 func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[22]
+	mi := &file_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1925,7 @@ func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{22}
+	return file_agent_proto_rawDescGZIP(), []int{28}
 }
 
 type GetAgentStatusResponse struct {
@@ -1665,13 +1939,14 @@ type GetAgentStatusResponse struct {
 	Lacks         []string               `protobuf:"bytes,7,rep,name=lacks,proto3" json:"lacks,omitempty"`                                       // the features that this kernel lacks, and what follows from each
 	Problems      []*Problem             `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
 	Waits         []*AgentWait           `protobuf:"bytes,350,rep,name=waits,proto3" json:"waits,omitempty"`
+	Cordoned      bool                   `protobuf:"varint,360,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAgentStatusResponse) Reset() {
 	*x = GetAgentStatusResponse{}
-	mi := &file_agent_proto_msgTypes[23]
+	mi := &file_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1958,7 @@ func (x *GetAgentStatusResponse) String() string {
 func (*GetAgentStatusResponse) ProtoMessage() {}
 
 func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[23]
+	mi := &file_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1971,7 @@ func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{23}
+	return file_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetAgentStatusResponse) GetVersion() string {
@@ -1762,6 +2037,13 @@ func (x *GetAgentStatusResponse) GetWaits() []*AgentWait {
 	return nil
 }
 
+func (x *GetAgentStatusResponse) GetCordoned() bool {
+	if x != nil {
+		return x.Cordoned
+	}
+	return false
+}
+
 // Something for which the agent has been waiting for five seconds or more.
 type AgentWait struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1774,7 +2056,7 @@ type AgentWait struct {
 
 func (x *AgentWait) Reset() {
 	*x = AgentWait{}
-	mi := &file_agent_proto_msgTypes[24]
+	mi := &file_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +2068,7 @@ func (x *AgentWait) String() string {
 func (*AgentWait) ProtoMessage() {}
 
 func (x *AgentWait) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[24]
+	mi := &file_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +2081,7 @@ func (x *AgentWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentWait.ProtoReflect.Descriptor instead.
 func (*AgentWait) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{24}
+	return file_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AgentWait) GetWhat() string {
@@ -1827,7 +2109,7 @@ var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\vtidemark.v1\x1a\vimage.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\xd9\x03\n" +
+	"\vagent.proto\x12\vtidemark.v1\x1a\vimage.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\x8a\x04\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -1843,7 +2125,8 @@ const file_agent_proto_rawDesc = "" +
 	" \x01(\x03R\fvisibleBytes\x12\x14\n" +
 	"\x05error\x18\v \x01(\tR\x05error\x12(\n" +
 	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x124\n" +
-	"\asandbox\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\asandbox\x1a8\n" +
+	"\asandbox\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\asandbox\x12/\n" +
+	"\x13checkpoint_every_ms\x18\xe8\x02 \x01(\x03R\x11checkpointEveryMs\x1a8\n" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1930,7 +2213,22 @@ const file_agent_proto_rawDesc = "" +
 	"\x18CheckpointVolumeResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12\x19\n" +
 	"\bpause_us\x18\x02 \x01(\x03R\apauseUs\x12,\n" +
-	"\x12dirty_memory_bytes\x18\x03 \x01(\x03R\x10dirtyMemoryBytes\"\x1e\n" +
+	"\x12dirty_memory_bytes\x18\x03 \x01(\x03R\x10dirtyMemoryBytes\"}\n" +
+	"\x1aScheduleCheckpointsRequest\x12D\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2$.tidemark.v1.CheckpointVolumeRequestR\n" +
+	"checkpoint\x12\x19\n" +
+	"\bevery_ms\x18\x02 \x01(\x03R\aeveryMs\"\x1d\n" +
+	"\x1bScheduleCheckpointsResponse\"\\\n" +
+	"\x14SuspendVolumeRequest\x12D\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2$.tidemark.v1.CheckpointVolumeRequestR\n" +
+	"checkpoint\"3\n" +
+	"\x15SuspendVolumeResponse\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\".\n" +
+	"\x10SetCordonRequest\x12\x1a\n" +
+	"\bcordoned\x18\x01 \x01(\bR\bcordoned\"\x13\n" +
+	"\x11SetCordonResponse\"\x1e\n" +
 	"\x04Qemu\x12\x16\n" +
 	"\x06socket\x18\x01 \x01(\tR\x06socket\"\x06\n" +
 	"\x04NoVm\"C\n" +
@@ -1956,7 +2254,7 @@ const file_agent_proto_rawDesc = "" +
 	"\x14WarmSnapshotResponse\x12#\n" +
 	"\rfetched_bytes\x18\x01 \x01(\x03R\ffetchedBytes\x12$\n" +
 	"\x0eleft_out_bytes\x18\x02 \x01(\x03R\fleftOutBytes\"\x17\n" +
-	"\x15GetAgentStatusRequest\"\xb7\x02\n" +
+	"\x15GetAgentStatusRequest\"\xd4\x02\n" +
 	"\x16GetAgentStatusResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
@@ -1967,11 +2265,13 @@ const file_agent_proto_rawDesc = "" +
 	"\x0eresident_bytes\x18\x06 \x01(\x03R\rresidentBytes\x12\x14\n" +
 	"\x05lacks\x18\a \x03(\tR\x05lacks\x120\n" +
 	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems\x12-\n" +
-	"\x05waits\x18\xde\x02 \x03(\v2\x16.tidemark.v1.AgentWaitR\x05waits\"R\n" +
+	"\x05waits\x18\xde\x02 \x03(\v2\x16.tidemark.v1.AgentWaitR\x05waits\x12\x1b\n" +
+	"\bcordoned\x18\xe8\x02 \x01(\bR\bcordoned\"R\n" +
 	"\tAgentWait\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
 	"\twaited_ms\x18\x02 \x01(\x03R\bwaitedMs\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause2\x99\b\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause2\xa7\n" +
+	"\n" +
 	"\fAgentService\x12M\n" +
 	"\n" +
 	"OpenVolume\x12\x1e.tidemark.v1.OpenVolumeRequest\x1a\x1f.tidemark.v1.OpenVolumeResponse\x12S\n" +
@@ -1979,12 +2279,15 @@ const file_agent_proto_rawDesc = "" +
 	"\fExtendVolume\x12 .tidemark.v1.ExtendVolumeRequest\x1a!.tidemark.v1.ExtendVolumeResponse\x12P\n" +
 	"\vPrepareQemu\x12\x1f.tidemark.v1.PrepareQemuRequest\x1a .tidemark.v1.PrepareQemuResponse\x12b\n" +
 	"\x11AttachFirecracker\x12%.tidemark.v1.AttachFirecrackerRequest\x1a&.tidemark.v1.AttachFirecrackerResponse\x12_\n" +
-	"\x10CheckpointVolume\x12$.tidemark.v1.CheckpointVolumeRequest\x1a%.tidemark.v1.CheckpointVolumeResponse\x12P\n" +
+	"\x10CheckpointVolume\x12$.tidemark.v1.CheckpointVolumeRequest\x1a%.tidemark.v1.CheckpointVolumeResponse\x12h\n" +
+	"\x13ScheduleCheckpoints\x12'.tidemark.v1.ScheduleCheckpointsRequest\x1a(.tidemark.v1.ScheduleCheckpointsResponse\x12V\n" +
+	"\rSuspendVolume\x12!.tidemark.v1.SuspendVolumeRequest\x1a\".tidemark.v1.SuspendVolumeResponse\x12P\n" +
 	"\vCloseVolume\x12\x1f.tidemark.v1.CloseVolumeRequest\x1a .tidemark.v1.CloseVolumeResponse\x12S\n" +
 	"\fWarmSnapshot\x12 .tidemark.v1.WarmSnapshotRequest\x1a!.tidemark.v1.WarmSnapshotResponse\x12S\n" +
 	"\fInspectImage\x12 .tidemark.v1.InspectImageRequest\x1a!.tidemark.v1.InspectImageResponse\x12P\n" +
 	"\vImportImage\x12\x1f.tidemark.v1.ImportImageRequest\x1a .tidemark.v1.ImportImageResponse\x12P\n" +
-	"\vListVolumes\x12\x1f.tidemark.v1.ListVolumesRequest\x1a .tidemark.v1.ListVolumesResponse\x12Y\n" +
+	"\vListVolumes\x12\x1f.tidemark.v1.ListVolumesRequest\x1a .tidemark.v1.ListVolumesResponse\x12J\n" +
+	"\tSetCordon\x12\x1d.tidemark.v1.SetCordonRequest\x1a\x1e.tidemark.v1.SetCordonResponse\x12Y\n" +
 	"\x0eGetAgentStatus\x12\".tidemark.v1.GetAgentStatusRequest\x1a#.tidemark.v1.GetAgentStatusResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
 var (
@@ -1999,91 +2302,105 @@ func file_agent_proto_rawDescGZIP() []byte {
 	return file_agent_proto_rawDescData
 }
 
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_agent_proto_goTypes = []any{
-	(*Volume)(nil),                    // 0: tidemark.v1.Volume
-	(*OpenVolumeRequest)(nil),         // 1: tidemark.v1.OpenVolumeRequest
-	(*OpenVolumeResponse)(nil),        // 2: tidemark.v1.OpenVolumeResponse
-	(*CreateVolumeRequest)(nil),       // 3: tidemark.v1.CreateVolumeRequest
-	(*CreateVolumeResponse)(nil),      // 4: tidemark.v1.CreateVolumeResponse
-	(*ExtendVolumeRequest)(nil),       // 5: tidemark.v1.ExtendVolumeRequest
-	(*ExtendVolumeResponse)(nil),      // 6: tidemark.v1.ExtendVolumeResponse
-	(*PrepareQemuRequest)(nil),        // 7: tidemark.v1.PrepareQemuRequest
-	(*PrepareQemuResponse)(nil),       // 8: tidemark.v1.PrepareQemuResponse
-	(*AttachFirecrackerRequest)(nil),  // 9: tidemark.v1.AttachFirecrackerRequest
-	(*AttachFirecrackerResponse)(nil), // 10: tidemark.v1.AttachFirecrackerResponse
-	(*CheckpointVolumeRequest)(nil),   // 11: tidemark.v1.CheckpointVolumeRequest
-	(*CheckpointVolumeResponse)(nil),  // 12: tidemark.v1.CheckpointVolumeResponse
-	(*Qemu)(nil),                      // 13: tidemark.v1.Qemu
-	(*NoVm)(nil),                      // 14: tidemark.v1.NoVm
-	(*Firecracker)(nil),               // 15: tidemark.v1.Firecracker
-	(*CloseVolumeRequest)(nil),        // 16: tidemark.v1.CloseVolumeRequest
-	(*CloseVolumeResponse)(nil),       // 17: tidemark.v1.CloseVolumeResponse
-	(*ListVolumesRequest)(nil),        // 18: tidemark.v1.ListVolumesRequest
-	(*ListVolumesResponse)(nil),       // 19: tidemark.v1.ListVolumesResponse
-	(*WarmSnapshotRequest)(nil),       // 20: tidemark.v1.WarmSnapshotRequest
-	(*WarmSnapshotResponse)(nil),      // 21: tidemark.v1.WarmSnapshotResponse
-	(*GetAgentStatusRequest)(nil),     // 22: tidemark.v1.GetAgentStatusRequest
-	(*GetAgentStatusResponse)(nil),    // 23: tidemark.v1.GetAgentStatusResponse
-	(*AgentWait)(nil),                 // 24: tidemark.v1.AgentWait
-	nil,                               // 25: tidemark.v1.Volume.FilesEntry
-	nil,                               // 26: tidemark.v1.CreateVolumeRequest.FilesEntry
-	nil,                               // 27: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	(*Terms)(nil),                     // 28: tidemark.v1.Terms
-	(*OpenedSandbox)(nil),             // 29: tidemark.v1.OpenedSandbox
-	(*Snapshot)(nil),                  // 30: tidemark.v1.Snapshot
-	(*Problem)(nil),                   // 31: tidemark.v1.Problem
-	(*InspectImageRequest)(nil),       // 32: tidemark.v1.InspectImageRequest
-	(*ImportImageRequest)(nil),        // 33: tidemark.v1.ImportImageRequest
-	(*InspectImageResponse)(nil),      // 34: tidemark.v1.InspectImageResponse
-	(*ImportImageResponse)(nil),       // 35: tidemark.v1.ImportImageResponse
+	(*Volume)(nil),                      // 0: tidemark.v1.Volume
+	(*OpenVolumeRequest)(nil),           // 1: tidemark.v1.OpenVolumeRequest
+	(*OpenVolumeResponse)(nil),          // 2: tidemark.v1.OpenVolumeResponse
+	(*CreateVolumeRequest)(nil),         // 3: tidemark.v1.CreateVolumeRequest
+	(*CreateVolumeResponse)(nil),        // 4: tidemark.v1.CreateVolumeResponse
+	(*ExtendVolumeRequest)(nil),         // 5: tidemark.v1.ExtendVolumeRequest
+	(*ExtendVolumeResponse)(nil),        // 6: tidemark.v1.ExtendVolumeResponse
+	(*PrepareQemuRequest)(nil),          // 7: tidemark.v1.PrepareQemuRequest
+	(*PrepareQemuResponse)(nil),         // 8: tidemark.v1.PrepareQemuResponse
+	(*AttachFirecrackerRequest)(nil),    // 9: tidemark.v1.AttachFirecrackerRequest
+	(*AttachFirecrackerResponse)(nil),   // 10: tidemark.v1.AttachFirecrackerResponse
+	(*CheckpointVolumeRequest)(nil),     // 11: tidemark.v1.CheckpointVolumeRequest
+	(*CheckpointVolumeResponse)(nil),    // 12: tidemark.v1.CheckpointVolumeResponse
+	(*ScheduleCheckpointsRequest)(nil),  // 13: tidemark.v1.ScheduleCheckpointsRequest
+	(*ScheduleCheckpointsResponse)(nil), // 14: tidemark.v1.ScheduleCheckpointsResponse
+	(*SuspendVolumeRequest)(nil),        // 15: tidemark.v1.SuspendVolumeRequest
+	(*SuspendVolumeResponse)(nil),       // 16: tidemark.v1.SuspendVolumeResponse
+	(*SetCordonRequest)(nil),            // 17: tidemark.v1.SetCordonRequest
+	(*SetCordonResponse)(nil),           // 18: tidemark.v1.SetCordonResponse
+	(*Qemu)(nil),                        // 19: tidemark.v1.Qemu
+	(*NoVm)(nil),                        // 20: tidemark.v1.NoVm
+	(*Firecracker)(nil),                 // 21: tidemark.v1.Firecracker
+	(*CloseVolumeRequest)(nil),          // 22: tidemark.v1.CloseVolumeRequest
+	(*CloseVolumeResponse)(nil),         // 23: tidemark.v1.CloseVolumeResponse
+	(*ListVolumesRequest)(nil),          // 24: tidemark.v1.ListVolumesRequest
+	(*ListVolumesResponse)(nil),         // 25: tidemark.v1.ListVolumesResponse
+	(*WarmSnapshotRequest)(nil),         // 26: tidemark.v1.WarmSnapshotRequest
+	(*WarmSnapshotResponse)(nil),        // 27: tidemark.v1.WarmSnapshotResponse
+	(*GetAgentStatusRequest)(nil),       // 28: tidemark.v1.GetAgentStatusRequest
+	(*GetAgentStatusResponse)(nil),      // 29: tidemark.v1.GetAgentStatusResponse
+	(*AgentWait)(nil),                   // 30: tidemark.v1.AgentWait
+	nil,                                 // 31: tidemark.v1.Volume.FilesEntry
+	nil,                                 // 32: tidemark.v1.CreateVolumeRequest.FilesEntry
+	nil,                                 // 33: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	(*Terms)(nil),                       // 34: tidemark.v1.Terms
+	(*OpenedSandbox)(nil),               // 35: tidemark.v1.OpenedSandbox
+	(*Snapshot)(nil),                    // 36: tidemark.v1.Snapshot
+	(*Problem)(nil),                     // 37: tidemark.v1.Problem
+	(*InspectImageRequest)(nil),         // 38: tidemark.v1.InspectImageRequest
+	(*ImportImageRequest)(nil),          // 39: tidemark.v1.ImportImageRequest
+	(*InspectImageResponse)(nil),        // 40: tidemark.v1.InspectImageResponse
+	(*ImportImageResponse)(nil),         // 41: tidemark.v1.ImportImageResponse
 }
 var file_agent_proto_depIdxs = []int32{
-	25, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
-	28, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
-	29, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
+	31, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
+	34, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
+	35, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
 	0,  // 3: tidemark.v1.OpenVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	26, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
+	32, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
 	0,  // 5: tidemark.v1.CreateVolumeResponse.volume:type_name -> tidemark.v1.Volume
 	0,  // 6: tidemark.v1.ExtendVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	15, // 7: tidemark.v1.AttachFirecrackerRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	27, // 8: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	15, // 9: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	13, // 10: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
-	14, // 11: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
-	30, // 12: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	0,  // 13: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
-	31, // 14: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
-	24, // 15: tidemark.v1.GetAgentStatusResponse.waits:type_name -> tidemark.v1.AgentWait
-	1,  // 16: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
-	3,  // 17: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
-	5,  // 18: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
-	7,  // 19: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
-	9,  // 20: tidemark.v1.AgentService.AttachFirecracker:input_type -> tidemark.v1.AttachFirecrackerRequest
-	11, // 21: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
-	16, // 22: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
-	20, // 23: tidemark.v1.AgentService.WarmSnapshot:input_type -> tidemark.v1.WarmSnapshotRequest
-	32, // 24: tidemark.v1.AgentService.InspectImage:input_type -> tidemark.v1.InspectImageRequest
-	33, // 25: tidemark.v1.AgentService.ImportImage:input_type -> tidemark.v1.ImportImageRequest
-	18, // 26: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
-	22, // 27: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
-	2,  // 28: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
-	4,  // 29: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
-	6,  // 30: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
-	8,  // 31: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
-	10, // 32: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
-	12, // 33: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
-	17, // 34: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
-	21, // 35: tidemark.v1.AgentService.WarmSnapshot:output_type -> tidemark.v1.WarmSnapshotResponse
-	34, // 36: tidemark.v1.AgentService.InspectImage:output_type -> tidemark.v1.InspectImageResponse
-	35, // 37: tidemark.v1.AgentService.ImportImage:output_type -> tidemark.v1.ImportImageResponse
-	19, // 38: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
-	23, // 39: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
-	28, // [28:40] is the sub-list for method output_type
-	16, // [16:28] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	21, // 7: tidemark.v1.AttachFirecrackerRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	33, // 8: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	21, // 9: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	19, // 10: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
+	20, // 11: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
+	36, // 12: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	11, // 13: tidemark.v1.ScheduleCheckpointsRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
+	11, // 14: tidemark.v1.SuspendVolumeRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
+	0,  // 15: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
+	37, // 16: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
+	30, // 17: tidemark.v1.GetAgentStatusResponse.waits:type_name -> tidemark.v1.AgentWait
+	1,  // 18: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
+	3,  // 19: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
+	5,  // 20: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
+	7,  // 21: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
+	9,  // 22: tidemark.v1.AgentService.AttachFirecracker:input_type -> tidemark.v1.AttachFirecrackerRequest
+	11, // 23: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
+	13, // 24: tidemark.v1.AgentService.ScheduleCheckpoints:input_type -> tidemark.v1.ScheduleCheckpointsRequest
+	15, // 25: tidemark.v1.AgentService.SuspendVolume:input_type -> tidemark.v1.SuspendVolumeRequest
+	22, // 26: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
+	26, // 27: tidemark.v1.AgentService.WarmSnapshot:input_type -> tidemark.v1.WarmSnapshotRequest
+	38, // 28: tidemark.v1.AgentService.InspectImage:input_type -> tidemark.v1.InspectImageRequest
+	39, // 29: tidemark.v1.AgentService.ImportImage:input_type -> tidemark.v1.ImportImageRequest
+	24, // 30: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
+	17, // 31: tidemark.v1.AgentService.SetCordon:input_type -> tidemark.v1.SetCordonRequest
+	28, // 32: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
+	2,  // 33: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
+	4,  // 34: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
+	6,  // 35: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
+	8,  // 36: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
+	10, // 37: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
+	12, // 38: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
+	14, // 39: tidemark.v1.AgentService.ScheduleCheckpoints:output_type -> tidemark.v1.ScheduleCheckpointsResponse
+	16, // 40: tidemark.v1.AgentService.SuspendVolume:output_type -> tidemark.v1.SuspendVolumeResponse
+	23, // 41: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
+	27, // 42: tidemark.v1.AgentService.WarmSnapshot:output_type -> tidemark.v1.WarmSnapshotResponse
+	40, // 43: tidemark.v1.AgentService.InspectImage:output_type -> tidemark.v1.InspectImageResponse
+	41, // 44: tidemark.v1.AgentService.ImportImage:output_type -> tidemark.v1.ImportImageResponse
+	25, // 45: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
+	18, // 46: tidemark.v1.AgentService.SetCordon:output_type -> tidemark.v1.SetCordonResponse
+	29, // 47: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
+	33, // [33:48] is the sub-list for method output_type
+	18, // [18:33] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -2101,14 +2418,14 @@ func file_agent_proto_init() {
 		(*CheckpointVolumeRequest_Qemu)(nil),
 		(*CheckpointVolumeRequest_NoVm)(nil),
 	}
-	file_agent_proto_msgTypes[20].OneofWrappers = []any{}
+	file_agent_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,6 +39,7 @@ const (
 	DoesNotFit       Reason = "does_not_fit"   // only from a host's agent, or an import
 	UnsavedWrites    Reason = "unsaved_writes" // only from a host's agent
 	VolumeInUse      Reason = "volume_in_use"  // only from a host's agent
+	HostCordoned     Reason = "host_cordoned"  // only from a host's agent
 	NotFound         Reason = "not_found"
 	SnapshotDeleted  Reason = "snapshot_deleted"
 	NotGranted       Reason = "not_granted"
@@ -73,6 +74,7 @@ var codes = map[Reason]connect.Code{
 	DoesNotFit:       connect.CodeFailedPrecondition,
 	UnsavedWrites:    connect.CodeFailedPrecondition,
 	VolumeInUse:      connect.CodeFailedPrecondition,
+	HostCordoned:     connect.CodeFailedPrecondition,
 	NotFound:         connect.CodeNotFound,
 	SnapshotDeleted:  connect.CodeNotFound,
 	NotGranted:       connect.CodePermissionDenied,

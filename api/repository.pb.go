@@ -1560,6 +1560,7 @@ type FenceHostRequest struct {
 	Caller   *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	// A holder that still sends heartbeats is refused with `holder_alive`, and one that has just stopped is answered with
 	// `unavailable` until it has missed two. This skips that check, and so does `rebooted`. Set it for a stolen host.
+	// Only an admin may set either for another machine.
 	EvenIfAlive   bool `protobuf:"varint,63,opt,name=even_if_alive,json=evenIfAlive,proto3" json:"even_if_alive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1666,7 +1667,7 @@ func (*FenceHostResponse) Descriptor() ([]byte, []int) {
 	return file_repository_proto_rawDescGZIP(), []int{17}
 }
 
-// This is FenceHost for many holders, such as those of a rack. Only an admin may call it. If one
+// This is FenceHost for many holders, such as those of a rack. It needs an admin, or a key that has those hosts. If one
 // of them is unknown or still sends heartbeats, the call fences none, and its error names that holder.
 // After `unavailable`, some may be fenced; repeat the call.
 type FenceHostsRequest struct {

@@ -361,11 +361,15 @@ func (x *GetSandboxRequest) GetCaller() *Caller {
 }
 
 type ListSandboxesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Deleted       bool                   `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"` // lists those in the trash instead
-	PageSize      int32                  `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string                 `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Deleted   bool                   `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"` // lists those in the trash instead
+	PageSize  int32                  `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string                 `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Lists only those that this host has open, or had open when it was fenced and nobody has opened since. The latter have no `writer`.
+	// With no `namespace`, it covers all that the caller may read. It reads every sandbox, so go on even after an empty page.
+	Host          string  `protobuf:"bytes,360,opt,name=host,proto3" json:"host,omitempty"`
+	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +430,20 @@ func (x *ListSandboxesRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListSandboxesRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *ListSandboxesRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 type ListSandboxesResponse struct {
@@ -1151,13 +1169,15 @@ const file_sandbox_proto_rawDesc = "" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"Z\n" +
 	"\x11GetSandboxRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x8a\x01\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xcc\x01\n" +
 	"\x14ListSandboxesRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"s\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\x12\x13\n" +
+	"\x04host\x18\xe8\x02 \x01(\tR\x04host\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"s\n" +
 	"\x15ListSandboxesResponse\x122\n" +
 	"\tsandboxes\x18\x01 \x03(\v2\x14.tidemark.v1.SandboxR\tsandboxes\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x9b\x01\n" +
@@ -1269,39 +1289,40 @@ var file_sandbox_proto_depIdxs = []int32{
 	0,  // 0: tidemark.v1.SandboxResponse.sandbox:type_name -> tidemark.v1.Sandbox
 	15, // 1: tidemark.v1.CreateSandboxRequest.caller:type_name -> tidemark.v1.Caller
 	15, // 2: tidemark.v1.GetSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	0,  // 3: tidemark.v1.ListSandboxesResponse.sandboxes:type_name -> tidemark.v1.Sandbox
-	15, // 4: tidemark.v1.ListCheckpointsRequest.caller:type_name -> tidemark.v1.Caller
-	16, // 5: tidemark.v1.CloseSandboxResponse.settlement:type_name -> tidemark.v1.Settlement
-	15, // 6: tidemark.v1.RollBackSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	15, // 7: tidemark.v1.SetSandboxExpiryRequest.caller:type_name -> tidemark.v1.Caller
-	17, // 8: tidemark.v1.DeleteSandboxRequest.trash_mode:type_name -> tidemark.v1.TrashMode
-	15, // 9: tidemark.v1.DeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	15, // 10: tidemark.v1.UndeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	2,  // 11: tidemark.v1.SandboxService.CreateSandbox:input_type -> tidemark.v1.CreateSandboxRequest
-	3,  // 12: tidemark.v1.SandboxService.GetSandbox:input_type -> tidemark.v1.GetSandboxRequest
-	4,  // 13: tidemark.v1.SandboxService.ListSandboxes:input_type -> tidemark.v1.ListSandboxesRequest
-	6,  // 14: tidemark.v1.SandboxService.ListCheckpoints:input_type -> tidemark.v1.ListCheckpointsRequest
-	7,  // 15: tidemark.v1.SandboxService.ConfirmSandbox:input_type -> tidemark.v1.ConfirmSandboxRequest
-	9,  // 16: tidemark.v1.SandboxService.CloseSandbox:input_type -> tidemark.v1.CloseSandboxRequest
-	11, // 17: tidemark.v1.SandboxService.RollBackSandbox:input_type -> tidemark.v1.RollBackSandboxRequest
-	12, // 18: tidemark.v1.SandboxService.SetSandboxExpiry:input_type -> tidemark.v1.SetSandboxExpiryRequest
-	13, // 19: tidemark.v1.SandboxService.DeleteSandbox:input_type -> tidemark.v1.DeleteSandboxRequest
-	14, // 20: tidemark.v1.SandboxService.UndeleteSandbox:input_type -> tidemark.v1.UndeleteSandboxRequest
-	1,  // 21: tidemark.v1.SandboxService.CreateSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 22: tidemark.v1.SandboxService.GetSandbox:output_type -> tidemark.v1.SandboxResponse
-	5,  // 23: tidemark.v1.SandboxService.ListSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	18, // 24: tidemark.v1.SandboxService.ListCheckpoints:output_type -> tidemark.v1.ListSnapshotsResponse
-	8,  // 25: tidemark.v1.SandboxService.ConfirmSandbox:output_type -> tidemark.v1.ConfirmSandboxResponse
-	10, // 26: tidemark.v1.SandboxService.CloseSandbox:output_type -> tidemark.v1.CloseSandboxResponse
-	1,  // 27: tidemark.v1.SandboxService.RollBackSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 28: tidemark.v1.SandboxService.SetSandboxExpiry:output_type -> tidemark.v1.SandboxResponse
-	1,  // 29: tidemark.v1.SandboxService.DeleteSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 30: tidemark.v1.SandboxService.UndeleteSandbox:output_type -> tidemark.v1.SandboxResponse
-	21, // [21:31] is the sub-list for method output_type
-	11, // [11:21] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 3: tidemark.v1.ListSandboxesRequest.caller:type_name -> tidemark.v1.Caller
+	0,  // 4: tidemark.v1.ListSandboxesResponse.sandboxes:type_name -> tidemark.v1.Sandbox
+	15, // 5: tidemark.v1.ListCheckpointsRequest.caller:type_name -> tidemark.v1.Caller
+	16, // 6: tidemark.v1.CloseSandboxResponse.settlement:type_name -> tidemark.v1.Settlement
+	15, // 7: tidemark.v1.RollBackSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	15, // 8: tidemark.v1.SetSandboxExpiryRequest.caller:type_name -> tidemark.v1.Caller
+	17, // 9: tidemark.v1.DeleteSandboxRequest.trash_mode:type_name -> tidemark.v1.TrashMode
+	15, // 10: tidemark.v1.DeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	15, // 11: tidemark.v1.UndeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	2,  // 12: tidemark.v1.SandboxService.CreateSandbox:input_type -> tidemark.v1.CreateSandboxRequest
+	3,  // 13: tidemark.v1.SandboxService.GetSandbox:input_type -> tidemark.v1.GetSandboxRequest
+	4,  // 14: tidemark.v1.SandboxService.ListSandboxes:input_type -> tidemark.v1.ListSandboxesRequest
+	6,  // 15: tidemark.v1.SandboxService.ListCheckpoints:input_type -> tidemark.v1.ListCheckpointsRequest
+	7,  // 16: tidemark.v1.SandboxService.ConfirmSandbox:input_type -> tidemark.v1.ConfirmSandboxRequest
+	9,  // 17: tidemark.v1.SandboxService.CloseSandbox:input_type -> tidemark.v1.CloseSandboxRequest
+	11, // 18: tidemark.v1.SandboxService.RollBackSandbox:input_type -> tidemark.v1.RollBackSandboxRequest
+	12, // 19: tidemark.v1.SandboxService.SetSandboxExpiry:input_type -> tidemark.v1.SetSandboxExpiryRequest
+	13, // 20: tidemark.v1.SandboxService.DeleteSandbox:input_type -> tidemark.v1.DeleteSandboxRequest
+	14, // 21: tidemark.v1.SandboxService.UndeleteSandbox:input_type -> tidemark.v1.UndeleteSandboxRequest
+	1,  // 22: tidemark.v1.SandboxService.CreateSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 23: tidemark.v1.SandboxService.GetSandbox:output_type -> tidemark.v1.SandboxResponse
+	5,  // 24: tidemark.v1.SandboxService.ListSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	18, // 25: tidemark.v1.SandboxService.ListCheckpoints:output_type -> tidemark.v1.ListSnapshotsResponse
+	8,  // 26: tidemark.v1.SandboxService.ConfirmSandbox:output_type -> tidemark.v1.ConfirmSandboxResponse
+	10, // 27: tidemark.v1.SandboxService.CloseSandbox:output_type -> tidemark.v1.CloseSandboxResponse
+	1,  // 28: tidemark.v1.SandboxService.RollBackSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 29: tidemark.v1.SandboxService.SetSandboxExpiry:output_type -> tidemark.v1.SandboxResponse
+	1,  // 30: tidemark.v1.SandboxService.DeleteSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 31: tidemark.v1.SandboxService.UndeleteSandbox:output_type -> tidemark.v1.SandboxResponse
+	22, // [22:32] is the sub-list for method output_type
+	12, // [12:22] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_sandbox_proto_init() }

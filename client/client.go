@@ -153,7 +153,7 @@ func (c *Client) FenceEvenIfAlive(ctx context.Context, holder, reason string) er
 	return err
 }
 
-// FenceAll is Fence for up to api.MaxFenced holders, and needs an admin. It fences none if one is unknown or alive.
+// FenceAll is Fence for up to api.MaxFenced holders, and needs an admin or a key that names their hosts. It fences none if one is unknown or alive.
 func (c *Client) FenceAll(ctx context.Context, holders []string, reason string) error {
 	_, err := c.rpc.FenceHosts(ctx, &api.FenceHostsRequest{Holders: holders, Reason: reason})
 	return err

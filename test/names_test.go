@@ -166,7 +166,7 @@ func cliPrune(w *world) {
 	want(all[1:], "prune", "--older-than", "1ms", "--dry-run")
 	want(all[:4], "prune", "--label", "old=true", "--keep-last", "2", "--named", "--dry-run")
 	want(all[1:4], "prune", "--keep-last", "2", "--dry-run") // the last has other labels
-	w.wantText(w.cli(1, in("prune", "--keep-last", "2", "--across-labels")...), "4 of the 7", "40 B", all[4], "--yes")
+	w.wantText(w.cli(1, in("prune", "--keep-last", "2", "--across-labels")...), "4 of the 7", "only the layers that nothing else uses", all[4], "--yes")
 	want(all, "snapshot", "list")
 
 	// A snapshot gets a name while prune waits for its answer.

@@ -3,19 +3,26 @@
 
 Any command can be killed and run again. The cluster comes from the SDK's variables, and the
 hosts from TIDEMARK_AGENTS, such as "vm-1=/run/a/agent.sock,vm-2=/run/b/agent.sock". A real
-scheduler would reach those sockets through a daemon on each host, and would start and stop VMs.
+scheduler would reach those sockets through a daemon on each host, and would start VMs.
+Its key needs no more than `tidemark api-key create scheduler --write acme --sign-grants --hosts 'vm-*'`.
 """
 
 import argparse
 import contextlib
 import os
 import sys
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from itertools import cycle
 
 from tidemark import Agent, Cluster, Image, Sandbox, TidemarkError, Volume, errors
 
 # A host that is silent for this many seconds loses its sandboxes. A wrong guess costs only what it has not saved.
 PATIENCE = float(os.environ.get("TIDEMARK_PATIENCE", "30"))
+# Each sandbox is saved after this many seconds, so the death of its host loses no more work than that.
+INTERVAL = timedelta(seconds=float(os.environ.get("TIDEMARK_INTERVAL", "60")))
+MOVES_AT_ONCE = 8
 
 
 class Scheduler:
@@ -46,13 +53,17 @@ class Scheduler:
         box = self.sandboxes.get(name)
         if box.writer and box.writer_host != host:
             self._stop(box, save=True)
+        return self._open(box, host, take_over=box.generation)
+
+    def _open(self, box: Sandbox, host: str, *, take_over: int = 0) -> str:
         volume = self._volume(box, host)
         if volume and not writes(volume, box):
             volume.close(discard=True)  # A host has come back with a volume that was deposed meanwhile.
             volume = None
         if not volume:
-            grant = self.cluster.sign_grant(host, sandbox=box, take_over=box.generation)
+            grant = self.cluster.sign_grant(host, sandbox=box, take_over=take_over)
             volume = self.agents[host].open_volume(box.id, grant=grant)
+        volume.checkpoint_every(INTERVAL)
         return f"{generation_of(volume)} {volume.path}"
 
     def checkpoint(self, name: str, generation: str) -> int:
@@ -75,22 +86,81 @@ class Scheduler:
             self._stop(box, save=False)
 
     def sweep(self, host: str) -> None:
-        """Closes a host's deposed volumes. Run it now and then, for their holds keep layers."""
+        """Closes a host's deposed volumes, whose holds keep layers, and renews the others' grants. Run it every hour."""
         for volume in self.agents[host].list_volumes():
             if volume.info.sandbox:
+                box = None
                 with contextlib.suppress(errors.NotFoundError):
-                    if writes(volume, self.sandboxes.get(volume.info.sandbox.id)):
-                        continue
-                volume.close(discard=True)
+                    box = self.sandboxes.get(volume.info.sandbox.id)
+                if box and writes(volume, box):
+                    volume.extend(self.cluster.sign_grant(host, namespace=box.namespace))
+                else:
+                    volume.close(discard=True)
+
+    def drain(self, host: str, *targets: str) -> None:
+        """Cordons a host, and moves its sandboxes to the targets with all their work.
+
+        One that cannot be saved runs on where it is. If this is killed, those that were on their way stay suspended until `run`.
+        """
+        self._check_targets(host, targets)
+        agent = Agent(self.sockets[host])  # Saving may take longer than PATIENCE.
+        agent.cordon()
+        volumes = {volume.name: volume for volume in agent.list_volumes()}
+
+        def move(box: Sandbox, target: str) -> str:
+            if box.id in volumes and writes(volumes[box.id], box):
+                volumes[box.id].suspend()
+                # Its place may not be free yet, if the host cannot reach the catalog any more.
+                return self._open(box, target, take_over=box.generation)
+            return self._open(box, target)
+
+        self._move_all(host, targets, move)
+
+    def uncordon(self, host: str) -> None:
+        self.agents[host].uncordon()
+
+    def recover(self, host: str, *targets: str) -> None:
+        """Fences a host that you have powered off, and resumes its sandboxes on the targets from their last checkpoints."""
+        self._check_targets(host, targets)
+        self.cluster.hosts.fence(host, "the scheduler was told that it is off")
+        self._move_all(host, targets, self._open)
+
+    def _check_targets(self, host: str, targets: Sequence[str]) -> None:
+        if not targets or host in targets:
+            sys.exit(f"name the other hosts that are to take the sandboxes of {host}")
+        if unknown := {host, *targets} - self.agents.keys():
+            sys.exit(f"TIDEMARK_AGENTS lacks {', '.join(unknown)}")
+        for target in targets:
+            if self.agents[target].status().cordoned:
+                sys.exit(f"{target} is cordoned")
+
+    def _move_all(self, host: str, targets: Sequence[str], move: Callable[[Sandbox, str], str]) -> None:
+        """Prints the name of each sandbox that has moved, and what `run` would."""
+        failures = []
+        places = cycle(targets)
+        with ThreadPoolExecutor(MOVES_AT_ONCE) as pool:
+            moves = {box.name: pool.submit(move, box, next(places)) for box in self.cluster.hosts.sandboxes(host)}
+            for name, outcome in moves.items():
+                try:
+                    print(name, outcome.result())
+                except TidemarkError as error:
+                    failures.append(f"{name}: {error}")
+        if failures:
+            sys.exit("\n".join(failures))
 
     def _stop(self, box: Sandbox, *, save: bool) -> None:
         """Closes the writer's volume, if its host answers."""
+        volume = None
         with contextlib.suppress(errors.UnavailableError):
             volume = self._volume(box, box.writer_host)
-            if volume and writes(volume, box):
-                if save:
-                    volume.checkpoint(last=True)
-                volume.close(discard=not save)
+        if not volume or not writes(volume, box):
+            return
+        if save:
+            # A host that has answered keeps the sandbox until it is saved, even if that takes longer than PATIENCE.
+            Volume(Agent(self.sockets[box.writer_host]).service, volume.info).suspend()
+        else:
+            with contextlib.suppress(errors.UnavailableError):
+                volume.close(discard=True)
 
     def _volume(self, box: Sandbox, host: str) -> Volume | None:
         volumes = self.agents[host].list_volumes() if host in self.agents else []
@@ -107,7 +177,8 @@ def writes(volume: Volume, box: Sandbox) -> bool:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("command", choices=["template", "create", "fork", "run", "checkpoint", "rollback", "delete", "sweep"])
+    commands = ["template", "create", "fork", "run", "checkpoint", "rollback", "delete", "sweep", "drain", "uncordon", "recover"]
+    parser.add_argument("command", choices=commands)
     parser.add_argument("arguments", nargs="+")
     given = parser.parse_args()
     sockets = dict(pair.split("=", 1) for pair in os.environ["TIDEMARK_AGENTS"].split(","))

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -92,6 +93,8 @@ type agent struct {
 	captures *vmm.Allowance
 	trackers vmm.Trackers
 	kinds    atomic.Pointer[[]string] // the kinds of the present problems, for heartbeats
+
+	schedules sync.Map // a schedule by its volume's ID; a change needs the lock of the volume's name
 
 	// ready is closed once the fields below it are set.
 	ready      chan struct{}
@@ -263,6 +266,8 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	}
 	a.resumeFirecrackers(background)
 	go a.fs.ReleaseForgotten(ctx)
+	a.adoptSchedules()
+	go a.sweepSuspensions(ctx)
 	close(a.ready)
 	return nil
 }

@@ -26,8 +26,8 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if err != nil {
 		return nil, err
 	}
-	if req.TtlMs < 0 || req.TtlMs > api.MaxLifetime.Milliseconds() {
-		return nil, api.Errorf(api.InvalidArgument, "ttl_ms: use 0 for none, or up to 200 years in milliseconds")
+	if err := checkTTL(req.TtlMs); err != nil {
+		return nil, err
 	}
 	options := volume.PublishOptions{
 		Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token, SaveAs: req.SaveAs,
@@ -90,6 +90,13 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		}
 	}
 	return &api.CheckpointVolumeResponse{Snapshot: snapshot, PauseUs: c.stats.Pause.Microseconds(), DirtyMemoryBytes: c.stats.DirtyBytes}, nil
+}
+
+func checkTTL(ms int64) error {
+	if ms < 0 || ms > api.MaxLifetime.Milliseconds() {
+		return api.Errorf(api.InvalidArgument, "ttl_ms: use 0 for none, or up to 200 years in milliseconds")
+	}
+	return nil
 }
 
 // repeatAfterClose answers a request whose volume is not open. Unless its token has made a snapshot, the error is notOpen.

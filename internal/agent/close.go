@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"os"
 	"sync"
 	"time"
@@ -37,6 +38,10 @@ func (a *agent) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*
 		if err != nil {
 			return nil, err
 		}
+	}
+	if req.Discard || a.suspensions().find(v.Name(), v.ID()) != v.Status().Snapshot {
+		// The repeat of a suspension that was given up must not hear that it has saved the volume.
+		_ = a.suspensions().forget(v.Name()) // a close must work on a failing disk
 	}
 	return &api.CloseVolumeResponse{WasOpen: true}, a.removeVolume(ctx, v)
 }
@@ -111,7 +116,7 @@ func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 		a.notes.Forget(v)
 		a.trackers.Forget(v)
 		a.firecrackers().Forget(v)
-		err = os.RemoveAll(a.qemuDir(v))
+		err = errors.Join(a.endSchedule(v), os.RemoveAll(a.qemuDir(v)))
 	}
 	return err
 }

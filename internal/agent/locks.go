@@ -2,6 +2,8 @@ package agent
 
 import (
 	"context"
+	"maps"
+	"strings"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/base/waits"
@@ -53,4 +55,23 @@ func (k *keyedLocks) release(key string) {
 	defer k.mu.Unlock()
 	close(k.held[key])
 	delete(k.held, key)
+}
+
+// awaitHeld waits for the release of the locks that are held now, and whose keys have a prefix.
+func (k *keyedLocks) awaitHeld(ctx context.Context, prefix string) error {
+	defer waits.Begin("the calls that have begun").End()
+	k.mu.Lock()
+	held := maps.Clone(k.held)
+	k.mu.Unlock()
+	for key, released := range held {
+		if !strings.HasPrefix(key, prefix) {
+			continue
+		}
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }

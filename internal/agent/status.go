@@ -36,6 +36,7 @@ func (a *agent) GetAgentStatus(context.Context, *api.GetAgentStatusRequest) (*ap
 		ServerPid:     int32(os.Getpid()),
 		ResidentBytes: residentBytes(),
 		Problems:      a.problems(),
+		Cordoned:      a.isCordoned(),
 	}
 	for _, l := range waits.List() {
 		status.Waits = append(status.Waits, &api.AgentWait{What: l.For, WaitedMs: l.Waited.Milliseconds(), Cause: l.Cause})

@@ -118,6 +118,8 @@ func (a *agent) findVolume(name string, id uint64) (*volume.Volume, error) {
 	return v, nil
 }
 
+const nameLockPrefix = "name/"
+
 // lockName locks a volume's name, so that other opens and closes of that name wait.
 func (a *agent) lockName(ctx context.Context, name string) (unlock func(), err error) {
 	err = layer.CheckName(name)
@@ -128,7 +130,7 @@ func (a *agent) lockName(ctx context.Context, name string) (unlock func(), err e
 	if err != nil {
 		return nil, err
 	}
-	return a.locks.lock(ctx, "name/"+name)
+	return a.locks.lock(ctx, nameLockPrefix+name)
 }
 
 // takeStart is startOf, but clears the request's field, which must not make a repeat look like another request.
@@ -175,7 +177,10 @@ func (a *agent) addVolume(ctx context.Context, name string, req volumeRequest, m
 	if v := a.manager.Volume(name); v != nil {
 		return v, a.checkRepeat(ctx, v, req)
 	}
-	err = a.requests.record(name, req)
+	if a.isCordoned() {
+		return nil, api.Errorf(api.HostCordoned, "this host takes no new volumes; use another, or run `tidemark agent uncordon`")
+	}
+	err = errors.Join(a.suspensions().forget(name), a.requests.record(name, req))
 	if err != nil {
 		return nil, err
 	}
@@ -310,6 +315,7 @@ func (a *agent) describe(v *volume.Volume) *api.Volume {
 		Terms:        status.Terms,
 		Sandbox:      describeSandbox(status),
 	}
+	described.CheckpointEveryMs = a.scheduleOf(v).GetEveryMs()
 	for _, file := range v.Files() {
 		if !volumefs.IsHidden(file.Name()) {
 			described.Files[file.Name()] = file.Size()

@@ -25,6 +25,9 @@ func init() {
 		a.row("holder", status.Holder)
 		a.row("mount", status.Mount)
 		a.row("volumes", status.Volumes)
+		if status.Cordoned {
+			a.row("cordoned", "it takes no new volumes")
+		}
 		a.row("server", status.ServerPid)
 		a.row("memory", byteCount(status.ResidentBytes))
 		for _, lack := range status.Lacks {

@@ -34,13 +34,14 @@ func apiKeyCreate() *cobra.Command {
 TIDEMARK_API_KEY. A namespace that may be written may be read too, and one that ends
 in * stands for all that begin with the rest. docs/how-to/grants.md says more.`,
 		Example: `  tidemark api-key create ada --write ml --read templates
-  tidemark api-key create scheduler --write '*' --sign-grants`,
+  tidemark api-key create scheduler --write '*' --sign-grants --hosts 'pool-a-*'`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&key.Read, "read", nil, "the `namespaces` that it may only read")
 	flags.StringSliceVar(&key.Write, "write", nil, "the `namespaces` that it may read and write")
 	flags.BoolVar(&key.SignsGrants, "sign-grants", false, "let it sign grants for hosts, within those namespaces")
+	flags.StringSliceVar(&key.Hosts, "hosts", nil, "the `hosts` that it may list, and fence once they are silent, such as pool-a-*")
 	flags.BoolVar(&key.Admin, "admin", false, "let it do all that an admin may")
 	flags.BoolVar(&key.Metrics, "metrics", false, "show it the metrics of every namespace, as Prometheus needs")
 	manyQuotas := flags.Bool("many-quotas", false, "accept that with a pattern it gets the default quota for each namespace that it invents")
@@ -99,6 +100,9 @@ func notesOn(key *api.ApiKey) string {
 	}
 	if key.SignsGrants {
 		notes = append(notes, "signs grants")
+	}
+	if len(key.Hosts) > 0 {
+		notes = append(notes, "manages "+strings.Join(key.Hosts, ","))
 	}
 	if key.Metrics {
 		notes = append(notes, "metrics")

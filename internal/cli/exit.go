@@ -33,7 +33,7 @@ var exitCodes = []struct {
 		api.TokenExpired, api.LayerCondemned, api.LayerNotSealed, api.ChainTooDeep, api.HolderFenced, api.NameMoved, api.SnapshotNamed, api.AlreadyExists, api.DoesNotFit,
 		api.SandboxTaken, api.SandboxMoved, api.SandboxEmpty, api.SandboxHead, api.SnapshotUndeleted, api.HolderAlive,
 		api.QuotaExceeded, client.ErrReleased,
-		api.UnsavedWrites, api.VolumeInUse,
+		api.UnsavedWrites, api.VolumeInUse, api.HostCordoned,
 		api.WrongKey, layer.ErrForeign, layer.ErrKey, layer.ErrIndexTooLarge, client.ErrReplaced, errCopyRefused,
 	}},
 	{5, "bytes are wrong or missing, or fsck found problems", []error{client.ErrCorrupt, client.ErrMissing, layer.ErrCorrupt, errProblems}},

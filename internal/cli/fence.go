@@ -63,6 +63,8 @@ func (f *fencing) fenceOne(ctx context.Context, r *remote, holder string) error 
 	for _, err := range r.Host(holder).Holds(ctx) {
 		if errors.Is(err, api.HolderFenced) {
 			break // a fence may be repeated
+		} else if errors.Is(err, api.PermissionDenied) {
+			return f.fenceMany(ctx, r, []string{holder}, nil) // A scheduler may fence its hosts, but not list their holds.
 		} else if err != nil {
 			return err
 		}

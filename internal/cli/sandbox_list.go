@@ -26,12 +26,14 @@ func sandboxGet() *cobra.Command {
 func sandboxList() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "list [NAMESPACE]",
-		Short:   "List the sandboxes of a namespace",
+		Short:   "List the sandboxes of a namespace, or of a host",
 		Example: `  tidemark sandbox list acme`,
 		Args:    cobra.MaximumNArgs(1),
 	}
 	namespace := cmd.Flags().String("namespace", "", `another way to give the namespace (default "default")`)
 	deleted := cmd.Flags().Bool("deleted", false, "list those in the trash instead")
+	host := cmd.Flags().String("host", "", "list those that this `HOST` has open, or had when it was fenced, by default in all namespaces")
+	cmd.MarkFlagsMutuallyExclusive("host", "deleted")
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		if len(args) == 1 {
 			*namespace = args[0]
@@ -43,7 +45,11 @@ func sandboxList() *cobra.Command {
 			})
 		}
 		r.heading("NAME", "GENERATION", "SEQUENCE", "HEAD", "WRITER")
-		return printAll(&r.printer, r.Sandboxes(ctx, *namespace), func(box *api.Sandbox) []any {
+		listing := r.Sandboxes(ctx, *namespace)
+		if *host != "" {
+			listing = r.HostSandboxes(ctx, *host, *namespace)
+		}
+		return printAll(&r.printer, listing, func(box *api.Sandbox) []any {
 			return []any{box.Name, box.Generation, box.Sequence, box.Head, describeWriter(box)}
 		})
 	})

@@ -59,7 +59,9 @@ func (c calls) ListSandboxes(ctx context.Context, req *api.ListSandboxesRequest)
 	}
 	sandboxes, next, err := acrossShards(ctx, c.Router, most, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Sandbox, string, error) {
 		page, err := c.Peers().ListShardSandboxes(ctx, &api.ListShardSandboxesRequest{
-			Shard: shard, Request: &api.ListSandboxesRequest{Namespace: req.Namespace, Deleted: req.Deleted, PageSize: size, PageToken: after},
+			Shard: shard, Request: &api.ListSandboxesRequest{
+				Namespace: req.Namespace, Deleted: req.Deleted, Host: req.Host, Caller: req.Caller, PageSize: size, PageToken: after,
+			},
 		})
 		return page.GetSandboxes(), page.GetNextPageToken(), err
 	})

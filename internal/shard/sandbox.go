@@ -136,8 +136,11 @@ func showSandbox(tx *catalog.Tx, box schema.Sandbox, err error) (*api.Sandbox, e
 
 // ListShardSandboxes lists a namespace's sandboxes on this shard.
 func (s *Shard) ListShardSandboxes(ctx context.Context, shardReq *api.ListShardSandboxesRequest) (*api.ListSandboxesResponse, error) {
-	f := newForm("list")
 	req := shardReq.Request
+	if req.GetHost() != "" {
+		return s.listHostSandboxes(ctx, req)
+	}
+	f := newForm("list")
 	namespace := f.namespace(req.GetNamespace())
 	after := optional(f, "page_token", req.GetPageToken(), parseCursor)
 	size := f.pageSize(req.GetPageSize())

@@ -26,13 +26,16 @@ type sandboxFleet struct {
 	template string // its file "disk" has the text of state 0
 }
 
-func startSandboxFleet(t *testing.T, hosts int) *sandboxFleet {
+func startSandboxFleet(t *testing.T, hosts int, changes ...func(*config.Node)) *sandboxFleet {
 	agenttest.NeedFUSE(t)
 	f := &sandboxFleet{T: t, agents: map[string]*agenttest.Agent{}}
 	f.cluster = localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Secure: true, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Collector.MarkRest = time.Second
 		c.Collector.ReconcileRest = time.Second
+		for _, change := range changes {
+			change(c)
+		}
 	}})
 	for i := range hosts {
 		host := fmt.Sprint("vm-", i+1)

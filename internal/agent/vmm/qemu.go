@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
 	"github.com/tidemark/tidemark/internal/agent/volume"
@@ -111,14 +109,9 @@ func (c *capture) prepare(ctx context.Context) error {
 
 // connect finds QEMU, and checks that its VM can be saved in the volume.
 func (c *capture) connect(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
-	defer cancel()
-	c.monitor, err = qmp.Dial(ctx, c.options.QMP)
-	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ECONNREFUSED) {
-		return fmt.Errorf("%w at %s", ErrNotRunning, c.options.QMP)
-	}
+	c.monitor, err = dialMonitor(ctx, c.options.QMP)
 	if err != nil {
-		return fmt.Errorf("connecting to QEMU: %w", err)
+		return err
 	}
 	pid, err := c.monitor.PID()
 	if err != nil {

@@ -40,7 +40,7 @@ var ErrForged = errors.New("its signature is wrong; it has been changed, or is f
 
 var errNotAKey = errors.New("this is not an API key; `tidemark api-key create` makes one")
 
-// A Scope lists namespaces. An entry that ends in "*" matches every namespace with that prefix.
+// A Scope lists namespaces, or hosts. An entry that ends in "*" matches every name with that prefix.
 type Scope []string
 
 // Usual returns the namespace that a user with this scope writes to if the request names none.
@@ -73,6 +73,7 @@ type Claims struct {
 	SignsGrants bool   `json:"signs_grants,omitempty"`
 	Admin       bool   `json:"admin,omitempty"`
 	Metrics     bool   `json:"metrics,omitempty"`
+	Hosts       Scope  `json:"hosts,omitempty"`
 	ExpiresMs   int64  `json:"expires_unix_ms"`
 }
 
@@ -89,6 +90,7 @@ func (c *Claims) Identity() *certs.Identity {
 	who := &certs.Identity{
 		ID: c.ID, Role: certs.User, Name: c.Name, Expires: time.UnixMilli(c.ExpiresMs),
 		IsKey: true, Root: RootID(c.Version), Namespaces: c.Write, ReadOnly: c.Read, SignsGrants: c.SignsGrants, Metrics: c.Metrics,
+		Hosts: c.Hosts,
 	}
 	if c.Admin {
 		who.Role = certs.Admin
@@ -112,6 +114,15 @@ func (c *Claims) Check() error {
 	for _, namespace := range namespaces {
 		if namespace == "" || strings.ContainsAny(strings.TrimSuffix(namespace, "*"), "/*\x00") {
 			return fmt.Errorf("namespace: %.64q is empty, or has a slash, or a * before its end", namespace)
+		}
+	}
+	if c.Admin && len(c.Hosts) > 0 {
+		return errors.New("an admin's key has every host, so give it none")
+	}
+	for _, host := range c.Hosts {
+		// A lone * would cover the machines of admins too, whose commands send no heartbeats.
+		if stem := strings.TrimSuffix(host, "*"); stem == "" || strings.ContainsAny(stem, "/*\x00") {
+			return fmt.Errorf("hosts: %.64q is neither a host's name with no slash, nor a prefix and a *", host)
 		}
 	}
 	return nil

@@ -41,7 +41,8 @@ type Identity struct {
 	Root        string   // the ID of the root key that signed it
 	ReadOnly    []string // namespaces that it may only read
 	SignsGrants bool
-	Metrics     bool // it may scrape the metrics of every namespace
+	Metrics     bool     // it may scrape the metrics of every namespace
+	Hosts       []string // those that it may list and fence
 }
 
 const serialSize = 10

@@ -37,14 +37,25 @@ func (*Guard) registersItself(_ context.Context, who *certs.Identity, req *api.R
 }
 
 func (*Guard) listsOwnHolders(_ context.Context, who *certs.Identity, req *api.ListHoldersRequest) error {
+	listsAllManaged := req.Host == "" && len(who.Hosts) > 0 // keepToManagedHolders narrows the reply
+	if listsAllManaged || manages(who, req.Host) {
+		return nil
+	}
 	req.Host = hostNameFor(who, req.Host)
 	return ownHost(who, req.Host)
 }
 
-// checkHoldersOfScheduler denies a scheduler that asks about a real host. Its request has been turned into one about a
+// checkHoldersOfScheduler denies a scheduler that asks about a host that it does not manage. Its request has been turned into one about a
 // machine of its own key, and an empty answer would tell it that the host has nothing left to fence.
 func (g *Guard) checkHoldersOfScheduler(ctx context.Context, who *certs.Identity, req *api.ListHoldersRequest, listing *api.ListHoldersResponse) error {
-	if who.Role != certs.User || !who.SignsGrants {
+	if who.Role != certs.User {
+		return nil
+	}
+	if req.Host == "" {
+		return g.keepToManagedHolders(ctx, who, listing)
+	}
+	isScheduler := who.SignsGrants || len(who.Hosts) > 0
+	if !isScheduler || manages(who, req.Host) {
 		return nil
 	}
 	if len(listing.Holders) > 0 || req.PageToken != "" {
@@ -56,7 +67,7 @@ func (g *Guard) checkHoldersOfScheduler(ctx context.Context, who *certs.Identity
 	}
 	others, err := g.catalog.ListHolders(ctx, &api.ListHoldersRequest{Host: asked, PageSize: 1})
 	if len(others.GetHolders()) > 0 {
-		return denied(who, "may list only the holders that it has registered itself; use an admin's credential for those of %q", asked)
+		return denied(who, "may list only the holders that it has registered itself; use an admin's credential for those of %q, or a key made with --hosts", asked)
 	}
 	return err
 }

@@ -70,7 +70,7 @@ func (g *Guard) CreateApiKey(ctx context.Context, req *api.CreateApiKeyRequest) 
 	claims := apikey.Claims{
 		ID: apikey.NewID(), Name: asked.GetName(), Version: uint32(g.ring.Current()),
 		Read: asked.GetRead(), Write: asked.GetWrite(), SignsGrants: asked.GetSignsGrants(), Admin: asked.GetAdmin(), Metrics: asked.GetMetrics(),
-		ExpiresMs: cmp.Or(asked.GetExpiresUnixMs(), time.Now().Add(usualKeyLife).UnixMilli()),
+		Hosts: asked.GetHosts(), ExpiresMs: cmp.Or(asked.GetExpiresUnixMs(), time.Now().Add(usualKeyLife).UnixMilli()),
 	}
 	by := identity(ctx)
 	if by.IsKey && by.Root != apikey.RootID(claims.Version) {
@@ -100,7 +100,7 @@ func (g *Guard) CreateApiKey(ctx context.Context, req *api.CreateApiKeyRequest) 
 func (g *Guard) describeKey(c apikey.Claims) *api.ApiKey {
 	return &api.ApiKey{
 		Id: c.ID, Name: c.Name, Read: c.Read, Write: c.Write, SignsGrants: c.SignsGrants, Admin: c.Admin, Metrics: c.Metrics,
-		ExpiresUnixMs: c.ExpiresMs, Revoked: g.Grants.Revoked(c.ID) || g.Grants.Revoked(apikey.RootID(c.Version)),
+		Hosts: c.Hosts, ExpiresUnixMs: c.ExpiresMs, Revoked: g.Grants.Revoked(c.ID) || g.Grants.Revoked(apikey.RootID(c.Version)),
 	}
 }
 

@@ -52,7 +52,7 @@ var holderRules = map[string]rule{
 	api.RepositoryServiceTakeTicketProcedure:     ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServiceAnswerRollCallProcedure: ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServiceReturnTicketProcedure:   ruleFor((*Guard).asOwnHolder),
-	api.RepositoryServiceFenceHostProcedure:      ruleFor((*Guard).fencesOwnHolder),
+	api.RepositoryServiceFenceHostProcedure:      ruleFor((*Guard).fencesHolder),
 	api.RepositoryServiceGetHoldProcedure:        ruleFor((*Guard).getsOwnHold),
 	api.RepositoryServiceReleaseProcedure:        ruleFor((*Guard).ofOwnHold),
 	api.RepositoryServiceRegisterHostProcedure:   ruleFor((*Guard).registersItself),
@@ -92,9 +92,10 @@ var userRules = map[string]rule{
 	api.TenantServicePlanRetentionProcedure:      ruleFor((*Guard).changesNamespace),
 	api.TenantServiceSetExpiryProcedure:          ruleFor((*Guard).setsExpiry),
 	api.TenantServiceBeginChangeProcedure:        ruleFor((*Guard).beginsChange),
+	api.RepositoryServiceFenceHostsProcedure:     ruleFor((*Guard).fencesManagedHolders),
 
 	api.SandboxServiceCreateSandboxProcedure: ruleFor((*Guard).createsSandbox),
-	api.SandboxServiceListSandboxesProcedure: ruleFor((*Guard).readsNamespace),
+	api.SandboxServiceListSandboxesProcedure: ruleFor((*Guard).listsSandboxes),
 	// For these, the decision checks the namespace of the sandbox.
 	api.SandboxServiceGetSandboxProcedure:       always,
 	api.SandboxServiceListCheckpointsProcedure:  always,

@@ -22,12 +22,22 @@ func (*Guard) createsSandbox(_ context.Context, who *certs.Identity, req *api.Cr
 	return inScope(who, writable(who), name.Namespace)
 }
 
+// listsSandboxes lets a listing of a host's sandboxes name no namespace. The shards then leave out those that the user may not read.
+func (g *Guard) listsSandboxes(ctx context.Context, who *certs.Identity, req *api.ListSandboxesRequest) error {
+	if req.Host != "" && req.Namespace == "" {
+		return nil
+	}
+	return g.readsNamespace(ctx, who, req)
+}
+
 // setSandboxCaller is setCaller for the requests of SandboxService.
 func setSandboxCaller(request any, who *certs.Identity) {
 	switch req := request.(type) {
 	case *api.CreateSandboxRequest:
 		req.Caller = callerOf(who)
 	case *api.GetSandboxRequest:
+		req.Caller = callerOf(who)
+	case *api.ListSandboxesRequest:
 		req.Caller = callerOf(who)
 	case *api.ListCheckpointsRequest:
 		req.Caller = callerOf(who)

@@ -20,6 +20,7 @@ export interface AgentOptions {
 export type CreateVolumeOptions = TokenOptions & Init<Omit<messages.CreateVolumeRequest, "name" | "token">>;
 export type OpenVolumeOptions = TokenOptions & Init<Omit<messages.OpenVolumeRequest, "name" | "token">>;
 export type CheckpointOptions = TokenOptions & Init<Omit<messages.CheckpointVolumeRequest, "name" | "id" | "token">>;
+export type SavingOptions = Omit<CheckpointOptions, "token" | "last" | "acceptLoss" | "saveAs" | "startedUnixMs">;
 export type AttachFirecrackerOptions = CallOptions & Init<Omit<messages.AttachFirecrackerRequest, "name" | "id">>;
 export type CloseOptions = CallOptions & { discard?: boolean };
 
@@ -72,6 +73,15 @@ export class Agent {
     return reply.volumes.map((info) => new Volume(this.service, info));
   }
 
+  /** Makes the host refuse new volumes with "host_cordoned", even after a reboot. It waits for the opens that have begun. */
+  async cordon(options?: CallOptions): Promise<void> {
+    await this.service.setCordon({ cordoned: true }, options);
+  }
+
+  async uncordon(options?: CallOptions): Promise<void> {
+    await this.service.setCordon({ cordoned: false }, options);
+  }
+
   status(options?: CallOptions): Promise<messages.GetAgentStatusResponse> {
     return this.service.getAgentStatus({}, options);
   }
@@ -110,6 +120,22 @@ export class Volume {
   async checkpoint({ timeoutMs, signal, token = newToken(), ttlMs, ...request }: CheckpointOptions = {}): Promise<messages.Snapshot> {
     const whole = { startedUnixMs: Date.now(), ...request, name: this.name, id: this.info.id, token, ttlMs: milliseconds(ttlMs) };
     return present((await this.#service.checkpointVolume(whole, { timeoutMs, signal })).snapshot);
+  }
+
+  /** Has the agent call `checkpoint` at an interval, until the volume is closed. Null ends that. Agent.status shows a failure. */
+  async checkpointEvery(intervalMs: number | null, { timeoutMs, signal, ttlMs, ...request }: SavingOptions = {}): Promise<void> {
+    if (intervalMs === undefined) throw new TypeError("give an interval, or null for none");
+    const checkpoint = { ...request, name: this.name, id: this.info.id, ttlMs: milliseconds(ttlMs) };
+    await this.#service.scheduleCheckpoints({ checkpoint, everyMs: milliseconds(intervalMs) }, { timeoutMs, signal });
+  }
+
+  /**
+   * Pauses the VM, takes its last `checkpoint`, kills its VMM, and closes the volume. It resolves to the snapshot's ID.
+   * If the checkpoint fails, the VM runs on. After a crash of the caller or of the agent, call it again.
+   */
+  async suspend({ timeoutMs, signal, ttlMs, ...request }: SavingOptions = {}): Promise<string> {
+    const checkpoint = { ...request, name: this.name, id: this.info.id, ttlMs: milliseconds(ttlMs) };
+    return (await this.#service.suspendVolume({ checkpoint }, { timeoutMs, signal })).snapshot;
   }
 
   /**

@@ -7,6 +7,7 @@ import { type Init, milliseconds, present } from "./codec.js";
 import { NodeEndpoint } from "./endpoint.js";
 import { ConfigurationError, hasReason } from "./errors.js";
 import { type GrantOptions, signGrant, splitKey } from "./grants.js";
+import { Hosts } from "./hosts.js";
 import { named, pageSize, pages } from "./listing.js";
 import type * as messages from "./messages.js";
 import { Sandboxes } from "./sandboxes.js";
@@ -78,6 +79,7 @@ export class Cluster {
   readonly tenants: TenantService;
   readonly access: AccessService;
   readonly sandboxes: Sandboxes;
+  readonly hosts: Hosts;
   readonly #transport: Transport;
   readonly #apiKey: string | undefined;
 
@@ -100,6 +102,7 @@ export class Cluster {
     this.tenants = new TenantService(this.#transport);
     this.access = new AccessService(this.#transport);
     this.sandboxes = new Sandboxes(new SandboxService(this.#transport), (snapshot, call) => this.resolve(snapshot, call));
+    this.hosts = new Hosts(this.repository, this.sandboxes.service);
   }
 
   /** Closes the connections. Idle ones do not keep the process alive, so this is optional. */

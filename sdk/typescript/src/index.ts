@@ -1,11 +1,12 @@
 // Checkpoint, fork and resume microVM sandboxes with Tidemark. Agent drives the volumes
 // of this host, and Cluster manages snapshots, names, grants and usage.
 
-export { Agent, type AgentOptions, type AttachFirecrackerOptions, type CheckpointOptions, type CloseOptions, type CreateVolumeOptions, type OpenVolumeOptions, Volume } from "./agent.js";
+export { Agent, type AgentOptions, type AttachFirecrackerOptions, type CheckpointOptions, type CloseOptions, type CreateVolumeOptions, type OpenVolumeOptions, type SavingOptions, Volume } from "./agent.js";
 export { Cluster, type ClusterOptions, type DeleteOptions, type ListNamesOptions, type ListSnapshotsOptions, type NameOptions } from "./cluster.js";
 export type { Init } from "./codec.js";
 export { ConfigurationError, hasReason, TidemarkError } from "./errors.js";
 export { type GrantOptions, signGrant } from "./grants.js";
+export { Hosts } from "./hosts.js";
 export { Image, type ImageGrantOptions, type ImageOptions, type PublishImageOptions } from "./images.js";
 export type * as messages from "./messages.js";
 export type { Namespace, Quota, QuotaScope, Reason, RetentionRule, Sandbox, Snapshot, Usage } from "./messages.js";

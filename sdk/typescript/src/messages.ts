@@ -8,6 +8,7 @@ export type Reason =
   | "grant_lapsed"
   | "holder_alive"
   | "holder_fenced"
+  | "host_cordoned"
   | "invalid_argument"
   | "layer_condemned"
   | "layer_not_sealed"
@@ -140,6 +141,8 @@ export interface ApiKey {
   revoked: boolean;
   /** /metrics shows it the usage of every namespace */
   metrics: boolean;
+  /** The hosts whose holders it may list, and fence once they are silent. One that ends in "*" matches every host with that prefix. */
+  hosts: string[];
 }
 
 /** Attaches the agent to a Firecracker that has no VM, so that checkpoints copy only what has changed, and
@@ -448,14 +451,15 @@ export interface FenceHostRequest {
   /** set by nodes */
   caller?: Caller;
   /** A holder that still sends heartbeats is refused with `holder_alive`, and one that has just stopped is answered with
-   * `unavailable` until it has missed two. This skips that check, and so does `rebooted`. Set it for a stolen host. */
+   * `unavailable` until it has missed two. This skips that check, and so does `rebooted`. Set it for a stolen host.
+   * Only an admin may set either for another machine. */
   evenIfAlive: boolean;
 }
 
 export interface FenceHostResponse {
 }
 
-/** This is FenceHost for many holders, such as those of a rack. Only an admin may call it. If one
+/** This is FenceHost for many holders, such as those of a rack. It needs an admin, or a key that has those hosts. If one
  * of them is unknown or still sends heartbeats, the call fences none, and its error names that holder.
  * After `unavailable`, some may be fenced; repeat the call. */
 export interface FenceHostsRequest {
@@ -495,6 +499,7 @@ export interface GetAgentStatusResponse {
   lacks: string[];
   problems: Problem[];
   waits: AgentWait[];
+  cordoned: boolean;
 }
 
 /** Tells any caller how the node has identified it. */
@@ -912,6 +917,11 @@ export interface ListSandboxesRequest {
   deleted: boolean;
   pageSize: number;
   pageToken: string;
+  /** Lists only those that this host has open, or had open when it was fenced and nobody has opened since. The latter have no `writer`.
+   * With no `namespace`, it covers all that the caller may read. It reads every sandbox, so go on even after an empty page. */
+  host: string;
+  /** set by nodes */
+  caller?: Caller;
 }
 
 export interface ListSandboxesResponse {
@@ -1488,6 +1498,19 @@ export interface SandboxResponse {
   sandbox?: Sandbox;
 }
 
+/** Has the agent take checkpoints by itself, through its restarts, until the volume is closed. It skips one if the
+ * volume has neither a VMM nor changes. A failure shows among the agent's problems until a later checkpoint succeeds.
+ * The call replaces the volume's schedule. Repeating it does not put the next checkpoint off. */
+export interface ScheduleCheckpointsRequest {
+  /** with no `token`, `last`, `accept_loss` or `save_as`; only a sandbox's may have `ttl_ms` */
+  checkpoint?: CheckpointVolumeRequest;
+  /** from the end of one to the start of the next, between a second and a year; 0 ends the schedule */
+  everyMs: number;
+}
+
+export interface ScheduleCheckpointsResponse {
+}
+
 /** Verifies the stored bytes of the layer and of its open ancestors, and makes them pinnable.
  * Idempotent. Publish does this by itself. */
 export interface SealRequest {
@@ -1502,6 +1525,15 @@ export interface SealRequest {
 }
 
 export interface SealResponse {
+}
+
+/** A cordoned agent refuses new volumes with `host_cordoned`, even after a reboot, and serves those that it has.
+ * The reply waits for the opens that have begun, so a listing after it has every volume. */
+export interface SetCordonRequest {
+  cordoned: boolean;
+}
+
+export interface SetCordonResponse {
 }
 
 /** Changes when a snapshot expires. An expired snapshot is deleted as soon as it has no name.
@@ -1655,6 +1687,20 @@ export interface Snapshot {
   undeletions: bigint;
 }
 
+/** Pauses a volume's VM, takes its last checkpoint, kills its VMM once that is durable, and closes the volume.
+ * If the checkpoint fails or the caller hangs up, the VM runs on. If the agent dies, the VM may stay paused until the call is repeated.
+ * A repeat finishes the work. It gets the same answer for a day after that, or until another volume has the name.
+ * Do not resume the VM during the call. */
+export interface SuspendVolumeRequest {
+  /** with no `token`, `last`, `accept_loss` or `save_as` */
+  checkpoint?: CheckpointVolumeRequest;
+}
+
+export interface SuspendVolumeResponse {
+  /** The ID of the snapshot to resume. If a sandbox's VM was never started, it is the head that was opened. */
+  snapshot: string;
+}
+
 /** A ticket shows that a holder journals its receipts and answers the roll call. Its grants are then answered
  * early, and no operator is needed after a crash. A ticket that does not answer holds up deletion, until it is
  * returned or its holder is fenced. A holder has at most 64. Journal the token before you send this. */
@@ -1777,6 +1823,8 @@ export interface Volume {
   terms?: Terms;
   /** the one that it writes, if any, as it was after its last checkpoint */
   sandbox?: OpenedSandbox;
+  /** see ScheduleCheckpoints; 0 if it has no schedule */
+  checkpointEveryMs: number;
 }
 
 /** Fetches a snapshot into the host's cache, and answers when that is done. The working set comes first, and then

@@ -60,6 +60,14 @@ export class AgentService {
     return decode(schema, "CheckpointVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/CheckpointVolume", request, options));
   }
 
+  async scheduleCheckpoints(request: Init<messages.ScheduleCheckpointsRequest>, options?: CallOptions): Promise<messages.ScheduleCheckpointsResponse> {
+    return decode(schema, "ScheduleCheckpointsResponse", await this.transport.call("/tidemark.v1.AgentService/ScheduleCheckpoints", request, options));
+  }
+
+  async suspendVolume(request: Init<messages.SuspendVolumeRequest>, options?: CallOptions): Promise<messages.SuspendVolumeResponse> {
+    return decode(schema, "SuspendVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/SuspendVolume", request, options));
+  }
+
   async closeVolume(request: Init<messages.CloseVolumeRequest>, options?: CallOptions): Promise<messages.CloseVolumeResponse> {
     return decode(schema, "CloseVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/CloseVolume", request, options));
   }
@@ -78,6 +86,10 @@ export class AgentService {
 
   async listVolumes(request: Init<messages.ListVolumesRequest>, options?: CallOptions): Promise<messages.ListVolumesResponse> {
     return decode(schema, "ListVolumesResponse", await this.transport.call("/tidemark.v1.AgentService/ListVolumes", request, options));
+  }
+
+  async setCordon(request: Init<messages.SetCordonRequest>, options?: CallOptions): Promise<messages.SetCordonResponse> {
+    return decode(schema, "SetCordonResponse", await this.transport.call("/tidemark.v1.AgentService/SetCordon", request, options));
   }
 
   async getAgentStatus(request: Init<messages.GetAgentStatusRequest>, options?: CallOptions): Promise<messages.GetAgentStatusResponse> {
@@ -333,6 +345,7 @@ const schema: Schema = {
     expiresUnixMs: { type: "number" },
     revoked: { type: "boolean" },
     metrics: { type: "boolean" },
+    hosts: { type: "string", shape: "list" },
   },
   AttachFirecrackerRequest: {
     name: { type: "string" },
@@ -518,6 +531,7 @@ const schema: Schema = {
     lacks: { type: "string", shape: "list" },
     problems: { type: "Problem", shape: "list" },
     waits: { type: "AgentWait", shape: "list" },
+    cordoned: { type: "boolean" },
   },
   GetCallerRequest: {
   },
@@ -761,6 +775,8 @@ const schema: Schema = {
     deleted: { type: "boolean" },
     pageSize: { type: "number" },
     pageToken: { type: "string" },
+    host: { type: "string" },
+    caller: { type: "Caller", shape: "optional" },
   },
   ListSandboxesResponse: {
     sandboxes: { type: "Sandbox", shape: "list" },
@@ -1063,6 +1079,12 @@ const schema: Schema = {
   SandboxResponse: {
     sandbox: { type: "Sandbox", shape: "optional" },
   },
+  ScheduleCheckpointsRequest: {
+    checkpoint: { type: "CheckpointVolumeRequest", shape: "optional" },
+    everyMs: { type: "number" },
+  },
+  ScheduleCheckpointsResponse: {
+  },
   SealRequest: {
     layer: { type: "string" },
     uploaded: { type: "boolean" },
@@ -1070,6 +1092,11 @@ const schema: Schema = {
     caller: { type: "Caller", shape: "optional" },
   },
   SealResponse: {
+  },
+  SetCordonRequest: {
+    cordoned: { type: "boolean" },
+  },
+  SetCordonResponse: {
   },
   SetExpiryRequest: {
     token: { type: "string" },
@@ -1154,6 +1181,12 @@ const schema: Schema = {
     formerNames: { type: "string", shape: "list" },
     undeletions: { type: "bigint" },
   },
+  SuspendVolumeRequest: {
+    checkpoint: { type: "CheckpointVolumeRequest", shape: "optional" },
+  },
+  SuspendVolumeResponse: {
+    snapshot: { type: "string" },
+  },
   TakeTicketRequest: {
     token: { type: "string" },
     holder: { type: "string" },
@@ -1217,6 +1250,7 @@ const schema: Schema = {
     error: { type: "string" },
     terms: { type: "Terms", shape: "optional" },
     sandbox: { type: "OpenedSandbox", shape: "optional" },
+    checkpointEveryMs: { type: "number" },
   },
   WarmSnapshotRequest: {
     snapshot: { type: "string" },

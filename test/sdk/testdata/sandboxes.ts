@@ -56,7 +56,9 @@ assert.ok((await sandboxes.undelete(deleted)).expiresUnixMs > Date.now());
 for (const [sandbox, text] of [[created, "one"], [fork, "two"], [rescued, "stale"]] as const) {
   const volume = await open("last", sandbox);
   assert.equal(readFileSync(volume.path("disk"), "utf8"), text);
-  await volume.close();
+  await volume.checkpointEvery(60_000);
+  assert.equal((await agent.listVolumes())[0]?.info.checkpointEveryMs, 60_000);
+  assert.equal(await volume.suspend(), (await sandboxes.get(sandbox.id)).head);
   await sandboxes.delete(await sandboxes.get(sandbox.id));
 }
 assert.deepEqual(await all(sandboxes.list("acme")), []);

@@ -10,6 +10,7 @@ from ._agent import Agent, Volume
 from ._cluster import Cluster
 from ._failure import ConfigurationError, TidemarkError
 from ._grants import sign_grant
+from ._hosts import Hosts
 from ._images import Image
 from ._sandboxes import Sandboxes
 from ._tokens import new_token
@@ -20,6 +21,7 @@ __all__ = [
     "Cluster",
     "ConfigurationError",
     "Firecracker",
+    "Hosts",
     "Image",
     "Namespace",
     "NoVm",

@@ -6,6 +6,7 @@ import logging
 import os
 import time
 from collections.abc import Mapping
+from dataclasses import replace
 from datetime import timedelta
 from pathlib import Path
 
@@ -21,6 +22,8 @@ _log = logging.getLogger("tidemark")
 
 # A restart takes much less, so after this many seconds the agent is not running.
 _MAX_ABSENCE = 10.0
+
+_Vmm = messages.Firecracker | messages.Qemu | messages.NoVm | None
 
 
 def _now_ms() -> int:
@@ -112,6 +115,13 @@ class Agent:
     def list_volumes(self) -> list[Volume]:
         return [Volume(self.service, info) for info in self.service.list_volumes(messages.ListVolumesRequest()).volumes]
 
+    def cordon(self) -> None:
+        """Makes the host refuse new volumes with HostCordonedError, even after a reboot. It waits for the opens that have begun."""
+        self.service.set_cordon(messages.SetCordonRequest(cordoned=True))
+
+    def uncordon(self) -> None:
+        self.service.set_cordon(messages.SetCordonRequest(cordoned=False))
+
     def status(self) -> messages.GetAgentStatusResponse:
         return self.service.get_agent_status(messages.GetAgentStatusRequest())
 
@@ -145,7 +155,7 @@ class Volume:
         # off and when to set them.
         last: bool = False,
         template: bool = False,
-        vmm: messages.Firecracker | messages.Qemu | messages.NoVm | None = None,
+        vmm: _Vmm = None,
         as_is: bool = False,
         accept_loss: bool = False,
         save_as: str = "",
@@ -162,24 +172,60 @@ class Volume:
         checkpoint on. `template` stores all of the VM's working set together, for a snapshot that many
         hosts will resume.
         """
-        request = messages.CheckpointVolumeRequest(
-            name=self.name,
-            id=self.info.id,
+        request = replace(
+            self._saving(namespace, labels, ttl, vmm, as_is),
             token=token or new_token(),
-            namespace=namespace,
-            labels=dict(labels or {}),
-            ttl_ms=milliseconds(ttl),
             last=last,
             template=template,
-            firecracker=vmm if isinstance(vmm, messages.Firecracker) else None,
-            qemu=vmm if isinstance(vmm, messages.Qemu) else None,
-            no_vm=vmm if isinstance(vmm, messages.NoVm) else None,
-            as_is=as_is,
             accept_loss=accept_loss,
             save_as=save_as,
             started_unix_ms=_now_ms(),
         )
         return present(self._service.checkpoint_volume(request).snapshot)
+
+    def checkpoint_every(
+        self,
+        interval: timedelta | None,
+        *,
+        namespace: str = "",
+        labels: Mapping[str, str] | None = None,
+        ttl: timedelta | None = None,
+        vmm: _Vmm = None,
+        as_is: bool = False,
+    ) -> None:
+        """Has the agent call `checkpoint` at an interval, until the volume is closed. None ends that. `Agent.status` shows a failure."""
+        checkpoint = self._saving(namespace, labels, ttl, vmm, as_is)
+        self._service.schedule_checkpoints(messages.ScheduleCheckpointsRequest(checkpoint=checkpoint, every_ms=milliseconds(interval)))
+
+    def suspend(
+        self,
+        *,
+        namespace: str = "",
+        labels: Mapping[str, str] | None = None,
+        ttl: timedelta | None = None,
+        vmm: _Vmm = None,
+        as_is: bool = False,
+    ) -> str:
+        """Pauses the VM, takes its last `checkpoint`, kills its VMM, and closes the volume. It returns the snapshot's ID.
+
+        If the checkpoint fails, the VM runs on. After a crash of the caller or of the agent, call it again.
+        """
+        return self._service.suspend_volume(messages.SuspendVolumeRequest(checkpoint=self._saving(namespace, labels, ttl, vmm, as_is))).snapshot
+
+    def _saving(
+        self, namespace: str, labels: Mapping[str, str] | None, ttl: timedelta | None, vmm: _Vmm, as_is: bool
+    ) -> messages.CheckpointVolumeRequest:
+        return messages.CheckpointVolumeRequest(
+            name=self.name,
+            id=self.info.id,
+            namespace=namespace,
+            labels=dict(labels or {}),
+            ttl_ms=milliseconds(ttl),
+            firecracker=vmm if isinstance(vmm, messages.Firecracker) else None,
+            qemu=vmm if isinstance(vmm, messages.Qemu) else None,
+            no_vm=vmm if isinstance(vmm, messages.NoVm) else None,
+            as_is=as_is,
+        )
 
     def attach_firecracker(
         self,

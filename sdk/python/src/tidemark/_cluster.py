@@ -17,6 +17,7 @@ from . import _grants, messages, services
 from ._codec import Message, milliseconds, present
 from ._endpoint import NodeEndpoint
 from ._failure import ConfigurationError, TidemarkError
+from ._hosts import Hosts
 from ._listing import PAGE_SIZE, named, pages
 from ._sandboxes import Sandboxes
 from ._tokens import new_token
@@ -75,6 +76,7 @@ class Cluster:
         self.tenants = services.TenantService(self._transport)
         self.access = services.AccessService(self._transport)
         self.sandboxes = Sandboxes(services.SandboxService(self._transport), self.resolve)
+        self.hosts = Hosts(self.repository, self.sandboxes.service)
 
     def close(self) -> None:
         """Closes the idle connections."""
@@ -325,6 +327,7 @@ class Cluster:
         read: Sequence[str] = (),
         write: Sequence[str] = (),
         signs_grants: bool = False,
+        hosts: Sequence[str] = (),
         admin: bool = False,
         many_quotas: bool = False,
         valid_for: timedelta = timedelta(days=365),
@@ -332,8 +335,12 @@ class Cluster:
         """For admins. If a reply is lost, the retry makes another key, and nobody has the first one's secret."""
         if isinstance(read, str) or isinstance(write, str):  # "team-*" would become a list that has "*"
             raise TypeError("read and write are lists of namespaces")
+        if isinstance(hosts, str):
+            raise TypeError("hosts is a list of names")
         expires = time.time_ns() // 1_000_000 + milliseconds(valid_for)
-        key = messages.ApiKey(name=name, read=list(read), write=list(write), signs_grants=signs_grants, admin=admin, expires_unix_ms=expires)
+        key = messages.ApiKey(
+            name=name, read=list(read), write=list(write), signs_grants=signs_grants, hosts=list(hosts), admin=admin, expires_unix_ms=expires
+        )
         return self.access.create_api_key(messages.CreateApiKeyRequest(key=key, many_quotas=many_quotas))
 
     def list_api_keys(self) -> Iterator[messages.ApiKey]:

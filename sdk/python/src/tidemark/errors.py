@@ -28,6 +28,10 @@ class HolderFencedError(TidemarkError):
     reason = "holder_fenced"
 
 
+class HostCordonedError(TidemarkError):
+    reason = "host_cordoned"
+
+
 class InvalidArgumentError(TidemarkError):
     reason = "invalid_argument"
 

@@ -123,6 +123,8 @@ class ApiKey:
     revoked: bool = False
     metrics: bool = False
     """/metrics shows it the usage of every namespace"""
+    hosts: list[str] = field(default_factory=list)
+    """The hosts whose holders it may list, and fence once they are silent. One that ends in "*" matches every host with that prefix."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -460,7 +462,8 @@ class FenceHostRequest:
     """set by nodes"""
     even_if_alive: bool = False
     """A holder that still sends heartbeats is refused with `holder_alive`, and one that has just stopped is answered with
-    `unavailable` until it has missed two. This skips that check, and so does `rebooted`. Set it for a stolen host."""
+    `unavailable` until it has missed two. This skips that check, and so does `rebooted`. Set it for a stolen host.
+    Only an admin may set either for another machine."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -470,7 +473,7 @@ class FenceHostResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class FenceHostsRequest:
-    """This is FenceHost for many holders, such as those of a rack. Only an admin may call it. If one
+    """This is FenceHost for many holders, such as those of a rack. It needs an admin, or a key that has those hosts. If one
     of them is unknown or still sends heartbeats, the call fences none, and its error names that holder.
     After `unavailable`, some may be fenced; repeat the call."""
     holders: list[str] = field(default_factory=list)
@@ -515,6 +518,7 @@ class GetAgentStatusResponse:
     """the features that this kernel lacks, and what follows from each"""
     problems: list[Problem] = field(default_factory=list)
     waits: list[AgentWait] = field(default_factory=list)
+    cordoned: bool = False
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -976,6 +980,11 @@ class ListSandboxesRequest:
     """lists those in the trash instead"""
     page_size: int = 0
     page_token: str = ""
+    host: str = ""
+    """Lists only those that this host has open, or had open when it was fenced and nobody has opened since. The latter have no `writer`.
+    With no `namespace`, it covers all that the caller may read. It reads every sandbox, so go on even after an empty page."""
+    caller: Caller | None = None
+    """set by nodes"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1599,6 +1608,22 @@ class SandboxResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class ScheduleCheckpointsRequest:
+    """Has the agent take checkpoints by itself, through its restarts, until the volume is closed. It skips one if the
+    volume has neither a VMM nor changes. A failure shows among the agent's problems until a later checkpoint succeeds.
+    The call replaces the volume's schedule. Repeating it does not put the next checkpoint off."""
+    checkpoint: CheckpointVolumeRequest | None = None
+    """with no `token`, `last`, `accept_loss` or `save_as`; only a sandbox's may have `ttl_ms`"""
+    every_ms: int = 0
+    """from the end of one to the start of the next, between a second and a year; 0 ends the schedule"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ScheduleCheckpointsResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
 class SealRequest:
     """Verifies the stored bytes of the layer and of its open ancestors, and makes them pinnable.
     Idempotent. Publish does this by itself."""
@@ -1614,6 +1639,18 @@ class SealRequest:
 
 @dataclass(frozen=True, kw_only=True)
 class SealResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetCordonRequest:
+    """A cordoned agent refuses new volumes with `host_cordoned`, even after a reboot, and serves those that it has.
+    The reply waits for the opens that have begun, so a listing after it has every volume."""
+    cordoned: bool = False
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetCordonResponse:
     pass
 
 
@@ -1784,6 +1821,22 @@ class Snapshot:
 
 
 @dataclass(frozen=True, kw_only=True)
+class SuspendVolumeRequest:
+    """Pauses a volume's VM, takes its last checkpoint, kills its VMM once that is durable, and closes the volume.
+    If the checkpoint fails or the caller hangs up, the VM runs on. If the agent dies, the VM may stay paused until the call is repeated.
+    A repeat finishes the work. It gets the same answer for a day after that, or until another volume has the name.
+    Do not resume the VM during the call."""
+    checkpoint: CheckpointVolumeRequest | None = None
+    """with no `token`, `last`, `accept_loss` or `save_as`"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SuspendVolumeResponse:
+    snapshot: str = ""
+    """The ID of the snapshot to resume. If a sandbox's VM was never started, it is the head that was opened."""
+
+
+@dataclass(frozen=True, kw_only=True)
 class TakeTicketRequest:
     """A ticket shows that a holder journals its receipts and answers the roll call. Its grants are then answered
     early, and no operator is needed after a crash. A ticket that does not answer holds up deletion, until it is
@@ -1914,6 +1967,8 @@ class Volume:
     """the terms under which it is checkpointed, if it has a grant"""
     sandbox: OpenedSandbox | None = None
     """the one that it writes, if any, as it was after its last checkpoint"""
+    checkpoint_every_ms: int = 0
+    """see ScheduleCheckpoints; 0 if it has no schedule"""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -50,6 +50,12 @@ class AgentService:
     def checkpoint_volume(self, request: messages.CheckpointVolumeRequest, *, timeout: float | None = None) -> messages.CheckpointVolumeResponse:
         return self._transport.call("/tidemark.v1.AgentService/CheckpointVolume", request, messages.CheckpointVolumeResponse, timeout)
 
+    def schedule_checkpoints(self, request: messages.ScheduleCheckpointsRequest, *, timeout: float | None = None) -> messages.ScheduleCheckpointsResponse:
+        return self._transport.call("/tidemark.v1.AgentService/ScheduleCheckpoints", request, messages.ScheduleCheckpointsResponse, timeout)
+
+    def suspend_volume(self, request: messages.SuspendVolumeRequest, *, timeout: float | None = None) -> messages.SuspendVolumeResponse:
+        return self._transport.call("/tidemark.v1.AgentService/SuspendVolume", request, messages.SuspendVolumeResponse, timeout)
+
     def close_volume(self, request: messages.CloseVolumeRequest, *, timeout: float | None = None) -> messages.CloseVolumeResponse:
         return self._transport.call("/tidemark.v1.AgentService/CloseVolume", request, messages.CloseVolumeResponse, timeout)
 
@@ -64,6 +70,9 @@ class AgentService:
 
     def list_volumes(self, request: messages.ListVolumesRequest, *, timeout: float | None = None) -> messages.ListVolumesResponse:
         return self._transport.call("/tidemark.v1.AgentService/ListVolumes", request, messages.ListVolumesResponse, timeout)
+
+    def set_cordon(self, request: messages.SetCordonRequest, *, timeout: float | None = None) -> messages.SetCordonResponse:
+        return self._transport.call("/tidemark.v1.AgentService/SetCordon", request, messages.SetCordonResponse, timeout)
 
     def get_agent_status(self, request: messages.GetAgentStatusRequest, *, timeout: float | None = None) -> messages.GetAgentStatusResponse:
         return self._transport.call("/tidemark.v1.AgentService/GetAgentStatus", request, messages.GetAgentStatusResponse, timeout)

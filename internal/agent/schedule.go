@@ -1,0 +1,203 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/layer"
+)
+
+const (
+	shortestInterval = time.Second
+	longestInterval  = 365 * 24 * time.Hour
+)
+
+// A schedule has a volume saved at an interval. Its request is in a file too, whose time is when the interval last began.
+// So restarts of the agent put no checkpoint off.
+type schedule struct {
+	request *api.ScheduleCheckpointsRequest
+	// stop returns once the schedule can report no more problems. It does not wait for a checkpoint.
+	stop func()
+}
+
+func (a *agent) schedulePath(v *volume.Volume) string {
+	return filepath.Join(a.State, "schedules", fmt.Sprint(v.ID()))
+}
+
+func scheduleKey(v *volume.Volume) string { return fmt.Sprint("schedule/", v.ID()) }
+
+// scheduleOf returns the request that is in force for a volume, or nil.
+func (a *agent) scheduleOf(v *volume.Volume) *api.ScheduleCheckpointsRequest {
+	if s, found := a.schedules.Load(v.ID()); found {
+		return s.(schedule).request
+	}
+	return nil
+}
+
+func (a *agent) ScheduleCheckpoints(ctx context.Context, req *api.ScheduleCheckpointsRequest) (*api.ScheduleCheckpointsResponse, error) {
+	inRange := req.EveryMs >= shortestInterval.Milliseconds() && req.EveryMs <= longestInterval.Milliseconds()
+	if req.EveryMs != 0 && !inRange {
+		return nil, api.Errorf(api.InvalidArgument, "every_ms: give between a second and a year, or 0 to end the schedule")
+	}
+	if err := a.checkRepeatable(ctx, req.Checkpoint); err != nil {
+		return nil, err
+	}
+	unlock, err := a.lockName(ctx, req.Checkpoint.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	v, err := a.findVolume(req.Checkpoint.Name, req.Checkpoint.Id)
+	if err != nil {
+		return nil, err
+	}
+	if req.Checkpoint.TtlMs != 0 && v.Status().Sandbox == nil {
+		return nil, api.Errorf(api.InvalidArgument, "ttl_ms: the last checkpoint could expire before there is another, "+
+			"because volume %s writes no sandbox; use a retention rule with --keep-last instead", v.Name())
+	}
+	req.Checkpoint.Id = v.ID()
+	req.Checkpoint.StartedUnixMs = 0
+	if req.EveryMs == 0 {
+		err = a.endSchedule(v)
+	} else if !proto.Equal(req, a.scheduleOf(v)) {
+		err = a.setSchedule(v, req)
+	}
+	return &api.ScheduleCheckpointsResponse{}, err
+}
+
+// checkRepeatable checks a request for a checkpoint that the agent may take more than once. It waits until the agent is ready.
+func (a *agent) checkRepeatable(ctx context.Context, req *api.CheckpointVolumeRequest) error {
+	if err := layer.CheckName(req.GetName()); err != nil {
+		return api.Errorf(api.InvalidArgument, "the volume's name: %v", err)
+	}
+	switch {
+	case req.Token != "", req.Last, req.AcceptLoss, req.SaveAs != "":
+		return api.Errorf(api.InvalidArgument, "token, last, accept_loss and save_as are only for a single checkpoint")
+	case req.GetQemu() != nil && !filepath.IsAbs(req.GetQemu().Socket),
+		req.GetFirecracker() != nil && !filepath.IsAbs(req.GetFirecracker().Socket):
+		return api.Errorf(api.InvalidArgument, "give the absolute path of the VMM's socket")
+	}
+	if err := checkTTL(req.TtlMs); err != nil {
+		return err
+	}
+	return a.awaitReady(ctx)
+}
+
+func (a *agent) setSchedule(v *volume.Volume, req *api.ScheduleCheckpointsRequest) error {
+	encoded, err := proto.Marshal(req)
+	if err == nil {
+		err = dirs.Make(filepath.Dir(a.schedulePath(v)))
+	}
+	if err == nil {
+		err = dirs.WriteFile(a.schedulePath(v), encoded)
+	}
+	if err == nil {
+		a.stopSchedule(v)
+		a.startSchedule(v, req, 0)
+	}
+	return err
+}
+
+func (a *agent) endSchedule(v *volume.Volume) error {
+	a.stopSchedule(v)
+	return os.RemoveAll(a.schedulePath(v))
+}
+
+func (a *agent) stopSchedule(v *volume.Volume) {
+	if s, found := a.schedules.LoadAndDelete(v.ID()); found {
+		s.(schedule).stop()
+	}
+	a.health.Clear(scheduleKey(v))
+}
+
+// adoptSchedules goes on with the schedules of the last server.
+func (a *agent) adoptSchedules() {
+	for _, v := range a.manager.Volumes() {
+		if err := a.adoptSchedule(v); !errors.Is(err, fs.ErrNotExist) {
+			a.reportSchedule(v, err)
+		}
+	}
+}
+
+func (a *agent) adoptSchedule(v *volume.Volume) error {
+	info, err := os.Stat(a.schedulePath(v))
+	if err != nil {
+		return err
+	}
+	encoded, err := os.ReadFile(a.schedulePath(v))
+	if err != nil {
+		return err
+	}
+	req := &api.ScheduleCheckpointsRequest{}
+	if proto.Unmarshal(encoded, req) != nil || req.EveryMs < shortestInterval.Milliseconds() {
+		return errors.New("the schedule's file is damaged; set the schedule again")
+	}
+	a.startSchedule(v, req, max(0, time.Since(info.ModTime())))
+	return nil
+}
+
+// startSchedule begins a schedule, of whose first interval some time has elapsed.
+func (a *agent) startSchedule(v *volume.Volume, req *api.ScheduleCheckpointsRequest, elapsed time.Duration) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var reporting sync.Mutex
+	a.schedules.Store(v.ID(), schedule{req, func() {
+		reporting.Lock()
+		defer reporting.Unlock()
+		cancel()
+	}})
+	every := time.Duration(req.EveryMs) * time.Millisecond
+	go func() {
+		for wait := every - elapsed; clock.Sleep(ctx, wait); wait = every {
+			err := a.saveOnSchedule(ctx, v, req.Checkpoint)
+			reporting.Lock()
+			if ctx.Err() == nil {
+				a.reportSchedule(v, err)
+			}
+			reporting.Unlock()
+			if err == nil {
+				_ = os.Chtimes(a.schedulePath(v), time.Time{}, time.Now()) // otherwise the next server saves early
+			}
+		}
+	}()
+}
+
+func (a *agent) saveOnSchedule(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) error {
+	unlock, err := a.lockSaving(ctx, v.Name())
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if a.controlOf(v, req) == nil {
+		if err := a.fs.CollectStores(ctx, v); err != nil || !v.HasChanges() {
+			return err
+		}
+	}
+	_, err = a.CheckpointVolume(ctx, proto.CloneOf(req))
+	return err
+}
+
+func (a *agent) reportSchedule(v *volume.Volume, failure error) {
+	if failure == nil {
+		a.health.Clear(scheduleKey(v))
+		return
+	}
+	a.Log.Warn("a scheduled checkpoint has failed", "volume", v.Name(), "error", failure)
+	a.health.Set(scheduleKey(v), health.Problem{
+		Kind:   "agent_volume_failed",
+		What:   fmt.Sprintf("volume %s: a scheduled checkpoint has failed: %v", v.Name(), failure),
+		Advice: "Mend that, or change the schedule with `tidemark volume schedule`. The volume keeps its writes meanwhile.",
+	})
+}
