@@ -35,7 +35,7 @@ For the probe, the other option was to distrust a store that gives no clear answ
 
 ## Left as it is
 
-- The probe takes any 4xx but 408 and 429 for a refusal. One false 403 or 404 at that moment makes a node trust the store's checksums until the next probe, half an hour later.
+- The probe takes any 4xx but 408 and 429 for a refusal. One false 403 or 404 at that moment makes a node trust the store's checksums until the next probe, half an hour later. This was fixed later: only a 400 now ends the probe at once.
   That matters only on a store that repeats checksums which it has not checked.
 
 ## Not read

@@ -60,3 +60,8 @@ It also ships before each event, which G11 needs and it had only hoped for. And 
 
 Starvation caused most of the earlier timeouts. An idle cluster of three nodes takes 1.4 cores under the race detector, mostly in wake-ups, and `GOMAXPROCS=2` saves only a fifth of that.
 So a test now starts its cluster only once a quarter of the cores are idle. In the first whole run with that rule, no test timed out, although other work shared the machine.
+
+## A failover at the limit on holds
+
+`TestTheft/holds_without_end` failed once on eight overloaded cores, where it does not run in CI. Its shard changed leaders in the last second of the flood. A new leader admits a 64th of the limit before it first counts,
+so we infer that the host was a few holds over, and one release made no room. That slack is deliberate. We changed neither the product nor the test.

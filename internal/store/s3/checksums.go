@@ -19,7 +19,7 @@ func (s *Client) ProbeChecksums(ctx context.Context, key string) error {
 	if s.ignoresChecksums.Load() {
 		return nil
 	}
-	// A store or its proxy may refuse wrong bytes with a 500, or by hanging up. That
+	// A store or its proxy may refuse wrong bytes with a 403 or a 500, or by hanging up. That
 	// counts as a refusal if it happens every time, while the right bytes are taken.
 	const tries = 4
 	for try := range tries {
@@ -54,10 +54,5 @@ func (s *Client) uploadProbe(ctx context.Context, key, sent string) error {
 
 // refusesBytes reports whether an upload has failed for what it sent, and not for the state of the store.
 func (s *Client) refusesBytes(err error) bool {
-	status := minio.ToErrorResponse(err).StatusCode
-	isBusy := status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
-	if isBusy || errors.Is(s.classify(err), ErrFull) {
-		return false
-	}
-	return status/100 == 4
+	return minio.ToErrorResponse(err).StatusCode == http.StatusBadRequest && !errors.Is(s.classify(err), ErrFull)
 }

@@ -12,9 +12,13 @@ func TestAStoreMayRefuseWrongBytesInAnyWay(t *testing.T) {
 	fail := func(w http.ResponseWriter) { w.WriteHeader(http.StatusInternalServerError) }
 	hangUp := func(http.ResponseWriter) { panic(http.ErrAbortHandler) }
 	take := func(w http.ResponseWriter) { w.Header().Set("ETag", `"1"`) }
-	failOnce := make(chan func(http.ResponseWriter), 2)
-	failOnce <- fail
-	failOnce <- take
+	deny := func(w http.ResponseWriter) { w.WriteHeader(http.StatusForbidden) }
+	once := func(first func(http.ResponseWriter)) func(http.ResponseWriter) {
+		answers := make(chan func(http.ResponseWriter), 2)
+		answers <- first
+		answers <- take
+		return func(w http.ResponseWriter) { (<-answers)(w) }
+	}
 	for name, store := range map[string]struct {
 		right, wrong     func(http.ResponseWriter)
 		isDown, takesAny bool
@@ -22,7 +26,9 @@ func TestAStoreMayRefuseWrongBytesInAnyWay(t *testing.T) {
 		"with a fault of its own":   {right: take, wrong: fail},
 		"by hanging up":             {right: take, wrong: hangUp},
 		"an outage is no refusal":   {right: fail, wrong: fail, isDown: true},
-		"one failure is no refusal": {right: take, wrong: func(w http.ResponseWriter) { (<-failOnce)(w) }, takesAny: true},
+		"one failure is no refusal": {right: take, wrong: once(fail), takesAny: true},
+		"with a denial":             {right: take, wrong: deny},
+		"one denial is no refusal":  {right: take, wrong: once(deny), takesAny: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bucket := answering(t, config.Store{}, func(w http.ResponseWriter, r *http.Request) {
