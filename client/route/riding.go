@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 )
@@ -22,9 +23,7 @@ func (r *Router) releaseRiding(ctx context.Context, to target, req *api.ReleaseR
 	// The watchdog is not told of this attempt, which is slow on purpose.
 	a := &attempt{Context: ctx, target: to}
 	r.mu.Lock()
-	if leader := r.leaders[to.shard]; leader != nil && !leader.down {
-		a.client = leader.client
-	}
+	a.client = r.choose(r.leaders[to.shard], nil, time.Now()).client
 	r.mu.Unlock()
 	if a.client == nil {
 		return nil
