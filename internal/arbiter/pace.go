@@ -1,13 +1,17 @@
 package arbiter
 
-import "time"
+import (
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/batch"
+)
 
 // Most of the cost of a commit does not depend on its size, so a busy shard cuts only one group in each
 // beat. The beats are multiples of each other, and follow the wall clock. So the shards of a node cut together,
 // and share its syncs and wake-ups (journal/batched-calls.md).
-const shortestBeat, longestBeat = 2 * time.Millisecond, 8 * time.Millisecond
+const shortestBeat, longestBeat = batch.ShortestBeat, batch.LongestBeat
 
-// A pacer lengthens the beat while cores or disks are short. It takes commits that are slower than
+// A pacer lengthens the node's beat while cores or disks are short. It takes commits that are slower than
 // the quickest recent one for a sign of that.
 type pacer struct{ quickest, average time.Duration }
 
@@ -24,9 +28,9 @@ func (p *pacer) note(commit time.Duration) {
 
 // pause returns the time until the next beat.
 func (p *pacer) pause(now time.Time) time.Duration {
-	beat := shortestBeat
+	beat := max(shortestBeat, batch.NodeTempo.Beat(now))
 	for beat < longestBeat && p.average-p.quickest > beat {
 		beat *= 2
 	}
-	return now.Truncate(beat).Add(beat).Sub(now)
+	return batch.UntilNext(beat, now)
 }

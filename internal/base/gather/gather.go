@@ -5,10 +5,12 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/base/batch"
 )
 
 const (
-	// Spacing is the time from one batch to the next, while questions come faster than they are answered.
+	// Spacing is the least time from one batch to the next, while questions come faster than they are answered.
 	// It is small beside the wait for the bucket's log, which callers have at such rates anyway (P2).
 	Spacing = 10 * time.Millisecond
 	// MaxBatch is the most items in one batch. Further ones get batches of their own, at the same time.
@@ -36,7 +38,8 @@ func (b *Batcher[T]) Add(item T) {
 	switch {
 	case len(b.waiting) > 1:
 	case b.running > 0, b.crowded:
-		time.AfterFunc(Spacing-time.Since(b.began), b.begin)
+		spacing := max(Spacing, 2*batch.NodeTempo.Beat(time.Now()))
+		time.AfterFunc(spacing-time.Since(b.began), b.begin)
 	default:
 		go b.begin()
 	}
@@ -50,14 +53,14 @@ func (b *Batcher[T]) begin() {
 	b.began = time.Now()
 	b.running += len(batches)
 	b.mu.Unlock()
-	for _, batch := range batches[1:] {
-		go b.run(batch)
+	for _, items := range batches[1:] {
+		go b.run(items)
 	}
 	b.run(batches[0])
 }
 
-func (b *Batcher[T]) run(batch []T) {
-	b.Run(batch)
+func (b *Batcher[T]) run(items []T) {
+	b.Run(items)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.running--

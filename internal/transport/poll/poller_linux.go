@@ -112,11 +112,22 @@ func (p *poller) run() {
 	for {
 		n, _ := unix.EpollWait(p.sockets, events, 0) // it does not wait, and so is not interrupted
 		p.dispatch(events[:max(n, 0)], &load)
-		if load.isBusy(time.Now()) && n < len(events) {
-			time.Sleep(beat)
+		if now := time.Now(); load.isBusy(now) && n < len(events) {
+			time.Sleep(pause(now))
 		}
 		p.awaitEvent()
 	}
+}
+
+// pause returns the time until a busy poller's next look. Under a long beat of the node it looks twice
+// in each, and the second time just before the shards cut their groups.
+func pause(now time.Time) time.Duration {
+	const beforeCut = time.Millisecond
+	spacing := batch.NodeTempo.Beat(now) / 2
+	if spacing <= beat {
+		return beat
+	}
+	return batch.UntilNext(spacing, now.Add(beforeCut))
 }
 
 // awaitEvent goes through Go's poller, even if events are waiting. Go looks at that only when it has little else to do, and
@@ -185,6 +196,7 @@ func (l *load) note(fd int32) {
 func (l *load) isBusy(now time.Time) bool {
 	if now.Sub(l.since) >= window {
 		l.wasBusy = l.switches >= busySwitches
+		batch.NodeTempo.Note(l.switches, now)
 		l.switches = 0
 		l.since = now
 	}
