@@ -55,7 +55,7 @@ In a saturated run on one core, the sockets alone took 92 µs, refusals included
 
 **The roofline's wrong guess was 10.6 µs for a socket's write and read.** That holds for one warm socket. With thousands, a write alone took about 30 µs here.
 On loopback it includes the receiver's TCP: `perf` had 6 of the 10 points that sends took under `__netif_receive_skb`. A reference needs 2.5 such writes.
-In the rest, no function of ours had more than 3%. So the next large gain is to send fewer packets, such as by letting a release ride with its host's next call.
+In the rest, no function of ours had more than 3%. So the next large gain is to [send fewer packets](fewer-packets.md), such as by letting a release ride with its host's next call.
 
 Replies are still made as messages and then encoded. That encoding is 3% of the nodes' CPU, which did not seem worth a second encoder.
 

@@ -3,11 +3,17 @@
 // it is done once for all of them. journal/batched-calls.md has the measurements.
 package batch
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // Size is how many steps one goroutine takes. They last for about a millisecond together, so
 // larger work is spread over the cores.
 const Size = 48
+
+// largeSize takes its place under the longest beat, when warm caches matter more than a millisecond does.
+const largeSize = 128
 
 // A Step is the part of a call that follows a wait.
 type Step interface {
@@ -39,7 +45,11 @@ func (b *Batch) End() {
 
 // Run continues some steps in other goroutines, and returns at once. It keeps the slice.
 func Run[S Step](steps []S, err error) {
-	for some := range slices.Chunk(steps, Size) {
+	size := Size
+	if len(steps) > Size && NodeTempo.Beat(time.Now()) == LongestBeat {
+		size = largeSize
+	}
+	for some := range slices.Chunk(steps, size) {
 		go run(some, err)
 	}
 }

@@ -119,15 +119,14 @@ func (p *poller) run() {
 	}
 }
 
-// pause returns the time until a busy poller's next look. Under a long beat of the node it looks twice
-// in each, and the second time just before the shards cut their groups.
+// pause returns the time until a busy poller's next look. Under the node's longest beat it looks only
+// twice in each, and the second time early enough for the shards' next cut.
 func pause(now time.Time) time.Duration {
-	const beforeCut = time.Millisecond
-	spacing := batch.NodeTempo.Beat(now) / 2
-	if spacing <= beat {
+	const beforeCut = 2 * time.Millisecond
+	if batch.NodeTempo.Beat(now) < batch.LongestBeat {
 		return beat
 	}
-	return batch.UntilNext(spacing, now.Add(beforeCut))
+	return batch.UntilNext(batch.LongestBeat/2, now.Add(beforeCut))
 }
 
 // awaitEvent goes through Go's poller, even if events are waiting. Go looks at that only when it has little else to do, and
