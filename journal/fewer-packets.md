@@ -111,7 +111,7 @@ No check has more than about 2% of their time. In the first of those runs a pin'
 | Target | With all of the above, in runs of 20 s that changed settings |
 |---|---|
 | Four cores, and a p99 of 10 ms, at 8,000 a second | 3.8 to 4.3 cores, and 10 to 11 ms. At 20 a second the same fleet already takes a core, in wake-ups for roll calls, heartbeats and small commits, and in marks and digests. |
-| 180 µs at capacity | 220 to 229 µs with 32,000 a second on eight cores, where the p99 was 45 to 97 ms |
+| 180 µs at capacity | 220 to 229 µs with 32,000 a second on eight cores, where the p99 was 45 to 118 ms |
 | 60,000 a second on the whole machine | The nodes took 242 µs, the store 36 and the generator 160. The p99 was 80 to 300 ms, and the generator itself 13 to 30 ms late. At 50,000 the p99 was 51 to 89 ms. |
 
 The last profile is from before the longer beats, at 3,000 a second on two cores, so it overstates what is paid for each commit.

@@ -1,8 +1,8 @@
 // Package threads decides how many threads run a node's goroutines.
 //
-// While Go has an idle thread, it wakes one for nearly every goroutine that becomes ready. A commit passes
-// through a dozen goroutines, so on a large machine those wake-ups, and the cold caches of the cores that
-// they land on, cost more than the work. So a node has only the threads that its load needs (journal/fewer-packets.md).
+// While Go has an idle thread, it wakes one for nearly every goroutine that becomes ready. And each collection
+// of the heap fills all idle threads, which delays every other process on the machine.
+// So a node has only the threads that its load needs (journal/fewer-packets.md).
 package threads
 
 import (
