@@ -54,7 +54,7 @@ type ImportOptions struct {
 	Progress     Progress
 	// ListBudget is the memory for the list of all layers' files, at about 350 bytes for each. The default is 1 GiB.
 	ListBudget int64
-	// ScratchBudget, if set, limits the bytes in TempDir.
+	// ScratchBudget, if set, limits the bytes in TempDir. An archive must then be a plain tar file, which needs no copy there.
 	ScratchBudget int64
 	// Workers limits how many cores pack the layers. The default is all.
 	Workers int
@@ -140,7 +140,11 @@ func Import(ctx context.Context, host *client.Host, o ImportOptions) (_ *api.Sna
 // begin opens the image, and makes an empty disk.
 func (j *importJob) begin(ctx context.Context) (err error) {
 	o := j.options
-	j.image, j.stages, err = openImage(ctx, o.Image, o.Size)
+	var spool *image.Spool
+	if o.ScratchBudget == 0 {
+		spool = &image.Spool{NewFile: j.scratch, MaxBytes: 10 * o.Size}
+	}
+	j.image, j.stages, err = openImage(ctx, o.Image, o.Size, spool)
 	if err != nil {
 		return err
 	}

@@ -30,11 +30,11 @@ const (
 	maxCandidates = 20_000
 )
 
-func openImage(ctx context.Context, from *api.ImageSource, size int64) (_ *image.Image, stages []string, err error) {
+func openImage(ctx context.Context, from *api.ImageSource, size int64, spool *image.Spool) (_ *image.Image, stages []string, err error) {
 	if err := ext4.CheckSize(size); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", api.InvalidArgument, err)
 	}
-	m, err := image.Open(ctx, from)
+	m, err := image.Open(ctx, from, spool)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -49,7 +49,7 @@ func openImage(ctx context.Context, from *api.ImageSource, size int64) (_ *image
 
 // InspectImage returns an image's ID, and its stages for FindImageBase. It reads none of the image's layers.
 func InspectImage(ctx context.Context, from *api.ImageSource, size int64) (*api.InspectImageResponse, error) {
-	m, stages, err := openImage(ctx, from, size)
+	m, stages, err := openImage(ctx, from, size, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -30,6 +30,8 @@ image's files. It needs no root, and no other program. IMAGE is one of:
   docker-archive:FILE[:NAME:TAG]  what docker save writes
   docker://[REGISTRY/]NAME[:TAG]  a registry, with the passwords of docker login
 
+An archive may be compressed with gzip or zstd, or be a pipe such as /dev/stdin.
+
 Images of one namespace share their common first layers, if their disks have the
 same size. The disk and its compressed data wait in $TMPDIR until they are uploaded.`,
 		Example: `  tidemark import oci:build/app:v1 --size 10GiB --name app:v1

@@ -64,16 +64,16 @@ func LocalPath(source string) string {
 	return path
 }
 
-// Open reads an image's description, and none of its layers.
-func Open(ctx context.Context, from *api.ImageSource) (*Image, error) {
-	m, err := open(ctx, from)
+// Open reads an image's description. Without a spool, it reads none of the layers, and an archive must be a plain file.
+func Open(ctx context.Context, from *api.ImageSource, spool *Spool) (*Image, error) {
+	m, err := open(ctx, from, spool)
 	if err != nil {
 		return nil, fmt.Errorf("%.200q: %w", from.GetSource(), withReason(err))
 	}
 	return m, nil
 }
 
-func open(ctx context.Context, from *api.ImageSource) (*Image, error) {
+func open(ctx context.Context, from *api.ImageSource, spool *Spool) (*Image, error) {
 	wanted := platform(cmp.Or(from.GetPlatform(), "linux/"+runtime.GOARCH))
 	if !strings.HasPrefix(string(wanted), "linux/") {
 		return nil, invalid("the platform %.64q is not like linux/amd64", wanted)
@@ -87,10 +87,15 @@ func open(ctx context.Context, from *api.ImageSource) (*Image, error) {
 	case path == "":
 	case transport == "oci":
 		return openLayout(ctx, folder(path), tag, wanted)
-	case transport == "oci-archive":
-		return openLayout(ctx, archive(path), tag, wanted)
-	case transport == "docker-archive":
-		return openDockerArchive(archive(path), tag, wanted)
+	case transport == "oci-archive", transport == "docker-archive":
+		members, err := spool.archive(ctx, path)
+		if err != nil {
+			return nil, err
+		}
+		if transport == "oci-archive" {
+			return openLayout(ctx, members, tag, wanted)
+		}
+		return openDockerArchive(members, tag, wanted)
 	}
 	return nil, invalid("an image is named like oci:DIR:TAG, oci-archive:FILE, docker-archive:FILE or docker://REGISTRY/NAME:TAG")
 }

@@ -66,14 +66,18 @@ func archive(tarFile string) bundle {
 	}
 }
 
+var errCutShort = invalid("the archive is cut short, or is no tar file; save or copy it again")
+
 // findMember follows links within the archive, since Docker saves a repeated layer as one.
-func findMember(file *os.File, name string) (io.Reader, int64, error) {
+func findMember(file io.ReadSeeker, name string) (io.Reader, int64, error) {
 	members := tar.NewReader(file)
 	for links := 0; links < maxSymlinks; {
 		h, err := members.Next()
 		switch {
 		case err == io.EOF:
 			return nil, 0, fmt.Errorf("%w: the archive lacks %.200q", api.NotFound, name)
+		case err == io.ErrUnexpectedEOF:
+			return nil, 0, errCutShort
 		case err != nil:
 			return nil, 0, invalid("%w; if the archive is compressed, decompress it first", err)
 		case path.Clean(h.Name) != path.Clean(name):
@@ -114,19 +118,38 @@ func (b bundle) decode(name string, into any) error {
 	return decode(text, into)
 }
 
-func noSuchTag(tag string) error { return fmt.Errorf("%w: it has no image %q", api.NotFound, tag) }
+// tagList is for errors. It keeps the first few tags of a source.
+type tagList []string
 
-var errNeedsTag = invalid("it has several images, so add the tag of one after a colon")
+func (l *tagList) add(tags ...string) {
+	for _, tag := range tags {
+		if tag != "" && len(*l) < 8 {
+			*l = append(*l, tag)
+		}
+	}
+}
+
+func (l tagList) lacks(tag string) error {
+	return fmt.Errorf("%w: it has no image %q; its tags include %.200q", api.NotFound, tag, l)
+}
+
+func (l tagList) needsChoice() error {
+	return invalid("it has several images, so add the tag of one after a colon; its tags include %.200q", l)
+}
 
 func openLayout(ctx context.Context, b bundle, tag string, wanted platform) (*Image, error) {
 	var index spec.Index
 	if err := b.decode(spec.ImageIndexFile, &index); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; name a layout's directory with oci:, its tar file with oci-archive:, and what `docker save` wrote with docker-archive:", err)
 	}
 	tagOf := func(d spec.Descriptor) string { return d.Annotations[spec.AnnotationRefName] }
+	var tags tagList
+	for _, d := range index.Manifests {
+		tags.add(tagOf(d))
+	}
 	tagged := slices.DeleteFunc(index.Manifests, func(d spec.Descriptor) bool { return tag != "" && tagOf(d) != tag })
 	if len(tagged) == 0 {
-		return nil, noSuchTag(tag)
+		return nil, tags.lacks(tag)
 	}
 	chosen, err := wanted.choose(tagged)
 	if err != nil {
@@ -137,7 +160,7 @@ func openLayout(ctx context.Context, b bundle, tag string, wanted platform) (*Im
 		if tag != "" {
 			return nil, invalid("several of its images have the tag %q", tag)
 		}
-		return nil, errNeedsTag
+		return nil, tags.needsChoice()
 	}
 	blobs := content.FetcherFunc(func(_ context.Context, d spec.Descriptor) (io.ReadCloser, error) {
 		blob, _, err := b(path.Join(spec.ImageBlobsDir, d.Digest.Algorithm().String(), d.Digest.Encoded()))
@@ -155,7 +178,11 @@ type savedImage struct {
 func openDockerArchive(b bundle, tag string, wanted platform) (*Image, error) {
 	var saved []savedImage
 	if err := b.decode("manifest.json", &saved); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; docker-archive: is for the file of `docker save`, and not for that of `docker export` or an OCI archive", err)
+	}
+	var tags tagList
+	for _, s := range saved {
+		tags.add(s.RepoTags...)
 	}
 	if tag != "" {
 		isWanted := func(name string) bool { return fullName(name) == fullName(tag) }
@@ -163,9 +190,9 @@ func openDockerArchive(b bundle, tag string, wanted platform) (*Image, error) {
 	}
 	switch {
 	case len(saved) == 0:
-		return nil, noSuchTag(tag)
+		return nil, tags.lacks(tag)
 	case len(saved) > 1:
-		return nil, errNeedsTag
+		return nil, tags.needsChoice()
 	case len(saved[0].Layers) > maxLayers:
 		return nil, invalid("it has more than %d layers", maxLayers)
 	}

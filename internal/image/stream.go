@@ -108,6 +108,9 @@ func (s *stream) fill(l Layer, advance func(int64)) (err error) {
 	return nil
 }
 
+func isGzip(magic []byte) bool { return bytes.HasPrefix(magic, []byte{0x1F, 0x8B, 0x08}) }
+func isZstd(magic []byte) bool { return bytes.Equal(magic, []byte{0x28, 0xB5, 0x2F, 0xFD}) }
+
 // decompress goes by the first bytes, because Docker's archives do not say how their layers are compressed.
 func decompress(blob io.Reader) (io.ReadCloser, error) {
 	buffered := bufio.NewReaderSize(blob, 256<<10)
@@ -115,9 +118,9 @@ func decompress(blob io.Reader) (io.ReadCloser, error) {
 	switch {
 	case err != nil && err != io.EOF:
 		return nil, err
-	case bytes.HasPrefix(magic, []byte{0x1F, 0x8B, 0x08}):
+	case isGzip(magic):
 		return gzip.NewReader(buffered)
-	case bytes.Equal(magic, []byte{0x28, 0xB5, 0x2F, 0xFD}):
+	case isZstd(magic):
 		decoder, err := zstd.NewReader(buffered, zstd.WithDecoderMaxWindow(maxWindow), zstd.WithDecoderConcurrency(1))
 		if err != nil {
 			return nil, err

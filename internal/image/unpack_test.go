@@ -72,7 +72,7 @@ func check(t testing.TB, err error) {
 
 // unpackSource returns the path of an image's disk.
 func unpackSource(t testing.TB, from *api.ImageSource, size int64) (string, error) {
-	m, err := Open(t.Context(), from)
+	m, err := Open(t.Context(), from, nil)
 	if err != nil {
 		return "", err
 	}
