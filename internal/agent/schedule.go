@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
@@ -193,6 +194,9 @@ func (a *agent) reportSchedule(v *volume.Volume, failure error) {
 	if failure == nil {
 		a.health.Clear(scheduleKey(v))
 		return
+	}
+	if refusal, is := failure.(*connect.Error); is {
+		failure = refusal.Unwrap() // without the code, since the message begins with the reason
 	}
 	a.Log.Warn("a scheduled checkpoint has failed", "volume", v.Name(), "error", failure)
 	a.health.Set(scheduleKey(v), health.Problem{

@@ -115,6 +115,9 @@ func TestAScheduleAndACordonOutlastTheAgent(t *testing.T) {
 	h.scribble("vm", content)
 	h.volume("schedule", "vm", "--every", "1s", "--namespace", "wrong")
 	h.Await("the failure to show", isFailing)
+	if status := h.Status().String(); strings.Contains(status, "invalid_argument: invalid_argument") {
+		t.Errorf("the reason is repeated in %s", status)
+	}
 	h.volume("schedule", "vm", "--every", "1s")
 	w.eventually("it has been saved", func() bool { return w.sandbox(name).Sequence > 0 })
 	w.wantSnapshot(w.sandbox(name).Head, content)
