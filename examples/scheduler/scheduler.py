@@ -9,6 +9,7 @@ Its key needs no more than `tidemark api-key create scheduler --write acme --sig
 
 import argparse
 import contextlib
+import inspect
 import os
 import sys
 from collections.abc import Callable, Sequence
@@ -34,6 +35,7 @@ class Scheduler:
 
     def template(self, name: str, source: str, host: str, disk_gib: str = "10", memory_mib: str = "1024") -> str:
         """Has a host import a container image, under a name like "acme/app:v1" for `create`. It returns the snapshot's ID."""
+        self._check_hosts(host)
         image = Image(Agent(self.sockets[host]), source, size=int(disk_gib) << 30)  # It may take longer than PATIENCE.
         grant = image.sign_grant(self.cluster, host, namespace=name.split("/")[0] if "/" in name else "default")
         # The name keeps the snapshot from expiring, so a run that is killed before naming it leaves nothing for long.
@@ -50,8 +52,10 @@ class Scheduler:
 
     def run(self, name: str, host: str) -> str:
         """Resumes a sandbox on a host, or moves it there. It returns the generation and the volume's directory."""
+        self._check_hosts(host)
         box = self.sandboxes.get(name)
         if box.writer and box.writer_host != host:
+            self._check_open(host)
             self._stop(box, save=True)
         return self._open(box, host, take_over=box.generation)
 
@@ -87,6 +91,7 @@ class Scheduler:
 
     def sweep(self, host: str) -> None:
         """Closes a host's deposed volumes, whose holds keep layers, and renews the others' grants. Run it every hour."""
+        self._check_hosts(host)
         for volume in self.agents[host].list_volumes():
             if volume.info.sandbox:
                 box = None
@@ -117,6 +122,7 @@ class Scheduler:
         self._move_all(host, targets, move)
 
     def uncordon(self, host: str) -> None:
+        self._check_hosts(host)
         self.agents[host].uncordon()
 
     def recover(self, host: str, *targets: str) -> None:
@@ -125,14 +131,21 @@ class Scheduler:
         self.cluster.hosts.fence(host, "the scheduler was told that it is off")
         self._move_all(host, targets, self._open)
 
+    def _check_hosts(self, *hosts: str) -> None:
+        if unknown := set(hosts) - self.agents.keys():
+            sys.exit(f"TIDEMARK_AGENTS lacks {', '.join(unknown)}")
+
     def _check_targets(self, host: str, targets: Sequence[str]) -> None:
         if not targets or host in targets:
             sys.exit(f"name the other hosts that are to take the sandboxes of {host}")
-        if unknown := {host, *targets} - self.agents.keys():
-            sys.exit(f"TIDEMARK_AGENTS lacks {', '.join(unknown)}")
+        self._check_hosts(host, *targets)
         for target in targets:
-            if self.agents[target].status().cordoned:
-                sys.exit(f"{target} is cordoned")
+            self._check_open(target)
+
+    def _check_open(self, host: str) -> None:
+        """Keeps a sandbox from being stopped for a host that would refuse it."""
+        if self.agents[host].status().cordoned:
+            sys.exit(f"{host} is cordoned")
 
     def _move_all(self, host: str, targets: Sequence[str], move: Callable[[Sandbox, str], str]) -> None:
         """Prints the name of each sandbox that has moved, and what `run` would."""
@@ -178,12 +191,25 @@ def writes(volume: Volume, box: Sandbox) -> bool:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = ["template", "create", "fork", "run", "checkpoint", "rollback", "delete", "sweep", "drain", "uncordon", "recover"]
-    parser.add_argument("command", choices=commands)
-    parser.add_argument("arguments", nargs="+")
-    given = parser.parse_args()
-    sockets = dict(pair.split("=", 1) for pair in os.environ["TIDEMARK_AGENTS"].split(","))
+    subparsers = parser.add_subparsers(dest="command", required=True, metavar="COMMAND")
+    for command in commands:
+        method = getattr(Scheduler, command)
+        subparser = subparsers.add_parser(command, help=method.__doc__, description=method.__doc__)
+        for parameter in list(inspect.signature(method).parameters.values())[1:]:
+            if parameter.kind == parameter.VAR_POSITIONAL:
+                subparser.add_argument("arguments", metavar=parameter.name, action="extend", nargs="*")
+            elif parameter.default == parameter.empty:
+                subparser.add_argument("arguments", metavar=parameter.name, action="append")
+            else:
+                subparser.add_argument(parameter.name, nargs="?", default=parameter.default)
+    options = vars(parser.parse_args())
+    command, arguments = options.pop("command"), options.pop("arguments")
+    pairs = os.environ.get("TIDEMARK_AGENTS", "").split(",")
+    if not all("=" in pair for pair in pairs):
+        sys.exit("set TIDEMARK_AGENTS to HOST=SOCKET,HOST=SOCKET")
+    sockets = dict(pair.split("=", 1) for pair in pairs)
     try:
-        result = getattr(Scheduler(Cluster(), sockets), given.command)(*given.arguments)
+        result = getattr(Scheduler(Cluster(), sockets), command)(*arguments, **options)
     except TidemarkError as error:
         sys.exit(str(error))
     if result is not None:

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 func init() { sandboxGroup.AddCommand(sandboxGet(), sandboxList(), sandboxLog()) }
@@ -30,7 +31,7 @@ func sandboxList() *cobra.Command {
 		Example: `  tidemark sandbox list acme`,
 		Args:    cobra.MaximumNArgs(1),
 	}
-	namespace := cmd.Flags().String("namespace", "", `another way to give the namespace (default "default")`)
+	namespace := cmd.Flags().String("namespace", "", `another way to give the namespace (default: a user's own, or else "default")`)
 	deleted := cmd.Flags().Bool("deleted", false, "list those in the trash instead")
 	host := cmd.Flags().String("host", "", "list those that this `HOST` has open, or had when it was fenced, by default in all namespaces")
 	cmd.MarkFlagsMutuallyExclusive("host", "deleted")
@@ -38,22 +39,43 @@ func sandboxList() *cobra.Command {
 		if len(args) == 1 {
 			*namespace = args[0]
 		}
+		namespaces := []string{*namespace}
+		isUser := r.who != nil && r.who.Role == certs.User
+		if unnamed := *namespace == "" && *host == ""; unnamed && isUser {
+			var err error
+			namespaces, err = r.ownNamespaces(ctx, *deleted)
+			if err != nil {
+				return err
+			}
+		}
 		if *deleted {
 			r.heading("NAME", "ID", "SEQUENCE", "IN THE TRASH UNTIL")
-			return printAll(&r.printer, r.DeletedSandboxes(ctx, *namespace), func(box *api.Sandbox) []any {
-				return []any{box.Name, box.Id, box.Sequence, timeOf(box.TrashedUntilUnixMs)}
-			})
+		} else {
+			r.heading("NAME", "GENERATION", "SEQUENCE", "HEAD", "WRITER")
 		}
-		r.heading("NAME", "GENERATION", "SEQUENCE", "HEAD", "WRITER")
-		listing := r.Sandboxes(ctx, *namespace)
-		if *host != "" {
-			listing = r.HostSandboxes(ctx, *host, *namespace)
+		for _, namespace := range namespaces {
+			if err := r.listSandboxes(ctx, namespace, *host, *deleted); err != nil {
+				return err
+			}
 		}
-		return printAll(&r.printer, listing, func(box *api.Sandbox) []any {
-			return []any{box.Name, box.Generation, box.Sequence, box.Head, describeWriter(box)}
-		})
+		return nil
 	})
 	return cmd
+}
+
+func (r *remote) listSandboxes(ctx context.Context, namespace, host string, deleted bool) error {
+	if deleted {
+		return printAll(&r.printer, r.DeletedSandboxes(ctx, namespace), func(box *api.Sandbox) []any {
+			return []any{box.Name, box.Id, box.Sequence, timeOf(box.TrashedUntilUnixMs)}
+		})
+	}
+	listing := r.Sandboxes(ctx, namespace)
+	if host != "" {
+		listing = r.HostSandboxes(ctx, host, namespace)
+	}
+	return printAll(&r.printer, listing, func(box *api.Sandbox) []any {
+		return []any{box.Name, box.Generation, box.Sequence, box.Head, describeWriter(box)}
+	})
 }
 
 func sandboxLog() *cobra.Command {

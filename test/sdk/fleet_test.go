@@ -131,6 +131,10 @@ func TestASchedulerDrainsAndRecoversItsOwnHosts(t *testing.T) {
 	if status := f.agents["vm-1"].Status(); !status.Cordoned || status.Volumes != 0 {
 		t.Fatalf("the drained host has %v", status)
 	}
+	f.wantRefusal("vm-1 is cordoned", "run", boxes[0].Name, "vm-1")
+	f.wantRefusal("TIDEMARK_AGENTS lacks vm-9", "run", boxes[0].Name, "vm-9")
+	f.wantRefusal("required: host", "run", boxes[0].Name)
+	wantMoved("vm-1", "vm-2", unsaved) // None of those has stopped the sandbox.
 	f.wantOnlyOwnHosts(tenant)
 
 	f.schedule(often, "sweep", "vm-2") // It renews the grants.
@@ -148,15 +152,23 @@ func TestASchedulerDrainsAndRecoversItsOwnHosts(t *testing.T) {
 	if listed := cli("sandbox", "list", "--host", "vm-2"); strings.Count(listed, "/box") != len(boxes) {
 		t.Errorf("the command line lists:\n%s", listed)
 	}
+	if listed := cli("sandbox", "list"); strings.Count(listed, "/box") != len(boxes) {
+		t.Errorf("the key's own namespaces have:\n%s", listed)
+	}
 	cli("fence", "--hosts", "vm-2", "--reason", "it is off", "--yes")
 	f.schedule(rarely, "recover", "vm-2", "vm-1")
 	f.schedule(rarely, "recover", "vm-2", "vm-1")
 	wantMoved("vm-2", "vm-1", scheduled)
 
-	mistake := exec.CommandContext(t.Context(), python, slices.Concat(schedulerCommand[1:], []string{"recover", "vm-1", "vm-3"})...)
+	f.wantRefusal(string(api.HolderAlive), "recover", "vm-1", "vm-3")
+}
+
+func (f managedFleet) wantRefusal(text string, args ...string) {
+	f.Helper()
+	mistake := exec.CommandContext(f.Context(), python, slices.Concat(schedulerCommand[1:], args)...)
 	mistake.Env = append(os.Environ(), f.env...)
-	if output, _ := mistake.CombinedOutput(); !strings.Contains(string(output), string(api.HolderAlive)) {
-		t.Errorf("recovering a host that is alive printed:\n%s", output)
+	if output, _ := mistake.CombinedOutput(); !strings.Contains(string(output), text) {
+		f.Errorf("%v printed:\n%s", args, output)
 	}
 }
 
