@@ -112,12 +112,18 @@ func TestAScheduleAndACordonOutlastTheAgent(t *testing.T) {
 	h.wantRefusal(2, "every_ms", "schedule", "vm", "--every", "10ms")
 	isFailing := func(s *api.GetAgentStatusResponse) bool { return strings.Contains(s.String(), "scheduled checkpoint") }
 
+	h.volume("create", "saved", "memory=1MiB", "state=4KiB")
+	h.volume("schedule", "saved", "--every", "1s")
+	h.Await("the refusal to show", isFailing)
+	if status := h.Status().String(); !strings.Contains(status, "has failed: invalid_argument: volume saved") {
+		t.Errorf("the reason is not stated just once in %s", status)
+	}
+	h.volume("close", "saved", "--discard")
+	h.Await("the refusal to go", func(s *api.GetAgentStatusResponse) bool { return !isFailing(s) })
+
 	h.scribble("vm", content)
 	h.volume("schedule", "vm", "--every", "1s", "--namespace", "wrong")
 	h.Await("the failure to show", isFailing)
-	if status := h.Status().String(); strings.Contains(status, "invalid_argument: invalid_argument") {
-		t.Errorf("the reason is repeated in %s", status)
-	}
 	h.volume("schedule", "vm", "--every", "1s")
 	w.eventually("it has been saved", func() bool { return w.sandbox(name).Sequence > 0 })
 	w.wantSnapshot(w.sandbox(name).Head, content)
