@@ -140,7 +140,7 @@ func (l tagList) needsChoice() error {
 func openLayout(ctx context.Context, b bundle, tag string, wanted platform) (*Image, error) {
 	var index spec.Index
 	if err := b.decode(spec.ImageIndexFile, &index); err != nil {
-		return nil, fmt.Errorf("%w; name a layout's directory with oci:, its tar file with oci-archive:, and what `docker save` wrote with docker-archive:", err)
+		return nil, fmt.Errorf("%w; oci: is for a layout's directory, oci-archive: for its tar file, and docker-archive: for the file of `docker save`", err)
 	}
 	tagOf := func(d spec.Descriptor) string { return d.Annotations[spec.AnnotationRefName] }
 	var tags tagList

@@ -92,7 +92,7 @@ func TestMistakesWithArchivesAreExplained(t *testing.T) {
 		docker(gzipped(t, saved)[:4000]):              "cut short",
 		docker(gzipped(t, make([]byte, 2<<20))):       "more than 1048576 bytes",
 		docker(layer):                                 "docker export",
-		"oci-archive:" + LocalPath(source):            "with docker-archive:",
+		"oci-archive:" + LocalPath(source):            "docker-archive: for",
 		source:                                        `["app:latest"]`,
 		source + ":v1":                                `["app:latest"]`,
 		imagetest.NewLayout(t, layer).Source() + "00": `["v1"]`,
