@@ -33,9 +33,11 @@ func TestAnswersThatOthersActOnWaitEvenIfTheyWriteNothing(t *testing.T) {
 	ctx := t.Context()
 	const ofLaterGroup = 1 << 50
 	pause := func(s earlyShard) { must(s.PauseCollector(ctx, &api.PauseCollectorRequest{})) }
+	report := func(s earlyShard) { must(s.ReportDoubt(ctx, &api.ReportDoubtRequest{Group: 1})) }
 	for name, call := range map[string]func(earlyShard){
-		"Pause":  pause,
-		"Resume": func(s earlyShard) { must(s.ResumeCollector(ctx, &api.ResumeCollectorRequest{UncleanStop: true})) },
+		"ReportDoubt": report,
+		"Pause":       pause,
+		"Resume":      func(s earlyShard) { must(s.ResumeCollector(ctx, &api.ResumeCollectorRequest{UncleanStop: true})) },
 		"Delete": func(s earlyShard) {
 			must(s.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: ids.Snapshot{Serial: ofLaterGroup}.String()}))
 		},
@@ -69,6 +71,7 @@ func TestAnswersThatOthersActOnWaitEvenIfTheyWriteNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newEarlyShard(t)
 			pause(s)
+			report(s)
 			s.commit(func(tx *catalog.Tx) { tx.State.Horizon = 1 })
 			s.commit(func(tx *catalog.Tx) {
 				tx.Housekeeping()

@@ -30,6 +30,7 @@ var unusualFlag = regexp.MustCompile(`^-(embedcfg|symabis|asmhdr|coveragecfg|pgo
 func runOrReuse(args []string) error {
 	tool := exec.Command(args[0], args[1:]...)
 	tool.Stdout, tool.Stderr = os.Stdout, os.Stderr
+	tool.Env = append(os.Environ(), "GOGC=800") // The tools end too soon for their garbage to matter.
 	compiles := filepath.Base(args[0]) == "compile" && slices.Contains(args, "-importcfg")
 	if !compiles || slices.ContainsFunc(args, unusualFlag.MatchString) {
 		return tool.Run()
