@@ -2,9 +2,9 @@ package s3
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -22,8 +22,8 @@ func (s *Client) ProbeChecksums(ctx context.Context, key string) error {
 	// A store or its proxy may refuse wrong bytes with a 403 or a 500, or by hanging up. That
 	// counts as a refusal if it happens every time, while the right bytes are taken.
 	const tries = 4
-	for try := range tries {
-		key := fmt.Sprint(key, "-", try)
+	for range tries {
+		key := key + "-" + rand.Text()
 		err := s.uploadProbe(ctx, key, wrongBytes)
 		if err == nil {
 			s.ignoresChecksums.Store(true)
