@@ -11,14 +11,14 @@ import (
 // have no descriptors left for its replicas' files. So those reads share a bounded pool. The log and the
 // other records keep their own, so that they never wait behind layers.
 
-// maxLayerConns returns how many connections a bucket's reads of layers may have. Its glances may have as many again.
-func maxLayerConns() int {
+// maxLayerConns returns how many connections the reads of layers may have in each of so many buckets. Its glances may have as many again.
+func maxLayerConns(buckets int) int {
 	const least, most, share = 16, 1024, 16
 	var descriptors syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
 		return most
 	}
-	return int(min(max(descriptors.Cur/share, least), most))
+	return int(min(max(descriptors.Cur/share/uint64(buckets), least), most))
 }
 
 type urgentKey struct{}

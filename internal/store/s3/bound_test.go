@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -51,5 +52,17 @@ func TestReadsOfLayersTakeFewConnectionsAndHoldUpNothingElse(t *testing.T) {
 	_, probe := s.Head(Urgent(ctx), LayersPrefix+"absent")
 	if err := errors.Join(record, probe); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestManyBucketsLeaveMostDescriptorsFree(t *testing.T) {
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+		t.Fatal(err)
+	}
+	limit := int(descriptors.Cur)
+	buckets := max(limit/256, 1)
+	if conns := 2 * buckets * maxLayerConns(buckets); conns > limit/4 {
+		t.Errorf("%d buckets may take %d of %d descriptors", buckets, conns, limit)
 	}
 }

@@ -54,7 +54,10 @@ type Client struct {
 }
 
 // New returns a bucket of an S3-compatible store. It does not use the network.
-func New(c config.Store) (Bucket, error) {
+func New(c config.Store) (Bucket, error) { return newOneOf(c, 1) }
+
+// newOneOf is New for one of so many buckets, which share the process's descriptors.
+func newOneOf(c config.Store, buckets int) (Bucket, error) {
 	u, err := url.Parse(c.URL)
 	if err != nil {
 		return nil, fmt.Errorf("store: %w", err)
@@ -76,7 +79,7 @@ func New(c config.Store) (Bucket, error) {
 	}}
 	s := &Client{transport: transport, bucket: c.Bucket, prefix: c.KeyPrefix(), region: region, where: c.URL + "/" + c.Bucket}
 	transport.layersPrefix = s.prefix + LayersPrefix
-	transport.layerConns = maxLayerConns()
+	transport.layerConns = maxLayerConns(buckets)
 	s.glances.inUse = make(chan struct{}, transport.layerConns)
 	s.uploadHeaders = uploadHeaders(s3utils.IsAmazonEndpoint(*u))
 	s.credentials = newCredentialCache(c, region, s.ClockOffset)
@@ -120,7 +123,7 @@ func (s *Client) Session() Session { return s.credentials.session() }
 func OpenAll(stores []config.Store) (buckets []Bucket, err error) {
 	buckets = make([]Bucket, len(stores))
 	for i, s := range stores {
-		buckets[i], err = New(s)
+		buckets[i], err = newOneOf(s, len(stores))
 		if err != nil {
 			return nil, err
 		}

@@ -50,7 +50,7 @@ func HasBytes(ctx context.Context, bucket Bucket, key string, size int64, sum [s
 }
 
 // MostSmallReads is how many calls of HasBytes a node should have under way. It leaves seals half of the connections.
-func MostSmallReads() int { return maxLayerConns() / 2 }
+func MostSmallReads() int { return maxLayerConns(1) / 2 }
 
 // fetchAndCompare sends the request. Unless it returns true, the connection must be closed.
 func (c *glanceConn) fetchAndCompare(size int64, sum [sha256.Size]byte) bool {
