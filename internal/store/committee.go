@@ -23,8 +23,9 @@ const (
 
 // witnesses asks a node's peers what they find, and remembers which of them do not answer well.
 type witnesses struct {
-	peers Peers
-	doubt func() // has the buckets compared again
+	further ration
+	peers   Peers
+	doubt   func() // has the buckets compared again
 
 	// These are by the peers' URLs.
 	mu       sync.Mutex

@@ -47,10 +47,10 @@ type poll struct {
 	listening context.Context
 	answers   chan testimony
 
-	hedged           bool // the committee's spare members have been asked
-	awaited, deniers []string
-	found, busy      int
-	foundElsewhere   bool
+	hedged             bool // the committee's spare members have been asked
+	awaited, deniers   []string
+	asked, found, busy int
+	foundElsewhere     bool
 }
 
 // confirm returns nil once enough peers have found something. If too few can look, it is enough
@@ -124,7 +124,7 @@ func (p *poll) collect(ctx context.Context) error {
 	defer ticker.Stop()
 	var waited, waitedForAll time.Duration
 	p.ask(p.first)
-	for !p.hasEnough() && len(p.awaited) > 0 && waitedForAll <= witnessTimeout {
+	for !p.hasEnough() && len(p.awaited)+len(p.unasked) > 0 && waitedForAll <= witnessTimeout {
 		select {
 		case answer := <-p.answers:
 			if answer.denies() && p.early.Load() {
@@ -137,7 +137,7 @@ func (p *poll) collect(ctx context.Context) error {
 			p.hedge()
 			waited += witnessLate
 			if waited >= p.delay { // A store that is always slow is no reason to ask everybody.
-				p.ask(len(p.unasked))
+				p.askFurther(len(p.unasked))
 			}
 			if len(p.unasked) == 0 {
 				waitedForAll += witnessLate
@@ -169,7 +169,18 @@ func (p *poll) count(answer testimony) {
 	if !answer.agrees() || len(p.awaited) == 0 {
 		more = max(more, 1)
 	}
-	p.ask(max(more, 0))
+	if answer.err != nil {
+		p.askFurther(more)
+	} else {
+		p.ask(max(more, 0))
+	}
+}
+
+// askFurther asks up to n peers in the place of some that are late or cannot look. Those beyond the committee are rationed.
+func (p *poll) askFurther(n int) {
+	n = min(n, len(p.unasked))
+	members := min(n, max(p.first+p.spares-p.asked, 0))
+	p.ask(members + p.witnesses.further.take(n-members, time.Now()))
 }
 
 func (p *poll) hedge() {
@@ -188,6 +199,7 @@ func (p *poll) ask(n int) {
 	}
 	p.awaited = append(p.awaited, p.unasked[:n]...)
 	p.unasked = p.unasked[n:]
+	p.asked += n
 }
 
 func (p *poll) question(url string) (answer testimony) {
