@@ -53,6 +53,9 @@ const (
 // SnapshotUndeleted refuses a request that may be from before a snapshot last came back from the trash.
 const SnapshotUndeleted Reason = "snapshot_undeleted"
 
+// CursorExpired means that the events after a cursor can no longer all be told.
+const CursorExpired Reason = "cursor_expired"
+
 var codes = map[Reason]connect.Code{
 	InvalidArgument:  connect.CodeInvalidArgument,
 	TokenMismatch:    connect.CodeInvalidArgument,
@@ -85,6 +88,7 @@ var codes = map[Reason]connect.Code{
 	Unavailable:      connect.CodeUnavailable,
 
 	SnapshotUndeleted: connect.CodeFailedPrecondition,
+	CursorExpired:     connect.CodeFailedPrecondition,
 }
 
 // Reasons returns all reasons, in alphabetical order.

@@ -178,6 +178,12 @@ const (
 	// PeerServiceListShardNamespacesProcedure is the fully-qualified name of the PeerService's
 	// ListShardNamespaces RPC.
 	PeerServiceListShardNamespacesProcedure = "/tidemark.v1.PeerService/ListShardNamespaces"
+	// PeerServiceListShardEventsProcedure is the fully-qualified name of the PeerService's
+	// ListShardEvents RPC.
+	PeerServiceListShardEventsProcedure = "/tidemark.v1.PeerService/ListShardEvents"
+	// PeerServiceFindEventPlaceProcedure is the fully-qualified name of the PeerService's
+	// FindEventPlace RPC.
+	PeerServiceFindEventPlaceProcedure = "/tidemark.v1.PeerService/FindEventPlace"
 )
 
 // PeerServiceClient is a client for the tidemark.v1.PeerService service.
@@ -238,6 +244,8 @@ type PeerServiceClient interface {
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
 	ListShardSnapshots(context.Context, *ListShardSnapshotsRequest) (*ListSnapshotsResponse, error)
 	ListShardNamespaces(context.Context, *ListShardNamespacesRequest) (*ListNamespacesResponse, error)
+	ListShardEvents(context.Context, *ListShardEventsRequest) (*ListShardEventsResponse, error)
+	FindEventPlace(context.Context, *FindEventPlaceRequest) (*EventPlace, error)
 }
 
 // NewPeerServiceClient constructs a client for the tidemark.v1.PeerService service. By default, it
@@ -587,6 +595,18 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ListShardNamespaces")),
 			connect.WithClientOptions(opts...),
 		),
+		listShardEvents: connect.NewClient[ListShardEventsRequest, ListShardEventsResponse](
+			httpClient,
+			baseURL+PeerServiceListShardEventsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ListShardEvents")),
+			connect.WithClientOptions(opts...),
+		),
+		findEventPlace: connect.NewClient[FindEventPlaceRequest, EventPlace](
+			httpClient,
+			baseURL+PeerServiceFindEventPlaceProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("FindEventPlace")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -648,6 +668,8 @@ type peerServiceClient struct {
 	listShardHolds        *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
 	listShardSnapshots    *connect.Client[ListShardSnapshotsRequest, ListSnapshotsResponse]
 	listShardNamespaces   *connect.Client[ListShardNamespacesRequest, ListNamespacesResponse]
+	listShardEvents       *connect.Client[ListShardEventsRequest, ListShardEventsResponse]
+	findEventPlace        *connect.Client[FindEventPlaceRequest, EventPlace]
 }
 
 // AddForwarded calls tidemark.v1.PeerService.AddForwarded.
@@ -1154,6 +1176,24 @@ func (c *peerServiceClient) ListShardNamespaces(ctx context.Context, req *ListSh
 	return nil, err
 }
 
+// ListShardEvents calls tidemark.v1.PeerService.ListShardEvents.
+func (c *peerServiceClient) ListShardEvents(ctx context.Context, req *ListShardEventsRequest) (*ListShardEventsResponse, error) {
+	response, err := c.listShardEvents.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindEventPlace calls tidemark.v1.PeerService.FindEventPlace.
+func (c *peerServiceClient) FindEventPlace(ctx context.Context, req *FindEventPlaceRequest) (*EventPlace, error) {
+	response, err := c.findEventPlace.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PeerServiceHandler is an implementation of the tidemark.v1.PeerService service.
 type PeerServiceHandler interface {
 	AddForwarded(context.Context, *AddForwardedRequest) (*AddLayersResponse, error)
@@ -1212,6 +1252,8 @@ type PeerServiceHandler interface {
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
 	ListShardSnapshots(context.Context, *ListShardSnapshotsRequest) (*ListSnapshotsResponse, error)
 	ListShardNamespaces(context.Context, *ListShardNamespacesRequest) (*ListNamespacesResponse, error)
+	ListShardEvents(context.Context, *ListShardEventsRequest) (*ListShardEventsResponse, error)
+	FindEventPlace(context.Context, *FindEventPlaceRequest) (*EventPlace, error)
 }
 
 // NewPeerServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -1557,6 +1599,18 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ListShardNamespaces")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceListShardEventsHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceListShardEventsProcedure,
+		svc.ListShardEvents,
+		connect.WithSchema(peerServiceMethods.ByName("ListShardEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceFindEventPlaceHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceFindEventPlaceProcedure,
+		svc.FindEventPlace,
+		connect.WithSchema(peerServiceMethods.ByName("FindEventPlace")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tidemark.v1.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PeerServiceAddForwardedProcedure:
@@ -1671,6 +1725,10 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceListShardSnapshotsHandler.ServeHTTP(w, r)
 		case PeerServiceListShardNamespacesProcedure:
 			peerServiceListShardNamespacesHandler.ServeHTTP(w, r)
+		case PeerServiceListShardEventsProcedure:
+			peerServiceListShardEventsHandler.ServeHTTP(w, r)
+		case PeerServiceFindEventPlaceProcedure:
+			peerServiceFindEventPlaceHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1902,4 +1960,12 @@ func (UnimplementedPeerServiceHandler) ListShardSnapshots(context.Context, *List
 
 func (UnimplementedPeerServiceHandler) ListShardNamespaces(context.Context, *ListShardNamespacesRequest) (*ListNamespacesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListShardNamespaces is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ListShardEvents(context.Context, *ListShardEventsRequest) (*ListShardEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListShardEvents is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) FindEventPlace(context.Context, *FindEventPlaceRequest) (*EventPlace, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.FindEventPlace is not implemented"))
 }

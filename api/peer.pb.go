@@ -4635,6 +4635,380 @@ func (x *ListShardHoldsRequest) GetRequest() *ListHoldsRequest {
 }
 
 // Lists the namespaces that have snapshots on one shard.
+// How far a reader of events has come in one shard's log.
+type EventPlace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lineage       uint64                 `protobuf:"varint,1,opt,name=lineage,proto3" json:"lineage,omitempty"` // 0 is before the shard was founded
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`       // this and `index` name the last entry that was read whole
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // this and `seq` are the guard after that entry
+	Seq           uint64                 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
+	Counter       uint64                 `protobuf:"varint,6,opt,name=counter,proto3" json:"counter,omitempty"`             // the shard's next serial after that entry, or 0 if it is unknown
+	Passed        uint32                 `protobuf:"varint,7,opt,name=passed,proto3" json:"passed,omitempty"`               // how many events of the next entry, of any namespace, lie behind
+	UnixMs        int64                  `protobuf:"varint,8,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"` // the date of the shard's last write, or 0 if it is unknown
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventPlace) Reset() {
+	*x = EventPlace{}
+	mi := &file_peer_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventPlace) ProtoMessage() {}
+
+func (x *EventPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventPlace.ProtoReflect.Descriptor instead.
+func (*EventPlace) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *EventPlace) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *EventPlace) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *EventPlace) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *EventPlace) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EventPlace) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *EventPlace) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
+func (x *EventPlace) GetPassed() uint32 {
+	if x != nil {
+		return x.Passed
+	}
+	return 0
+}
+
+func (x *EventPlace) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+// What the cursor of ListEvents has, before it is encrypted. Users store cursors.
+type EventCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Places        []*EventPlace          `protobuf:"bytes,1,rep,name=places,proto3" json:"places,omitempty"`                         // by shard
+	NextShard     uint32                 `protobuf:"varint,2,opt,name=next_shard,json=nextShard,proto3" json:"next_shard,omitempty"` // the next page begins with this one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EventCursor) Reset() {
+	*x = EventCursor{}
+	mi := &file_peer_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EventCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EventCursor) ProtoMessage() {}
+
+func (x *EventCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EventCursor.ProtoReflect.Descriptor instead.
+func (*EventCursor) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *EventCursor) GetPlaces() []*EventPlace {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *EventCursor) GetNextShard() uint32 {
+	if x != nil {
+		return x.NextShard
+	}
+	return 0
+}
+
+type FindEventPlaceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Now           bool                   `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`    // otherwise the oldest
+	Share         string                 `protobuf:"bytes,3,opt,name=share,proto3" json:"share,omitempty"` // as in ListShardSnapshotsRequest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindEventPlaceRequest) Reset() {
+	*x = FindEventPlaceRequest{}
+	mi := &file_peer_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindEventPlaceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindEventPlaceRequest) ProtoMessage() {}
+
+func (x *FindEventPlaceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindEventPlaceRequest.ProtoReflect.Descriptor instead.
+func (*FindEventPlaceRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *FindEventPlaceRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindEventPlaceRequest) GetNow() bool {
+	if x != nil {
+		return x.Now
+	}
+	return false
+}
+
+func (x *FindEventPlaceRequest) GetShare() string {
+	if x != nil {
+		return x.Share
+	}
+	return ""
+}
+
+type ListShardEventsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	After         *EventPlace            `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Namespace     string                 `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	AllHosts      bool                   `protobuf:"varint,4,opt,name=all_hosts,json=allHosts,proto3" json:"all_hosts,omitempty"`
+	Hosts         []string               `protobuf:"bytes,5,rep,name=hosts,proto3" json:"hosts,omitempty"` // those that the caller's key names
+	MaxEvents     int32                  `protobuf:"varint,6,opt,name=max_events,json=maxEvents,proto3" json:"max_events,omitempty"`
+	MaxBytes      int32                  `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"` // the last event may pass it
+	Share         string                 `protobuf:"bytes,8,opt,name=share,proto3" json:"share,omitempty"`                        // as in ListShardSnapshotsRequest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListShardEventsRequest) Reset() {
+	*x = ListShardEventsRequest{}
+	mi := &file_peer_proto_msgTypes[85]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListShardEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListShardEventsRequest) ProtoMessage() {}
+
+func (x *ListShardEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[85]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListShardEventsRequest.ProtoReflect.Descriptor instead.
+func (*ListShardEventsRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{85}
+}
+
+func (x *ListShardEventsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListShardEventsRequest) GetAfter() *EventPlace {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ListShardEventsRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *ListShardEventsRequest) GetAllHosts() bool {
+	if x != nil {
+		return x.AllHosts
+	}
+	return false
+}
+
+func (x *ListShardEventsRequest) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *ListShardEventsRequest) GetMaxEvents() int32 {
+	if x != nil {
+		return x.MaxEvents
+	}
+	return 0
+}
+
+func (x *ListShardEventsRequest) GetMaxBytes() int32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *ListShardEventsRequest) GetShare() string {
+	if x != nil {
+		return x.Share
+	}
+	return ""
+}
+
+type ListShardEventsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Events        []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	Place         *EventPlace            `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`
+	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListShardEventsResponse) Reset() {
+	*x = ListShardEventsResponse{}
+	mi := &file_peer_proto_msgTypes[86]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListShardEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListShardEventsResponse) ProtoMessage() {}
+
+func (x *ListShardEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[86]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListShardEventsResponse.ProtoReflect.Descriptor instead.
+func (*ListShardEventsResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{86}
+}
+
+func (x *ListShardEventsResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *ListShardEventsResponse) GetPlace() *EventPlace {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+func (x *ListShardEventsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 type ListShardNamespacesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -4646,7 +5020,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4658,7 +5032,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4671,7 +5045,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{82}
+	return file_peer_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -4709,7 +5083,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4721,7 +5095,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4734,7 +5108,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{83}
+	return file_peer_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -4778,7 +5152,7 @@ type SnapshotChoice struct {
 
 func (x *SnapshotChoice) Reset() {
 	*x = SnapshotChoice{}
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4790,7 +5164,7 @@ func (x *SnapshotChoice) String() string {
 func (*SnapshotChoice) ProtoMessage() {}
 
 func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4803,7 +5177,7 @@ func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChoice.ProtoReflect.Descriptor instead.
 func (*SnapshotChoice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{84}
+	return file_peer_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *SnapshotChoice) GetLabel() string {
@@ -5139,7 +5513,39 @@ const file_peer_proto_rawDesc = "" +
 	"\x06paused\x18\x02 \x01(\tR\x06paused\"f\n" +
 	"\x15ListShardHoldsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
-	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"\x86\x01\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"\xc3\x01\n" +
+	"\n" +
+	"EventPlace\x12\x18\n" +
+	"\alineage\x18\x01 \x01(\x04R\alineage\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x10\n" +
+	"\x03seq\x18\x05 \x01(\x04R\x03seq\x12\x18\n" +
+	"\acounter\x18\x06 \x01(\x04R\acounter\x12\x16\n" +
+	"\x06passed\x18\a \x01(\rR\x06passed\x12\x17\n" +
+	"\aunix_ms\x18\b \x01(\x03R\x06unixMs\"]\n" +
+	"\vEventCursor\x12/\n" +
+	"\x06places\x18\x01 \x03(\v2\x17.tidemark.v1.EventPlaceR\x06places\x12\x1d\n" +
+	"\n" +
+	"next_shard\x18\x02 \x01(\rR\tnextShard\"U\n" +
+	"\x15FindEventPlaceRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
+	"\x03now\x18\x02 \x01(\bR\x03now\x12\x14\n" +
+	"\x05share\x18\x03 \x01(\tR\x05share\"\x80\x02\n" +
+	"\x16ListShardEventsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
+	"\x05after\x18\x02 \x01(\v2\x17.tidemark.v1.EventPlaceR\x05after\x12\x1c\n" +
+	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12\x1b\n" +
+	"\tall_hosts\x18\x04 \x01(\bR\ballHosts\x12\x14\n" +
+	"\x05hosts\x18\x05 \x03(\tR\x05hosts\x12\x1d\n" +
+	"\n" +
+	"max_events\x18\x06 \x01(\x05R\tmaxEvents\x12\x1b\n" +
+	"\tmax_bytes\x18\a \x01(\x05R\bmaxBytes\x12\x14\n" +
+	"\x05share\x18\b \x01(\tR\x05share\"\x88\x01\n" +
+	"\x17ListShardEventsResponse\x12*\n" +
+	"\x06events\x18\x01 \x03(\v2\x12.tidemark.v1.EventR\x06events\x12-\n" +
+	"\x05place\x18\x02 \x01(\v2\x17.tidemark.v1.EventPlaceR\x05place\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\x86\x01\n" +
 	"\x1aListShardNamespacesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12<\n" +
 	"\arequest\x18\x02 \x01(\v2\".tidemark.v1.ListNamespacesRequestR\arequest\x12\x14\n" +
@@ -5157,7 +5563,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
-	"\x0fLIVENESS_SILENT\x10\x022\xf6#\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\xa3%\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -5216,7 +5622,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x0eClearSnapshots\x12\".tidemark.v1.ClearSnapshotsRequest\x1a#.tidemark.v1.ClearSnapshotsResponse\x12T\n" +
 	"\x0eListShardHolds\x12\".tidemark.v1.ListShardHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12`\n" +
 	"\x12ListShardSnapshots\x12&.tidemark.v1.ListShardSnapshotsRequest\x1a\".tidemark.v1.ListSnapshotsResponse\x12c\n" +
-	"\x13ListShardNamespaces\x12'.tidemark.v1.ListShardNamespacesRequest\x1a#.tidemark.v1.ListNamespacesResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
+	"\x13ListShardNamespaces\x12'.tidemark.v1.ListShardNamespacesRequest\x1a#.tidemark.v1.ListNamespacesResponse\x12\\\n" +
+	"\x0fListShardEvents\x12#.tidemark.v1.ListShardEventsRequest\x1a$.tidemark.v1.ListShardEventsResponse\x12M\n" +
+	"\x0eFindEventPlace\x12\".tidemark.v1.FindEventPlaceRequest\x1a\x17.tidemark.v1.EventPlaceB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -5231,7 +5639,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -5316,200 +5724,214 @@ var file_peer_proto_goTypes = []any{
 	(*ClearSnapshotsRequest)(nil),        // 80: tidemark.v1.ClearSnapshotsRequest
 	(*ClearSnapshotsResponse)(nil),       // 81: tidemark.v1.ClearSnapshotsResponse
 	(*ListShardHoldsRequest)(nil),        // 82: tidemark.v1.ListShardHoldsRequest
-	(*ListShardNamespacesRequest)(nil),   // 83: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),    // 84: tidemark.v1.ListShardSnapshotsRequest
-	(*SnapshotChoice)(nil),               // 85: tidemark.v1.SnapshotChoice
-	nil,                                  // 86: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),             // 87: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 88: tidemark.v1.Terms
-	(*Name)(nil),                         // 89: tidemark.v1.Name
-	(*Dropped)(nil),                      // 90: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 91: tidemark.v1.Relative
-	(*Hold)(nil),                         // 92: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 93: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 94: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 95: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 96: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 97: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),        // 98: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 99: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 100: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 101: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 102: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 103: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 104: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 105: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 106: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 107: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 108: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 109: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 110: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 111: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 112: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 113: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 114: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 115: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 116: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 117: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 118: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 119: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 120: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 121: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 122: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 123: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 124: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 125: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 126: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 127: tidemark.v1.ListNamespacesResponse
+	(*EventPlace)(nil),                   // 83: tidemark.v1.EventPlace
+	(*EventCursor)(nil),                  // 84: tidemark.v1.EventCursor
+	(*FindEventPlaceRequest)(nil),        // 85: tidemark.v1.FindEventPlaceRequest
+	(*ListShardEventsRequest)(nil),       // 86: tidemark.v1.ListShardEventsRequest
+	(*ListShardEventsResponse)(nil),      // 87: tidemark.v1.ListShardEventsResponse
+	(*ListShardNamespacesRequest)(nil),   // 88: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),    // 89: tidemark.v1.ListShardSnapshotsRequest
+	(*SnapshotChoice)(nil),               // 90: tidemark.v1.SnapshotChoice
+	nil,                                  // 91: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),             // 92: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 93: tidemark.v1.Terms
+	(*Name)(nil),                         // 94: tidemark.v1.Name
+	(*Dropped)(nil),                      // 95: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 96: tidemark.v1.Relative
+	(*Hold)(nil),                         // 97: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 98: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 99: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 100: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 101: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 102: tidemark.v1.ListHoldsRequest
+	(*Event)(nil),                        // 103: tidemark.v1.Event
+	(*ListNamespacesRequest)(nil),        // 104: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 105: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 106: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 107: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 108: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 109: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 110: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 111: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 112: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 113: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 114: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 115: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 116: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 117: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 118: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 119: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 120: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 121: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 122: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 123: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 124: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 125: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 126: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 127: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 128: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 129: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 130: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 131: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 132: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 133: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	87,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	88,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	88,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	92,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	93,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	93,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	16,  // 3: tidemark.v1.ShardLoad.others:type_name -> tidemark.v1.SleepingLoad
 	15,  // 4: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	89,  // 5: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
-	90,  // 6: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	94,  // 5: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
+	95,  // 6: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
 	43,  // 7: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	91,  // 8: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	92,  // 9: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	86,  // 10: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	96,  // 8: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	97,  // 9: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	91,  // 10: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	0,   // 11: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	93,  // 12: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	98,  // 12: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
 	57,  // 13: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
 	58,  // 14: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
 	60,  // 15: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
 	62,  // 16: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
 	61,  // 17: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
 	62,  // 18: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	94,  // 19: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	95,  // 20: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	99,  // 19: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	100, // 20: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
 	78,  // 21: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	96,  // 22: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	101, // 22: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
 	78,  // 23: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
 	49,  // 24: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	97,  // 25: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	98,  // 26: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	99,  // 27: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	85,  // 28: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
-	100, // 29: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	1,   // 30: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	6,   // 31: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 32: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 33: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	101, // 34: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	102, // 35: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	103, // 36: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	104, // 37: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	105, // 38: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	106, // 39: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	107, // 40: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 41: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 42: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	18,  // 43: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	24,  // 44: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	20,  // 45: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
-	22,  // 46: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
-	26,  // 47: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	51,  // 48: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	108, // 49: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	109, // 50: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 51: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 52: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	28,  // 53: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
-	30,  // 54: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	32,  // 55: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	34,  // 56: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	37,  // 57: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	39,  // 58: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	36,  // 59: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	41,  // 60: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	44,  // 61: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	46,  // 62: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	48,  // 63: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 64: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 65: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 66: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	49,  // 67: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	49,  // 68: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	93,  // 69: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	53,  // 70: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	110, // 71: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	54,  // 72: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	56,  // 73: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	63,  // 74: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	65,  // 75: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	67,  // 76: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	69,  // 77: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	75,  // 78: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	71,  // 79: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	73,  // 80: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	77,  // 81: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	80,  // 82: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	82,  // 83: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	84,  // 84: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	83,  // 85: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	111, // 86: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 87: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	112, // 88: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	113, // 89: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 90: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	114, // 91: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	114, // 92: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	115, // 93: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	116, // 94: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	117, // 95: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	112, // 96: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 97: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	17,  // 98: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	19,  // 99: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	25,  // 100: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21,  // 101: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
-	23,  // 102: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
-	27,  // 103: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	52,  // 104: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	118, // 105: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	119, // 106: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	120, // 107: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 108: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	29,  // 109: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	31,  // 110: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	33,  // 111: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	35,  // 112: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	38,  // 113: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	40,  // 114: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	121, // 115: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	42,  // 116: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	45,  // 117: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	47,  // 118: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	122, // 119: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	96,  // 120: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	96,  // 121: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 122: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	50,  // 123: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	50,  // 124: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	123, // 125: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	123, // 126: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	124, // 127: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	55,  // 128: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	59,  // 129: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	64,  // 130: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	66,  // 131: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	68,  // 132: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	70,  // 133: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	76,  // 134: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	72,  // 135: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	74,  // 136: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	79,  // 137: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	81,  // 138: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	125, // 139: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	126, // 140: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	127, // 141: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	86,  // [86:142] is the sub-list for method output_type
-	30,  // [30:86] is the sub-list for method input_type
-	30,  // [30:30] is the sub-list for extension type_name
-	30,  // [30:30] is the sub-list for extension extendee
-	0,   // [0:30] is the sub-list for field type_name
+	102, // 25: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	83,  // 26: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
+	83,  // 27: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
+	103, // 28: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
+	83,  // 29: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
+	104, // 30: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	105, // 31: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	90,  // 32: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	106, // 33: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	1,   // 34: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	6,   // 35: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 36: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 37: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	107, // 38: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	108, // 39: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	109, // 40: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	110, // 41: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	111, // 42: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	112, // 43: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	113, // 44: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 45: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 46: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	18,  // 47: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	24,  // 48: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	20,  // 49: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
+	22,  // 50: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
+	26,  // 51: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	51,  // 52: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	114, // 53: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	115, // 54: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 55: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 56: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	28,  // 57: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	30,  // 58: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	32,  // 59: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	34,  // 60: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	37,  // 61: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	39,  // 62: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	36,  // 63: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	41,  // 64: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	44,  // 65: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	46,  // 66: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	48,  // 67: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 68: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 69: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 70: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	49,  // 71: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	49,  // 72: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	98,  // 73: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	53,  // 74: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	116, // 75: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	54,  // 76: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	56,  // 77: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	63,  // 78: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	65,  // 79: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	67,  // 80: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	69,  // 81: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	75,  // 82: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	71,  // 83: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	73,  // 84: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	77,  // 85: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	80,  // 86: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	82,  // 87: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	89,  // 88: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	88,  // 89: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	86,  // 90: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
+	85,  // 91: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
+	117, // 92: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 93: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	118, // 94: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	119, // 95: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 96: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	120, // 97: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	120, // 98: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	121, // 99: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	122, // 100: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	123, // 101: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	118, // 102: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 103: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	17,  // 104: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	19,  // 105: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	25,  // 106: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21,  // 107: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	23,  // 108: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	27,  // 109: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	52,  // 110: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	124, // 111: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	125, // 112: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	126, // 113: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 114: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	29,  // 115: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	31,  // 116: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	33,  // 117: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	35,  // 118: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	38,  // 119: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	40,  // 120: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	127, // 121: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	42,  // 122: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	45,  // 123: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	47,  // 124: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	128, // 125: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	101, // 126: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	101, // 127: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 128: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	50,  // 129: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	50,  // 130: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	129, // 131: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	129, // 132: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	130, // 133: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	55,  // 134: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	59,  // 135: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	64,  // 136: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	66,  // 137: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	68,  // 138: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	70,  // 139: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	76,  // 140: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	72,  // 141: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	74,  // 142: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	79,  // 143: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	81,  // 144: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	131, // 145: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	132, // 146: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	133, // 147: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	87,  // 148: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
+	83,  // 149: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
+	92,  // [92:150] is the sub-list for method output_type
+	34,  // [34:92] is the sub-list for method input_type
+	34,  // [34:34] is the sub-list for extension type_name
+	34,  // [34:34] is the sub-list for extension extendee
+	0,   // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5531,7 +5953,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   86,
+			NumMessages:   91,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@
 //   snapshot_named      FailedPrecondition   move or remove its names before deleting it
 //   sandbox_taken, sandbox_moved, sandbox_empty, sandbox_head, already_exists: see sandbox.proto
 //   snapshot_undeleted  FailedPrecondition   the request may be from before its last undeletion
+//   cursor_expired      FailedPrecondition   events after it may be gone; take a new cursor, and then list
 //   quota_exceeded      FailedPrecondition   names the limit; delete something, or have it raised
 //   not_found           NotFound             unknown or forgotten; never from a stale shard map
 //   snapshot_deleted    NotFound

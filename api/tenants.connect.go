@@ -43,6 +43,9 @@ const (
 	// TenantServiceGetNamespaceProcedure is the fully-qualified name of the TenantService's
 	// GetNamespace RPC.
 	TenantServiceGetNamespaceProcedure = "/tidemark.v1.TenantService/GetNamespace"
+	// TenantServiceListEventsProcedure is the fully-qualified name of the TenantService's ListEvents
+	// RPC.
+	TenantServiceListEventsProcedure = "/tidemark.v1.TenantService/ListEvents"
 	// TenantServiceGetQuotaProcedure is the fully-qualified name of the TenantService's GetQuota RPC.
 	TenantServiceGetQuotaProcedure = "/tidemark.v1.TenantService/GetQuota"
 	// TenantServiceSetQuotaProcedure is the fully-qualified name of the TenantService's SetQuota RPC.
@@ -68,6 +71,7 @@ const (
 type TenantServiceClient interface {
 	ListNamespaces(context.Context, *ListNamespacesRequest) (*ListNamespacesResponse, error)
 	GetNamespace(context.Context, *GetNamespaceRequest) (*GetNamespaceResponse, error)
+	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
 	GetQuota(context.Context, *GetQuotaRequest) (*GetQuotaResponse, error)
 	SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error)
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
@@ -99,6 +103,12 @@ func NewTenantServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+TenantServiceGetNamespaceProcedure,
 			connect.WithSchema(tenantServiceMethods.ByName("GetNamespace")),
+			connect.WithClientOptions(opts...),
+		),
+		listEvents: connect.NewClient[ListEventsRequest, ListEventsResponse](
+			httpClient,
+			baseURL+TenantServiceListEventsProcedure,
+			connect.WithSchema(tenantServiceMethods.ByName("ListEvents")),
 			connect.WithClientOptions(opts...),
 		),
 		getQuota: connect.NewClient[GetQuotaRequest, GetQuotaResponse](
@@ -156,6 +166,7 @@ func NewTenantServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 type tenantServiceClient struct {
 	listNamespaces *connect.Client[ListNamespacesRequest, ListNamespacesResponse]
 	getNamespace   *connect.Client[GetNamespaceRequest, GetNamespaceResponse]
+	listEvents     *connect.Client[ListEventsRequest, ListEventsResponse]
 	getQuota       *connect.Client[GetQuotaRequest, GetQuotaResponse]
 	setQuota       *connect.Client[SetQuotaRequest, SetQuotaResponse]
 	setRetention   *connect.Client[SetRetentionRequest, SetRetentionResponse]
@@ -178,6 +189,15 @@ func (c *tenantServiceClient) ListNamespaces(ctx context.Context, req *ListNames
 // GetNamespace calls tidemark.v1.TenantService.GetNamespace.
 func (c *tenantServiceClient) GetNamespace(ctx context.Context, req *GetNamespaceRequest) (*GetNamespaceResponse, error) {
 	response, err := c.getNamespace.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListEvents calls tidemark.v1.TenantService.ListEvents.
+func (c *tenantServiceClient) ListEvents(ctx context.Context, req *ListEventsRequest) (*ListEventsResponse, error) {
+	response, err := c.listEvents.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -260,6 +280,7 @@ func (c *tenantServiceClient) BeginChange(ctx context.Context, req *BeginChangeR
 type TenantServiceHandler interface {
 	ListNamespaces(context.Context, *ListNamespacesRequest) (*ListNamespacesResponse, error)
 	GetNamespace(context.Context, *GetNamespaceRequest) (*GetNamespaceResponse, error)
+	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
 	GetQuota(context.Context, *GetQuotaRequest) (*GetQuotaResponse, error)
 	SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error)
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
@@ -287,6 +308,12 @@ func NewTenantServiceHandler(svc TenantServiceHandler, opts ...connect.HandlerOp
 		TenantServiceGetNamespaceProcedure,
 		svc.GetNamespace,
 		connect.WithSchema(tenantServiceMethods.ByName("GetNamespace")),
+		connect.WithHandlerOptions(opts...),
+	)
+	tenantServiceListEventsHandler := connect.NewUnaryHandlerSimple(
+		TenantServiceListEventsProcedure,
+		svc.ListEvents,
+		connect.WithSchema(tenantServiceMethods.ByName("ListEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
 	tenantServiceGetQuotaHandler := connect.NewUnaryHandlerSimple(
@@ -343,6 +370,8 @@ func NewTenantServiceHandler(svc TenantServiceHandler, opts ...connect.HandlerOp
 			tenantServiceListNamespacesHandler.ServeHTTP(w, r)
 		case TenantServiceGetNamespaceProcedure:
 			tenantServiceGetNamespaceHandler.ServeHTTP(w, r)
+		case TenantServiceListEventsProcedure:
+			tenantServiceListEventsHandler.ServeHTTP(w, r)
 		case TenantServiceGetQuotaProcedure:
 			tenantServiceGetQuotaHandler.ServeHTTP(w, r)
 		case TenantServiceSetQuotaProcedure:
@@ -374,6 +403,10 @@ func (UnimplementedTenantServiceHandler) ListNamespaces(context.Context, *ListNa
 
 func (UnimplementedTenantServiceHandler) GetNamespace(context.Context, *GetNamespaceRequest) (*GetNamespaceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.TenantService.GetNamespace is not implemented"))
+}
+
+func (UnimplementedTenantServiceHandler) ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.TenantService.ListEvents is not implemented"))
 }
 
 func (UnimplementedTenantServiceHandler) GetQuota(context.Context, *GetQuotaRequest) (*GetQuotaResponse, error) {

@@ -1807,6 +1807,240 @@ func (*BeginChangeResponse) Descriptor() ([]byte, []int) {
 	return file_tenants_proto_rawDescGZIP(), []int{25}
 }
 
+// Reads a namespace's events, which are kept for `log.keep`. Those of one snapshot, sandbox or host come in order.
+// A request with no cursor returns only a cursor. It fails with `cursor_expired` if events after the cursor may be gone.
+type ListEventsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`                   // from an earlier reply for this namespace
+	FromNow       bool                   `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"` // with no cursor: begin at the present, and not at the oldest event that is kept
+	PageSize      int32                  `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListEventsRequest) Reset() {
+	*x = ListEventsRequest{}
+	mi := &file_tenants_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListEventsRequest) ProtoMessage() {}
+
+func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
+func (*ListEventsRequest) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListEventsRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *ListEventsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListEventsRequest) GetFromNow() bool {
+	if x != nil {
+		return x.FromNow
+	}
+	return false
+}
+
+func (x *ListEventsRequest) GetPageSize() int32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+type ListEventsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Events        []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"` // it follows these events; keep it even if there are none
+	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`    // ask again at once; otherwise you have all that was acknowledged before this call
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListEventsResponse) Reset() {
+	*x = ListEventsResponse{}
+	mi := &file_tenants_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListEventsResponse) ProtoMessage() {}
+
+func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
+func (*ListEventsResponse) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListEventsResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *ListEventsResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListEventsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type Event struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // the same whenever this event is read
+	// "published", "deleted", "expired" or "undeleted". Admins, and keys that name the host,
+	// also get "host_suspect" and "host_fenced". Ignore any other.
+	Kind     string    `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	UnixMs   int64     `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Snapshot *Snapshot `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // as it was then; one that was deleted has labels only if it went to the trash
+	// For "expired": "expiry" or "rule". For "deleted": "replaced", "lost" or nothing.
+	// For "host_suspect", which comes again with the same ID whenever this changes: why the fence agent has not fenced it.
+	Cause         string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
+	ReplacedBy    string `protobuf:"bytes,6,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"` // the copy that a squash has put in the snapshot's place
+	Host          string `protobuf:"bytes,7,opt,name=host,proto3" json:"host,omitempty"`
+	Holder        string `protobuf:"bytes,8,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_tenants_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Event) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Event) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Event) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Event) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *Event) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Event) GetReplacedBy() string {
+	if x != nil {
+		return x.ReplacedBy
+	}
+	return ""
+}
+
+func (x *Event) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Event) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
 var File_tenants_proto protoreflect.FileDescriptor
 
 const file_tenants_proto_rawDesc = "" +
@@ -1956,10 +2190,31 @@ const file_tenants_proto_rawDesc = "" +
 	"\vignore_date\x18\x03 \x01(\bR\n" +
 	"ignoreDate\x12\x17\n" +
 	"\ato_copy\x18\x04 \x01(\bR\x06toCopy\"\x15\n" +
-	"\x13BeginChangeResponse2\xa5\x06\n" +
+	"\x13BeginChangeResponse\"\x81\x01\n" +
+	"\x11ListEventsRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
+	"\bfrom_now\x18\x03 \x01(\bR\afromNow\x12\x1b\n" +
+	"\tpage_size\x18\x04 \x01(\x05R\bpageSize\"l\n" +
+	"\x12ListEventsResponse\x12*\n" +
+	"\x06events\x18\x01 \x03(\v2\x12.tidemark.v1.EventR\x06events\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xda\x01\n" +
+	"\x05Event\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x121\n" +
+	"\bsnapshot\x18\x04 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12\x14\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x12\x1f\n" +
+	"\vreplaced_by\x18\x06 \x01(\tR\n" +
+	"replacedBy\x12\x12\n" +
+	"\x04host\x18\a \x01(\tR\x04host\x12\x16\n" +
+	"\x06holder\x18\b \x01(\tR\x06holder2\xf4\x06\n" +
 	"\rTenantService\x12Y\n" +
 	"\x0eListNamespaces\x12\".tidemark.v1.ListNamespacesRequest\x1a#.tidemark.v1.ListNamespacesResponse\x12S\n" +
-	"\fGetNamespace\x12 .tidemark.v1.GetNamespaceRequest\x1a!.tidemark.v1.GetNamespaceResponse\x12G\n" +
+	"\fGetNamespace\x12 .tidemark.v1.GetNamespaceRequest\x1a!.tidemark.v1.GetNamespaceResponse\x12M\n" +
+	"\n" +
+	"ListEvents\x12\x1e.tidemark.v1.ListEventsRequest\x1a\x1f.tidemark.v1.ListEventsResponse\x12G\n" +
 	"\bGetQuota\x12\x1c.tidemark.v1.GetQuotaRequest\x1a\x1d.tidemark.v1.GetQuotaResponse\x12G\n" +
 	"\bSetQuota\x12\x1c.tidemark.v1.SetQuotaRequest\x1a\x1d.tidemark.v1.SetQuotaResponse\x12S\n" +
 	"\fSetRetention\x12 .tidemark.v1.SetRetentionRequest\x1a!.tidemark.v1.SetRetentionResponse\x12V\n" +
@@ -1981,7 +2236,7 @@ func file_tenants_proto_rawDescGZIP() []byte {
 	return file_tenants_proto_rawDescData
 }
 
-var file_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_tenants_proto_goTypes = []any{
 	(*Usage)(nil),                  // 0: tidemark.v1.Usage
 	(*Quota)(nil),                  // 1: tidemark.v1.Quota
@@ -2009,12 +2264,15 @@ var file_tenants_proto_goTypes = []any{
 	(*SetExpiryResponse)(nil),      // 23: tidemark.v1.SetExpiryResponse
 	(*BeginChangeRequest)(nil),     // 24: tidemark.v1.BeginChangeRequest
 	(*BeginChangeResponse)(nil),    // 25: tidemark.v1.BeginChangeResponse
-	nil,                            // 26: tidemark.v1.RetentionRule.LabelsEntry
-	(*Caller)(nil),                 // 27: tidemark.v1.Caller
-	(*Snapshot)(nil),               // 28: tidemark.v1.Snapshot
+	(*ListEventsRequest)(nil),      // 26: tidemark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 27: tidemark.v1.ListEventsResponse
+	(*Event)(nil),                  // 28: tidemark.v1.Event
+	nil,                            // 29: tidemark.v1.RetentionRule.LabelsEntry
+	(*Caller)(nil),                 // 30: tidemark.v1.Caller
+	(*Snapshot)(nil),               // 31: tidemark.v1.Snapshot
 }
 var file_tenants_proto_depIdxs = []int32{
-	26, // 0: tidemark.v1.RetentionRule.labels:type_name -> tidemark.v1.RetentionRule.LabelsEntry
+	29, // 0: tidemark.v1.RetentionRule.labels:type_name -> tidemark.v1.RetentionRule.LabelsEntry
 	0,  // 1: tidemark.v1.Namespace.usage:type_name -> tidemark.v1.Usage
 	1,  // 2: tidemark.v1.Namespace.quota:type_name -> tidemark.v1.Quota
 	2,  // 3: tidemark.v1.Namespace.retention:type_name -> tidemark.v1.RetentionRule
@@ -2027,40 +2285,44 @@ var file_tenants_proto_depIdxs = []int32{
 	8,  // 10: tidemark.v1.SetQuotaRequest.scope:type_name -> tidemark.v1.QuotaScope
 	1,  // 11: tidemark.v1.SetQuotaRequest.quota:type_name -> tidemark.v1.Quota
 	2,  // 12: tidemark.v1.SetRetentionRequest.rule:type_name -> tidemark.v1.RetentionRule
-	27, // 13: tidemark.v1.SetTrashRequest.caller:type_name -> tidemark.v1.Caller
+	30, // 13: tidemark.v1.SetTrashRequest.caller:type_name -> tidemark.v1.Caller
 	2,  // 14: tidemark.v1.PlanRetentionRequest.rule:type_name -> tidemark.v1.RetentionRule
-	28, // 15: tidemark.v1.PlanRetentionResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	28, // 16: tidemark.v1.PlanRetentionResponse.abandoned_snapshots:type_name -> tidemark.v1.Snapshot
+	31, // 15: tidemark.v1.PlanRetentionResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	31, // 16: tidemark.v1.PlanRetentionResponse.abandoned_snapshots:type_name -> tidemark.v1.Snapshot
 	2,  // 17: tidemark.v1.PruneRequest.rule:type_name -> tidemark.v1.RetentionRule
-	27, // 18: tidemark.v1.PruneRequest.caller:type_name -> tidemark.v1.Caller
+	30, // 18: tidemark.v1.PruneRequest.caller:type_name -> tidemark.v1.Caller
 	21, // 19: tidemark.v1.PruneResponse.snapshots:type_name -> tidemark.v1.Pruned
-	28, // 20: tidemark.v1.Pruned.snapshot:type_name -> tidemark.v1.Snapshot
-	28, // 21: tidemark.v1.SetExpiryResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	4,  // 22: tidemark.v1.TenantService.ListNamespaces:input_type -> tidemark.v1.ListNamespacesRequest
-	6,  // 23: tidemark.v1.TenantService.GetNamespace:input_type -> tidemark.v1.GetNamespaceRequest
-	9,  // 24: tidemark.v1.TenantService.GetQuota:input_type -> tidemark.v1.GetQuotaRequest
-	11, // 25: tidemark.v1.TenantService.SetQuota:input_type -> tidemark.v1.SetQuotaRequest
-	13, // 26: tidemark.v1.TenantService.SetRetention:input_type -> tidemark.v1.SetRetentionRequest
-	17, // 27: tidemark.v1.TenantService.PlanRetention:input_type -> tidemark.v1.PlanRetentionRequest
-	19, // 28: tidemark.v1.TenantService.Prune:input_type -> tidemark.v1.PruneRequest
-	22, // 29: tidemark.v1.TenantService.SetExpiry:input_type -> tidemark.v1.SetExpiryRequest
-	15, // 30: tidemark.v1.TenantService.SetTrash:input_type -> tidemark.v1.SetTrashRequest
-	24, // 31: tidemark.v1.TenantService.BeginChange:input_type -> tidemark.v1.BeginChangeRequest
-	5,  // 32: tidemark.v1.TenantService.ListNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	7,  // 33: tidemark.v1.TenantService.GetNamespace:output_type -> tidemark.v1.GetNamespaceResponse
-	10, // 34: tidemark.v1.TenantService.GetQuota:output_type -> tidemark.v1.GetQuotaResponse
-	12, // 35: tidemark.v1.TenantService.SetQuota:output_type -> tidemark.v1.SetQuotaResponse
-	14, // 36: tidemark.v1.TenantService.SetRetention:output_type -> tidemark.v1.SetRetentionResponse
-	18, // 37: tidemark.v1.TenantService.PlanRetention:output_type -> tidemark.v1.PlanRetentionResponse
-	20, // 38: tidemark.v1.TenantService.Prune:output_type -> tidemark.v1.PruneResponse
-	23, // 39: tidemark.v1.TenantService.SetExpiry:output_type -> tidemark.v1.SetExpiryResponse
-	16, // 40: tidemark.v1.TenantService.SetTrash:output_type -> tidemark.v1.SetTrashResponse
-	25, // 41: tidemark.v1.TenantService.BeginChange:output_type -> tidemark.v1.BeginChangeResponse
-	32, // [32:42] is the sub-list for method output_type
-	22, // [22:32] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	31, // 20: tidemark.v1.Pruned.snapshot:type_name -> tidemark.v1.Snapshot
+	31, // 21: tidemark.v1.SetExpiryResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	28, // 22: tidemark.v1.ListEventsResponse.events:type_name -> tidemark.v1.Event
+	31, // 23: tidemark.v1.Event.snapshot:type_name -> tidemark.v1.Snapshot
+	4,  // 24: tidemark.v1.TenantService.ListNamespaces:input_type -> tidemark.v1.ListNamespacesRequest
+	6,  // 25: tidemark.v1.TenantService.GetNamespace:input_type -> tidemark.v1.GetNamespaceRequest
+	26, // 26: tidemark.v1.TenantService.ListEvents:input_type -> tidemark.v1.ListEventsRequest
+	9,  // 27: tidemark.v1.TenantService.GetQuota:input_type -> tidemark.v1.GetQuotaRequest
+	11, // 28: tidemark.v1.TenantService.SetQuota:input_type -> tidemark.v1.SetQuotaRequest
+	13, // 29: tidemark.v1.TenantService.SetRetention:input_type -> tidemark.v1.SetRetentionRequest
+	17, // 30: tidemark.v1.TenantService.PlanRetention:input_type -> tidemark.v1.PlanRetentionRequest
+	19, // 31: tidemark.v1.TenantService.Prune:input_type -> tidemark.v1.PruneRequest
+	22, // 32: tidemark.v1.TenantService.SetExpiry:input_type -> tidemark.v1.SetExpiryRequest
+	15, // 33: tidemark.v1.TenantService.SetTrash:input_type -> tidemark.v1.SetTrashRequest
+	24, // 34: tidemark.v1.TenantService.BeginChange:input_type -> tidemark.v1.BeginChangeRequest
+	5,  // 35: tidemark.v1.TenantService.ListNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	7,  // 36: tidemark.v1.TenantService.GetNamespace:output_type -> tidemark.v1.GetNamespaceResponse
+	27, // 37: tidemark.v1.TenantService.ListEvents:output_type -> tidemark.v1.ListEventsResponse
+	10, // 38: tidemark.v1.TenantService.GetQuota:output_type -> tidemark.v1.GetQuotaResponse
+	12, // 39: tidemark.v1.TenantService.SetQuota:output_type -> tidemark.v1.SetQuotaResponse
+	14, // 40: tidemark.v1.TenantService.SetRetention:output_type -> tidemark.v1.SetRetentionResponse
+	18, // 41: tidemark.v1.TenantService.PlanRetention:output_type -> tidemark.v1.PlanRetentionResponse
+	20, // 42: tidemark.v1.TenantService.Prune:output_type -> tidemark.v1.PruneResponse
+	23, // 43: tidemark.v1.TenantService.SetExpiry:output_type -> tidemark.v1.SetExpiryResponse
+	16, // 44: tidemark.v1.TenantService.SetTrash:output_type -> tidemark.v1.SetTrashResponse
+	25, // 45: tidemark.v1.TenantService.BeginChange:output_type -> tidemark.v1.BeginChangeResponse
+	35, // [35:46] is the sub-list for method output_type
+	24, // [24:35] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tenants_proto_init() }
@@ -2082,7 +2344,7 @@ func file_tenants_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenants_proto_rawDesc), len(file_tenants_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -167,6 +167,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Usage and quotas](quotas.md)
 - [Warnings that stood in for safe defaults](safe-defaults.md)
 - [The trash](trash.md)
+- [A feed of events](events.md)
 - [Retention inside the cluster](retention.md)
 - [Retention that looks only at what has changed](retention-of-changes.md)
 - [Listing millions of snapshots](long-listings.md)

@@ -193,6 +193,7 @@ var mayCall = map[protoreflect.Name]string{
 
 	"ListNamespaces":   "admin user other-user",
 	"GetNamespace":     "admin user",
+	"ListEvents":       "admin user",
 	"SetRetention":     "admin user",
 	"Prune":            "admin user",
 	"PlanRetention":    "admin user",

@@ -29,6 +29,10 @@ func (r *Router) GetNamespace(ctx context.Context, req *api.GetNamespaceRequest)
 	return call(ctx, r, firstShard, tenant(api.TenantServiceClient.GetNamespace), req)
 }
 
+func (r *Router) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*api.ListEventsResponse, error) {
+	return call(ctx, r, allShards, tenant(api.TenantServiceClient.ListEvents), req)
+}
+
 func (r *Router) GetQuota(ctx context.Context, req *api.GetQuotaRequest) (*api.GetQuotaResponse, error) {
 	return call(ctx, r, firstShard, tenant(api.TenantServiceClient.GetQuota), req)
 }

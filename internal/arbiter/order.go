@@ -214,6 +214,9 @@ func (o *Order) Abandon(err error) {
 	}
 }
 
+// Epoch returns the epoch in the guards of its commits. It may be called from any goroutine.
+func (o *Order) Epoch() uint64 { return o.epoch }
+
 // Err returns why the epoch has ended, or nil.
 func (o *Order) Err() error { return o.failed }
 

@@ -32,7 +32,7 @@ var exitCodes = []struct {
 	{4, "refused, and asking again will not help", []error{
 		api.TokenExpired, api.LayerCondemned, api.LayerNotSealed, api.ChainTooDeep, api.HolderFenced, api.NameMoved, api.SnapshotNamed, api.AlreadyExists, api.DoesNotFit,
 		api.SandboxTaken, api.SandboxMoved, api.SandboxEmpty, api.SandboxHead, api.SnapshotUndeleted, api.HolderAlive,
-		api.QuotaExceeded, client.ErrReleased,
+		api.QuotaExceeded, api.CursorExpired, client.ErrReleased,
 		api.UnsavedWrites, api.VolumeInUse, api.HostCordoned,
 		api.WrongKey, layer.ErrForeign, layer.ErrKey, layer.ErrIndexTooLarge, client.ErrReplaced, errCopyRefused,
 	}},

@@ -62,3 +62,11 @@ func Replay(guard Guard, data []byte) (Guard, *Batch, error) {
 	}
 	return guard, nil, fmt.Errorf("%w: it is of kind %d, with %d bytes of arguments", ErrBadEntry, kind, len(args))
 }
+
+// ParseCommit is the reverse of AppendCommit. Only Replay can tell whether the commit took effect.
+func ParseCommit(data []byte) (_ Guard, _ *Batch, isCommit bool) {
+	if len(data) <= GuardSize || data[0] != CommitEntry {
+		return Guard{}, new(Batch), false
+	}
+	return ParseGuard(data[1:]), BatchOf(data[1+GuardSize:]), true
+}

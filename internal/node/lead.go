@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/events"
 	"github.com/tidemark/tidemark/internal/hosts"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
@@ -99,6 +100,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		},
 	}
 	local.BucketFull = n.layers.AnyFull
+	local.Events = events.NewFeed(shipper.Archive, order.Epoch(), n.eventCache)
 	if n.guard != nil {
 		local.Grants = n.guard.Grants
 		local.Collector.Revoked = n.guard.IsRevoked

@@ -28,6 +28,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/postgres"
 	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/events"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/server"
@@ -39,16 +40,17 @@ import (
 )
 
 type node struct {
-	config  config.Node
-	log     *slog.Logger
-	clock   clock.System
-	layers  *store.Layers
-	keys    *keyring.Cache
-	engine  engine.Engine
-	router  *server.Router
-	batches *shard.Batches
-	health  health.Registry
-	hosts   auth.HostList
+	config     config.Node
+	log        *slog.Logger
+	clock      clock.System
+	layers     *store.Layers
+	keys       *keyring.Cache
+	engine     engine.Engine
+	router     *server.Router
+	batches    *shard.Batches
+	eventCache *events.Cache
+	health     health.Registry
+	hosts      auth.HostList
 
 	comparison *store.Comparison
 	question   *questionPoll
@@ -110,6 +112,8 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n.comparison = n.compareBuckets()
 	n.router.Clock = &n.clock
 	n.router.Proofs = proofs
+	n.router.Keys = n.keys.Ring()
+	n.eventCache = events.NewCache()
 	if n.credential != nil {
 		n.guard = auth.New(auth.Options{
 			Catalog: n.router.Catalog(), Bucket: n.layers.Credentials(), Ring: n.keys.Ring(), Dir: c.Dir, Grants: c.Access.Grants, Log: log,

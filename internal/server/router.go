@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/security/proof"
 	"github.com/tidemark/tidemark/internal/server/auth"
 	"github.com/tidemark/tidemark/internal/server/status"
@@ -66,6 +67,8 @@ type Router struct {
 	Clock clock.Clock
 	// Hosts is the node's list of hosts, which other nodes copy while shard 0 is down. Set it before Mount too.
 	Hosts auth.HostList
+	// Keys encrypt the cursors of events. Set them before Mount too.
+	Keys *keyring.Ring
 
 	config     config.Node
 	repository ids.Repository

@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/events"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/security/keyring"
@@ -86,6 +87,8 @@ type Shard struct {
 	BucketFull func() bool
 	// Rest is that of the shard's tasks. It is nil if the shard never sleeps.
 	Rest *task.Rest
+	// Events reads the log that Owner ships. Without it, the shard has no feed of events.
+	Events *events.Feed
 
 	knownSigner atomic.Pointer[ticket.Signer]
 	// rollCall is what shard 0 has last said about this shard's doubt.

@@ -157,6 +157,13 @@ func (s *Shipper) Status() Status {
 	return status
 }
 
+// Confirmed returns the latest head that the bucket has accepted from this epoch, or nil. It must not be changed.
+func (s *Shipper) Confirmed() *bucketlog.Head {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.confirmed
+}
+
 // newName returns a word that no other draft or object has. The caller has locked mu.
 func (s *Shipper) newName() string {
 	s.named++

@@ -50,6 +50,7 @@ type Purpose string
 // The purposes.
 const (
 	APIKeys   Purpose = "API keys"
+	Cursors   Purpose = "cursors of events"
 	LayerKeys Purpose = "layer keys"
 	Logs      Purpose = "shards' logs"
 	Proofs    Purpose = "proofs of holds"

@@ -3,7 +3,6 @@ package auth
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -13,10 +12,15 @@ import (
 
 // A scheduler's key may name the hosts that it manages. It may then list their holders, and fence those that are silent.
 
-// manages reports whether a key names a host, or the machine of which that host is a part. No pattern covers another key's holders.
-func manages(who *certs.Identity, host string) bool {
-	machine, _, _ := strings.Cut(host, "/")
-	return apikey.Scope(who.Hosts).Has(machine) && !apikey.IsID(machine)
+func manages(who *certs.Identity, host string) bool { return apikey.Scope(who.Hosts).HasHost(host) }
+
+// VisibleHosts says of which hosts' events a request's caller may be told. On a node with no guard, that is all.
+func VisibleHosts(ctx context.Context) (all bool, named []string) {
+	who := identity(ctx)
+	if who == nil || slices.Contains(admins, who.Role) {
+		return true, nil
+	}
+	return false, who.Hosts
 }
 
 func (g *Guard) fencesHolder(ctx context.Context, who *certs.Identity, req *api.FenceHostRequest) error {

@@ -87,6 +87,7 @@ var userRules = map[string]rule{
 	api.AccessServiceGetCallerProcedure:          always,
 	api.TenantServiceListNamespacesProcedure:     ruleFor((*Guard).listsNamespaces),
 	api.TenantServiceGetNamespaceProcedure:       ruleFor((*Guard).getsNamespace),
+	api.TenantServiceListEventsProcedure:         ruleFor((*Guard).readsNamespace),
 	api.TenantServiceSetRetentionProcedure:       ruleFor((*Guard).changesNamespace),
 	api.TenantServicePruneProcedure:              ruleFor((*Guard).changesNamespace),
 	api.TenantServicePlanRetentionProcedure:      ruleFor((*Guard).changesNamespace),

@@ -56,6 +56,15 @@ export interface DeleteOptions extends CallOptions {
   undeletions?: bigint;
 }
 
+export interface EventOptions extends CallOptions {
+  /** The cursor of an earlier page. With none, the feed begins at the oldest event that is kept. */
+  after?: string;
+  /** With no cursor, begin at the present. */
+  fromNow?: boolean;
+  /** Wait for more events, until `signal` aborts. */
+  follow?: boolean;
+}
+
 export interface ListNamesOptions extends CallOptions {
   prefix?: string;
   /** Only the names of the snapshot with this ID. */
@@ -69,6 +78,7 @@ export interface NameOptions extends TokenOptions {
 
 const promptRefusalMs = 1000;
 const settingPatienceMs = 5000;
+const eventPollIntervalMs = 1000;
 
 /**
  * A client of a cluster's nodes. Each call is repeated, on one node after another and
@@ -183,6 +193,22 @@ export class Cluster {
     const request = { snapshot: id, ttlMs: milliseconds(ttlMs) };
     const reply = await this.#changeSetting(options, (token) => this.tenants.setExpiry({ ...request, token }, options), id);
     return present(reply.snapshot);
+  }
+
+  /**
+   * Yields pages of events. Store each page's `cursor` once you have handled its `events`, even if there are none.
+   * It fails with "cursor_expired" if events after the cursor may be gone.
+   */
+  async *events(namespace: string, options: EventOptions = {}): AsyncGenerator<messages.ListEventsResponse> {
+    let cursor = options.after;
+    for (;;) {
+      const page = await this.tenants.listEvents({ namespace: named(namespace), cursor, fromNow: options.fromNow, pageSize }, options);
+      cursor = page.cursor;
+      yield page;
+      if (page.more) continue;
+      if (!options.follow) return;
+      await sleep(eventPollIntervalMs, undefined, { signal: options.signal });
+    }
   }
 
   // Names

@@ -4,6 +4,7 @@
 export type Reason =
   | "already_exists"
   | "chain_too_deep"
+  | "cursor_expired"
   | "does_not_fit"
   | "grant_lapsed"
   | "holder_alive"
@@ -428,6 +429,24 @@ export interface Denial {
   count: number;
 }
 
+export interface Event {
+  /** the same whenever this event is read */
+  id: string;
+  /** "published", "deleted", "expired" or "undeleted". Admins, and keys that name the host,
+   * also get "host_suspect" and "host_fenced". Ignore any other. */
+  kind: string;
+  unixMs: number;
+  /** as it was then; one that was deleted has labels only if it went to the trash */
+  snapshot?: Snapshot;
+  /** For "expired": "expiry" or "rule". For "deleted": "replaced", "lost" or nothing.
+   * For "host_suspect", which comes again with the same ID whenever this changes: why the fence agent has not fenced it. */
+  cause: string;
+  /** the copy that a squash has put in the snapshot's place */
+  replacedBy: string;
+  host: string;
+  holder: string;
+}
+
 /** Gives a volume the terms of a new grant, for its next checkpoints. The grant names the namespace
  * that the volume has been writing to, and does not have to name a snapshot. */
 export interface ExtendVolumeRequest {
@@ -838,6 +857,25 @@ export interface ListDenialsRequest {
 
 export interface ListDenialsResponse {
   denials: Denial[];
+}
+
+/** Reads a namespace's events, which are kept for `log.keep`. Those of one snapshot, sandbox or host come in order.
+ * A request with no cursor returns only a cursor. It fails with `cursor_expired` if events after the cursor may be gone. */
+export interface ListEventsRequest {
+  namespace: string;
+  /** from an earlier reply for this namespace */
+  cursor: string;
+  /** with no cursor: begin at the present, and not at the oldest event that is kept */
+  fromNow: boolean;
+  pageSize: number;
+}
+
+export interface ListEventsResponse {
+  events: Event[];
+  /** it follows these events; keep it even if there are none */
+  cursor: string;
+  /** ask again at once; otherwise you have all that was acknowledged before this call */
+  more: boolean;
 }
 
 /** Lists holders. A rebooted host uses this to find the holders of its earlier boots. */

@@ -256,6 +256,10 @@ export class TenantService {
     return decode(schema, "GetNamespaceResponse", await this.transport.call("/tidemark.v1.TenantService/GetNamespace", request, options));
   }
 
+  async listEvents(request: Init<messages.ListEventsRequest>, options?: CallOptions): Promise<messages.ListEventsResponse> {
+    return decode(schema, "ListEventsResponse", await this.transport.call("/tidemark.v1.TenantService/ListEvents", request, options));
+  }
+
   async getQuota(request: Init<messages.GetQuotaRequest>, options?: CallOptions): Promise<messages.GetQuotaResponse> {
     return decode(schema, "GetQuotaResponse", await this.transport.call("/tidemark.v1.TenantService/GetQuota", request, options));
   }
@@ -490,6 +494,16 @@ const schema: Schema = {
     why: { type: "string" },
     count: { type: "number" },
   },
+  Event: {
+    id: { type: "string" },
+    kind: { type: "string" },
+    unixMs: { type: "number" },
+    snapshot: { type: "Snapshot", shape: "optional" },
+    cause: { type: "string" },
+    replacedBy: { type: "string" },
+    host: { type: "string" },
+    holder: { type: "string" },
+  },
   ExtendVolumeRequest: {
     name: { type: "string" },
     grant: { type: "string" },
@@ -721,6 +735,17 @@ const schema: Schema = {
   },
   ListDenialsResponse: {
     denials: { type: "Denial", shape: "list" },
+  },
+  ListEventsRequest: {
+    namespace: { type: "string" },
+    cursor: { type: "string" },
+    fromNow: { type: "boolean" },
+    pageSize: { type: "number" },
+  },
+  ListEventsResponse: {
+    events: { type: "Event", shape: "list" },
+    cursor: { type: "string" },
+    more: { type: "boolean" },
   },
   ListHoldersRequest: {
     host: { type: "string" },

@@ -14,12 +14,13 @@ from ._hosts import Hosts
 from ._images import Image
 from ._sandboxes import Sandboxes
 from ._tokens import new_token
-from .messages import Firecracker, Namespace, NoVm, Qemu, Quota, QuotaScope, RetentionRule, Sandbox, Snapshot, Usage
+from .messages import Event, Firecracker, Namespace, NoVm, Qemu, Quota, QuotaScope, RetentionRule, Sandbox, Snapshot, Usage
 
 __all__ = [
     "Agent",
     "Cluster",
     "ConfigurationError",
+    "Event",
     "Firecracker",
     "Hosts",
     "Image",

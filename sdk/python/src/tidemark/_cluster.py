@@ -28,6 +28,7 @@ _TRY_TIMEOUT = 2.0
 _MAX_IN_FLIGHT = 64
 _PROMPT_REFUSAL = 1.0
 _SETTING_PATIENCE = 5.0
+_EVENT_POLL_INTERVAL = 1.0
 
 
 class Cluster:
@@ -176,6 +177,23 @@ class Cluster:
         """
         request = messages.SetExpiryRequest(snapshot=snapshot_id, ttl_ms=milliseconds(ttl))
         return present(self._change_setting(token, lambda token: self.tenants.set_expiry(replace(request, token=token)), snapshot_id).snapshot)
+
+    def events(self, namespace: str, *, after: str | None = None, from_now: bool = False, follow: bool = False) -> Iterator[messages.ListEventsResponse]:
+        """Yields pages of events. Store each page's `cursor` once you have handled its `events`, even if there are none.
+
+        With no cursor in `after`, it begins at the oldest event that is kept, or with `from_now` at the present.
+        With `follow` it waits for more. It raises CursorExpiredError if events after the cursor may be gone.
+        """
+        request = messages.ListEventsRequest(namespace=named(namespace), cursor=after or "", from_now=from_now, page_size=PAGE_SIZE)
+        while True:
+            page = self.tenants.list_events(request)
+            yield page
+            request = replace(request, cursor=page.cursor)
+            if page.more:
+                continue
+            if not follow:
+                return
+            time.sleep(_EVENT_POLL_INTERVAL)
 
     # Names
 

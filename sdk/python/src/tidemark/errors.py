@@ -12,6 +12,10 @@ class ChainTooDeepError(TidemarkError):
     reason = "chain_too_deep"
 
 
+class CursorExpiredError(TidemarkError):
+    reason = "cursor_expired"
+
+
 class DoesNotFitError(TidemarkError):
     reason = "does_not_fit"
 

@@ -436,6 +436,25 @@ class Denial:
 
 
 @dataclass(frozen=True, kw_only=True)
+class Event:
+    id: str = ""
+    """the same whenever this event is read"""
+    kind: str = ""
+    """"published", "deleted", "expired" or "undeleted". Admins, and keys that name the host,
+    also get "host_suspect" and "host_fenced". Ignore any other."""
+    unix_ms: int = 0
+    snapshot: Snapshot | None = None
+    """as it was then; one that was deleted has labels only if it went to the trash"""
+    cause: str = ""
+    """For "expired": "expiry" or "rule". For "deleted": "replaced", "lost" or nothing.
+    For "host_suspect", which comes again with the same ID whenever this changes: why the fence agent has not fenced it."""
+    replaced_by: str = ""
+    """the copy that a squash has put in the snapshot's place"""
+    host: str = ""
+    holder: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
 class ExtendVolumeRequest:
     """Gives a volume the terms of a new grant, for its next checkpoints. The grant names the namespace
     that the volume has been writing to, and does not have to name a snapshot."""
@@ -890,6 +909,27 @@ class ListDenialsRequest:
 @dataclass(frozen=True, kw_only=True)
 class ListDenialsResponse:
     denials: list[Denial] = field(default_factory=list)
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListEventsRequest:
+    """Reads a namespace's events, which are kept for `log.keep`. Those of one snapshot, sandbox or host come in order.
+    A request with no cursor returns only a cursor. It fails with `cursor_expired` if events after the cursor may be gone."""
+    namespace: str = ""
+    cursor: str = ""
+    """from an earlier reply for this namespace"""
+    from_now: bool = False
+    """with no cursor: begin at the present, and not at the oldest event that is kept"""
+    page_size: int = 0
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListEventsResponse:
+    events: list[Event] = field(default_factory=list)
+    cursor: str = ""
+    """it follows these events; keep it even if there are none"""
+    more: bool = False
+    """ask again at once; otherwise you have all that was acknowledged before this call"""
 
 
 @dataclass(frozen=True, kw_only=True)

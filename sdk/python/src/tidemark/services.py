@@ -203,6 +203,9 @@ class TenantService:
     def get_namespace(self, request: messages.GetNamespaceRequest, *, timeout: float | None = None) -> messages.GetNamespaceResponse:
         return self._transport.call("/tidemark.v1.TenantService/GetNamespace", request, messages.GetNamespaceResponse, timeout)
 
+    def list_events(self, request: messages.ListEventsRequest, *, timeout: float | None = None) -> messages.ListEventsResponse:
+        return self._transport.call("/tidemark.v1.TenantService/ListEvents", request, messages.ListEventsResponse, timeout)
+
     def get_quota(self, request: messages.GetQuotaRequest, *, timeout: float | None = None) -> messages.GetQuotaResponse:
         return self._transport.call("/tidemark.v1.TenantService/GetQuota", request, messages.GetQuotaResponse, timeout)
 
