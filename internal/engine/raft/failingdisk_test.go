@@ -22,6 +22,8 @@ import (
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/testreport"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -98,6 +100,26 @@ func mountFailingDisk(t *testing.T) *failingDisk {
 		t.Fatal(err)
 	}
 	return d
+}
+
+// The others go on without a replica that says it is damaged, although this one may have the only copy of a write.
+func TestAFailedSystemCallIsNotReportedAsDamage(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	c.steadyLeaders()
+	c.start(c.nodes...)
+	n := c.write(0, "k", "v")
+	n.engine.Load().running(0).breaker.Trip(errors.Join(rows.ErrUnreadable, syscall.EIO))
+	c.eventually(func() error {
+		status := n.hosted(0)
+		if status.State == cluster.Damaged {
+			t.Fatal("the replica says that its data is gone")
+		}
+		if !strings.Contains(status.Why, "its disk has failed") {
+			return fmt.Errorf("the replica is %+v", status)
+		}
+		return nil
+	})
 }
 
 // A and B acknowledge a commit while C is down, and then their syncs fail for two seconds. A replica
