@@ -20,5 +20,5 @@ func TestMinIO(t *testing.T) {
 	server, err := localminio.Start(starting, *minioProgram, t.TempDir())
 	check(t, err)
 	t.Cleanup(server.Kill)
-	realStore{makeBucket: server.NewBucket, restart: server.Restart, lacksHeader: http.StatusBadRequest}.runCommonTests(t)
+	realStore{makeBucket: server.NewBucket, restart: server.Restart, lacksHeader: http.StatusBadRequest, hangsUp: true}.runCommonTests(t)
 }

@@ -35,6 +35,8 @@ type realStore struct {
 	restart func(context.Context) error
 	// lacksHeader is the status for a request without a header that was signed.
 	lacksHeader int
+	// hangsUp says that the sender of a body that is refused may not see the status.
+	hangsUp bool
 	// collect, if it is set, frees at once what the store would free later.
 	collect func(context.Context) error
 }
@@ -165,7 +167,9 @@ func (w onStore) hostCannotOverwrite() {
 	w.expect(got != http.StatusOK, "a PUT that began before the publish to be accepted")
 
 	for n := range l.Transfer.Parts {
-		l.Transfer.Parts[n].Headers["Expect"] = "100-continue" // MinIO hangs up on a body that it has refused.
+		if w.real.hangsUp {
+			l.Transfer.Parts[n].Headers["Expect"] = "100-continue"
+		}
 		w.expect(w.putPart(l, n, zeros) == http.StatusPreconditionFailed, "a second PUT not to get 412")
 	}
 	// Ceph hangs up on a bad signature at once, so only the sender of a small part is sure to see the status.
