@@ -58,6 +58,40 @@ the new voter's vote was needed, and it could get in only once there was a leade
 The new shape `shrinkEmpty` found an older fault. A removed voter counted as a copy, although no leader can get its last entries, so one empty disk lost an early commit (`strandedLogCounts`). It no longer counts if its log is ahead.
 A shard of two voters that loses a disk still needs `recover`, as does one whose new voter dies while the head has only one other.
 
+## A crash before a removal is shipped
+
+`tidemark-lab torture --seed 6614` left a shard waiting for ever, with no loss. A node was lost for good, and its replacement was promoted. The lost voter's removal was committed at 8921
+while the store denied records, so the head stayed at 8914, with four voters. Two of the three others then restarted. All three consented, and their logs were beyond the removal.
+But the flag for others was set, and only one process had kept its log. So G2's fourth condition wanted every voter of the head. No shape of the model had both others and a removal.
+
+| Option | Verdict |
+|---|---|
+| Ship the removal before it takes effect, or report it only once it is shipped | Not built. The lost node is then still a voter when the others restart, so the wait is the same. |
+| Answer others only from the bucket while a removal is unshipped | Not built. The head's flag is already set, and cannot be cleared without the bucket. |
+| Wait only for the later list | `excusesOneOfThree` loses a commit beside one old disk. A write can be committed together with the removal, by the leader and the removed voter alone. |
+| Take a majority of the later list | `excusesAnyVoter` loses a commit beside one old disk. |
+| Hold commits back during a removal, as during a promotion | Not built. It would cover three voters too, but stalls callers at each removal. A lost voter is dropped only once three others work, or its replacement votes. |
+| **Do without the removed voter if three remain, all of them consent, and one log reaches the removal** | Chosen. Each majority of either list has two of them, so one old disk loses nothing. The other conditions stand. |
+
+Four voters that restart one by one did not finish in 100 s, even with one fault. So the new shapes have one crash of all nodes, or of all but one. The removed voter never leads in them, and those with a write end at the new group's first leader.
+The first version of them passed even with `excusesAnyVoter`, because its only claim listed all live nodes. Any nodes may now make the first claim.
+
+| Shape | It has | States |
+|---|---|--:|
+| `removed` | Sound disks, and no operator. Under the earlier rule it leaks, as the cluster did. | 168,678 |
+| `removedOld`, `removedEmpty` | One bad disk, or two empty ones. No commit is lost without an operator. | 667,563 and 464,619 |
+| `removedTwoOld` | Two bad disks. Nothing shipped is lost. | 252,527 |
+| `removedWoken` | A claim or a mistaken recovery beside the old group, which runs on | 1,250,935 |
+| `removedOfFive` | Five voters that become four, and one bad disk | 3,343,748 |
+| `removedOfThree` | Three voters that become two, and one bad disk | 1,385,413 |
+
+The last found an older fault, for a shard whose `replicas` is lowered to one. The leader and the removed voter commit alone, and the leader comes back on an old disk. If the removed voter knows of its removal, it sets no floor,
+so the commit was lost although every voter had consented (`ignoresTheRemovedOfThree`). Such a shard now waits for the right disk or for `recover`, as it does if that log's tail was never committed.
+The first repair let the removed voter consent while it ran, and it learned of its removal after the claim (`trustsARunningRemovedVoter`).
+
+Two things remain. If five voters become four, a write that is committed together with the removal may be on only two of those, so two bad disks can lose it while the fifth is absent. The guarantees already exclude several old disks.
+And a restart before the removal is committed still waits, like any restart beside a dead voter.
+
 ## What it costs
 
 A cold start under a head that is not final waits 3 s for the question. The wait that followed the election is skipped after a claim, so the sum is as before.

@@ -249,7 +249,7 @@ func (st *leaderController) change(s *shard, version uint64, c cluster.Change) {
 		err = errors.New("another change was under way")
 	}
 	if err == nil {
-		// Until the head has the change, a cold start waits for a voter that was removed.
+		// Until the head has the change, a cold start may wait for a voter that was removed.
 		st.k.e.opts.Archive.Ship(st.k.shard)
 	}
 	st.k.log.Info("changing members", "action", c.Action, "node", c.URL, "replica", c.ID, "error", fmt.Sprint(err))

@@ -240,6 +240,49 @@ func TestACrashBeforeAPromotionIsShippedNeedsNoOperator(t *testing.T) {
 	}
 }
 
+// The flag for others is set, and the head still has the voter that is gone. Of those that remain, one never
+// stops but lacks the last commit, and one comes back on a disk from before the removal.
+func TestACrashBeforeARemovalIsShippedNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1, 4)
+	lagging, old, sound, removed := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+	c.start(c.nodes...)
+	c.awaitBalance(4)
+	rollBack := c.backUpRunning(old)
+	c.writeShipped(0, "k", "shipped")
+	c.bucket.down.Store(true)
+	removed.drain()
+	c.eventually(func() error {
+		if members := sound.engine.Load().peers.Members()[0]; members.At(removed.url) != 0 {
+			return fmt.Errorf("the members are %+v", members)
+		}
+		return nil
+	})
+	removed.stop()
+	c.awaitBalance(3)
+	c.isolate(raftPath, lagging)
+	c.write(0, "k", "early")
+	c.stop(old, sound)
+	c.isolate("")
+	c.bucket.down.Store(false)
+	c.awaitShippedVoters(c.nodes...)
+
+	rollBack()
+	c.start(old, sound)
+	c.want(0, "k", "early")
+	c.awaitShippedVoters(lagging, old, sound)
+
+	removed.start()
+	c.eventually(func() error {
+		if status := removed.hosted(0); status.ID != 0 {
+			return fmt.Errorf("the removed replica is %+v", status)
+		}
+		return nil
+	})
+	c.writeShipped(0, "later", "v")
+	c.want(0, "k", "early")
+}
+
 // Each disk is as a crash leaves it after one step of a rebuild. The power then fails everywhere.
 func TestACrashDuringARebuildLosesNothing(t *testing.T) {
 	t.Parallel()

@@ -41,6 +41,10 @@ func (sh regroupShape) enoughConsent(s *regroup, listed set) bool {
 			all |= r.log.end().voters
 		}
 	}
+	if needsAll && sh.strandsACommit(s, listed) {
+		return false
+	}
+	all &^= sh.excused(s, listed)
 	return enough && (all&^listed == 0 || !needsAll)
 }
 

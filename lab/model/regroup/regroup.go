@@ -54,6 +54,10 @@ type regroup struct {
 	head   log
 	group  uint8 // the head's
 
+	announced log  // it ends with the latest change of voters that gossip has told of
+	written   bool // the write of a removalShape is committed
+	crashed   bool
+
 	phase   uint8
 	heard   uint8 // the latest group whose roll call the holder has answered
 	replies uint8 // early replies in flight, a bit for each group
@@ -86,6 +90,7 @@ type regroupShape struct {
 	allowStale bool
 
 	consentShape
+	removalShape
 }
 
 func (sh regroupShape) all() set  { return one(sh.nodes) - 1 }
@@ -106,6 +111,9 @@ func (sh regroupShape) check() Result {
 
 // clean requires that the shard serves, that every live voter has caught up, and that the layer is gone.
 func (sh regroupShape) clean(s regroup) bool {
+	if sh.regrouped(&s) != 0 {
+		return true
+	}
 	for i, r := range s.nodes {
 		if (sh.live() & s.head.end().voters).has(i) && (!r.running || r.log != s.head) {
 			return false
@@ -143,6 +151,9 @@ func (s *regroup) serves(r *replica) bool {
 func (sh regroupShape) violation(old, s *regroup) string {
 	if !s.head.contains(old.head) {
 		return "acknowledged decision lost"
+	}
+	if l := sh.regrouped(s); l != 0 && s.written && !l.end().pinned && !s.operated {
+		return "commit lost"
 	}
 	if old.head.end().condemned && !s.head.end().condemned {
 		return "deleted layer comes back"
@@ -188,8 +199,14 @@ func (sh regroupShape) next(s regroup, offer step[regroup]) {
 		}
 		offer(name, i, fair, n, sh.violation(&s, &n))
 	}
+	if sh.regrouped(&s) != 0 {
+		return
+	}
 	if !s.begun {
 		for i := range sh.nodes {
+			if sh.removes && sh.dead.has(i) {
+				continue
+			}
 			if n := s; sh.lists[0].has(i) && (i == 0 || !sh.alike(0, i)) {
 				n.begun, n.nodes[i].leads = true, true
 				checked("firstLeader", i, true, n, "")
@@ -204,6 +221,7 @@ func (sh regroupShape) next(s regroup, offer step[regroup]) {
 		sh.restart(s, i, own)
 		sh.join(s, i, own)
 		sh.stand(s, i, own)
+		sh.hearOfRemoval(s, i, own)
 		if s.nodes[i].leads {
 			sh.replicate(s, i, own)
 			sh.refillInPart(s, i, own)
@@ -212,6 +230,7 @@ func (sh regroupShape) next(s regroup, offer step[regroup]) {
 		}
 	}
 	sh.powerCut(s, checked)
+	sh.crash(s, checked)
 	sh.claim(s, checked)
 	sh.use(s, checked)
 }
@@ -343,7 +362,7 @@ func (sh regroupShape) claim(s regroup, offer step[regroup]) {
 	}
 	write := func(name string, listed set, needed bool, c claim) {
 		n := s.withClaim(listed, c)
-		if !needed {
+		if !needed && !sh.claimsFreely(&s) {
 			if s.faults == 0 || sh.fewFaults {
 				return
 			}
@@ -546,6 +565,7 @@ func (sh regroupShape) commit(s *regroup, i int) {
 			r.rows = l
 		}
 	}
+	sh.noteCommits(s, r.rows)
 	if !r.voters().has(i) {
 		r.follow(r.term)
 	}
@@ -640,6 +660,7 @@ func (sh regroupShape) decide(s regroup, i int, offer step[regroup]) {
 			add("changeVoters", false, r.log.addVoters(r.term, sh.lists[k+1]))
 		}
 	}
+	sh.write(s, i, offer)
 	if n := s; sh.stops && !s.stopped {
 		n.stopped = true
 		sh.propose(&n, i, r.log.add(r.term, finalEntry))

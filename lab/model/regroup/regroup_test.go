@@ -32,6 +32,30 @@ func decided(sh regroupShape, more consentShape) regroupShape {
 	return sh
 }
 
+// removing has a shard that serves others, and removes its last voter. That one may be dead, or come back.
+func removing(sh regroupShape, more consentShape) regroupShape {
+	sh.dead = one(sh.nodes - 1)
+	sh.lists = []set{sh.all(), sh.live()}
+	sh.removalShape = removalShape{removes: true, writes: true}
+	sh.noTicket, sh.exact, sh.fewFaults = true, true, true
+	if more.forgives {
+		sh.recoverOn = sh.live()
+	}
+	return decided(sh, more)
+}
+
+// inexact requires only what holds however many disks are old.
+func inexact(sh regroupShape) regroupShape {
+	sh.exact, sh.writes = false, false
+	return sh
+}
+
+// deposed lets the other nodes run on, while an operator recovers the shard on node 0.
+func deposed(sh regroupShape) regroupShape {
+	sh.recoverOn, sh.mistaken, sh.fences, sh.allowStale = 0b1, true, false, true
+	return inexact(sh)
+}
+
 var (
 	plain     = consentShape{}
 	forgiving = consentShape{forgives: true}
@@ -74,6 +98,14 @@ var models = map[string]func() Result{
 	"growOld":     decided(regroupShape{nodes: 3, recoverOn: 0b111, faults: 2, badDisks: 2, lists: growth}, plain).check,
 	"growOthers":  decided(regroupShape{nodes: 3, recoverOn: 0b111, faults: 2, badDisks: 1, lists: growth[1:], holds: true, noTicket: true, exact: true}, forgiving).check,
 	"shrinkEmpty": decided(regroupShape{nodes: 3, recoverOn: 0b111, faults: 2, badDisks: 2, lists: shrinking, exact: true}, emptied).check,
+
+	"removed":        removing(regroupShape{nodes: 4}, plain).check,
+	"removedOld":     removing(regroupShape{nodes: 4, badDisks: 1}, forgiving).check,
+	"removedEmpty":   removing(regroupShape{nodes: 4, badDisks: 2}, emptied).check,
+	"removedTwoOld":  inexact(removing(regroupShape{nodes: 4, badDisks: 2}, forgiving)).check,
+	"removedWoken":   deposed(removing(regroupShape{nodes: 4}, forgiving)).check,
+	"removedOfThree": removing(regroupShape{nodes: 3, badDisks: 1}, forgiving).check,
+	"removedOfFive":  removing(regroupShape{nodes: 5, badDisks: 1}, forgiving).check,
 
 	"duel": checkDuel,
 
@@ -215,6 +247,20 @@ var cases = []struct{ model, variant, want string }{
 	{"grow", "listsOnlyTheHeadsVoters", "leak"},
 	{"growOthers", "othersIgnoreTheNewVoter", "commit lost"},
 	{"growOthers", "newVoterSetsNoFloor", "commit lost"},
+
+	// G2's rule for others, if the head lacks a removal.
+	{"removed", "", ""},
+	{"removedOld", "", ""},
+	{"removedEmpty", "", ""},
+	{"removedTwoOld", "", ""},
+	{"removedWoken", "", ""},
+	{"removedOfThree", "", ""},
+	{"removedOfFive", "", ""},
+	{"removed", "waitsForTheRemovedVoter", "leak"},
+	{"removedOfThree", "excusesOneOfThree", "commit lost"},
+	{"removedOfThree", "ignoresTheRemovedOfThree", "commit lost"},
+	{"removedOfThree", "trustsARunningRemovedVoter", "commit lost"},
+	{"removedOld", "excusesAnyVoter", "commit lost"},
 
 	// G18's fence.
 	{"fenceTwo", "", ""},

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -60,6 +61,48 @@ func (v View) promoted(shard ids.Shard, head Head, next map[uint64]string) map[u
 		}
 	}
 	return promoted
+}
+
+// excused returns the node of a head's voter whose consent others' holds no longer need, or "". Its removal is
+// committed, and the best listed log has reached that.
+//
+// The head's list may have committed later entries together with the removal. But if three voters remain, each
+// majority of either list has two of them, so every commit still outlasts one old disk.
+func (v View) excused(shard ids.Shard, head Head, best Position) string {
+	remaining, latest := v.nextVoters(shard, head), v.Members[shard]
+	if len(remaining) < 3 {
+		return ""
+	}
+	// A list from a snapshot has no term, so the index is compared by itself too.
+	if best.Index < latest.Version || best.Before(Position{latest.Term, latest.Version}) {
+		return ""
+	}
+	for id, url := range head.Members.Voters {
+		if remaining[id] == "" {
+			return url
+		}
+	}
+	return ""
+}
+
+// checkRemovedOfThree fails if the removed one of three voters may have the last copy of a commit, because the
+// other copy's disk is old. Once it knows of its removal, it cannot stand, and no leader would get that commit.
+func (m muster) checkRemovedOfThree(best Position) error {
+	if len(m.voters) != 3 || len(m.next) != 2 {
+		return nil
+	}
+	for _, r := range m.listed {
+		url := m.voters[r.ID]
+		switch {
+		case url == "" || m.next[r.ID] != "":
+		case !r.atGate(): // its log may yet learn of the removal
+			return fmt.Errorf("waiting for %s to hear the latest member list", url)
+		case best.Before(r.Log):
+			return stuck("only the removed replica on %s has entry %d, so another disk may be old; "+
+				"bring back the latest disks, or run `tidemark recover`", url, r.Log.Index)
+		}
+	}
+	return nil
 }
 
 // majority reports whether counts returns true for more than half of some voters. Exactly half is too

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
@@ -100,10 +101,15 @@ func (v View) Propose(shard ids.Shard, head Head, since time.Time) (Claim, error
 		return claim, nil
 	}
 	// A hold that nobody can restore may be on one disk only, if another is old.
+	best, _ := consenting.floor(head.End) // propose has seen that it succeeds
+	excused := v.excused(shard, head, best)
+	absent = slices.DeleteFunc(absent, func(url string) bool { return url == excused })
 	if len(absent) > 0 {
 		return Claim{}, errAbsent(absent)
 	}
-	best, _ := consenting.floor(head.End) // propose has seen that it succeeds
+	if err := consenting.checkRemovedOfThree(best); err != nil {
+		return Claim{}, err
+	}
 	return claim, v.checkCommitted(shard, best)
 }
 

@@ -77,6 +77,60 @@ func TestWhoMayClaim(t *testing.T) {
 	}
 }
 
+func TestWhenOthersWaitForARemovedVoter(t *testing.T) {
+	sound := Replica{State: Waiting, Consents: true, Log: beyondEnd, Term: beyondEnd.Term}
+	old := changed(sound, func(r *Replica) { r.Log = shippedEnd })
+	running := changed(sound, func(r *Replica) { r.State = Running })
+	aware := changed(sound, func(r *Replica) { r.Learner = true })
+	ahead := changed(aware, func(r *Replica) { r.Log.Index++ })
+	empty := Replica{State: Waiting, Consents: true}
+	for _, test := range []struct {
+		name     string
+		voters   string // the head's, of which the last is removed
+		replicas []Replica
+		list     func(*Members)
+		want     string
+	}{
+		{"three remain", "a b c d", []Replica{sound, sound, sound}, nil, "3 runs"},
+		{"four remain", "a b c d e", []Replica{sound, sound, sound, sound}, nil, "4 runs"},
+		{"one log has the removal", "a b c d", []Replica{sound, old, empty}, nil, "3 runs"},
+		{"only two remain", "a b c", []Replica{sound, sound}, nil, "waiting for c,"},
+		{"and the third consents", "a b c", []Replica{sound, sound, aware}, nil, "3 runs"},
+		{"but it still runs", "a b c", []Replica{sound, sound, running}, nil, "waiting for c to hear"},
+		{"but its log is ahead", "a b c", []Replica{sound, sound, ahead}, nil, "only the removed replica on c"},
+		{"another voter is absent", "a b c d e", []Replica{sound, sound, sound}, nil, "waiting for d,"},
+		{"two disks are empty", "a b c d", []Replica{sound, empty, empty}, nil, "waiting for d,"},
+		{"no log has the removal", "a b c d", []Replica{old, old, old}, func(m *Members) { m.Term = 0 }, "waiting for d,"},
+		{"the logs are a deposed leader's", "a b c d", []Replica{sound, sound, sound}, func(m *Members) { m.Term++ }, "waiting for d,"},
+		{"the removal is a deposed group's", "a b c d", []Replica{sound, sound, sound}, func(m *Members) { m.Term = FirstTerm(3) }, "waiting for d,"},
+	} {
+		urls := strings.Fields(test.voters)
+		live := map[string]Replica{}
+		for i, r := range test.replicas {
+			live[urls[i]] = r
+		}
+		v := shardOn(test.voters, live)
+		head := Head{Group: 4, End: shippedEnd, Members: v.Members[0].AsOf(shippedEnd.Term), Others: true}
+		list := BootstrapConfig(urls[:len(urls)-1])
+		list.Term, list.Version = shippedEnd.Term, shippedEnd.Index+1
+		if test.list != nil {
+			test.list(&list)
+		}
+		v.Members[0] = list
+		claim, err := v.Propose(0, head, asked)
+		got := fmt.Sprint(len(claim.Runs), " runs")
+		if err != nil {
+			got = err.Error()
+		}
+		if !strings.HasPrefix(got, test.want) {
+			t.Errorf("%s: got %s, want %s", test.name, got, test.want)
+		}
+		if _, err := v.ProposeOnOrder(0, head); err != nil {
+			t.Errorf("%s: a recovery cannot keep the disks: %v", test.name, err)
+		}
+	}
+}
+
 func TestAPassWaitsForTheLastReportOfEachRun(t *testing.T) {
 	before := Replica{State: Waiting, Consents: true, Log: shippedEnd, Group: 4}
 	v, head := headOver(before, before)
