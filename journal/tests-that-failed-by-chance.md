@@ -65,3 +65,8 @@ So a test now starts its cluster only once a quarter of the cores are idle. In t
 
 `TestTheft/holds_without_end` failed once on eight overloaded cores, where it does not run in CI. Its shard changed leaders in the last second of the flood. A new leader admits a 64th of the limit before it first counts,
 so we infer that the host was a few holds over, and one release made no room. That slack is deliberate. We changed neither the product nor the test.
+
+## A log that did not begin at 1
+
+On the same cores, at a load of 350, `TestTheBucketAlwaysHasEveryAcknowledgedDecision` found a shard in its fourth lineage at its first look. The start of the nodes' logs was not kept.
+A founder that loses the lead uses a lineage up, so we infer that three did. The test now reads each lineage before its load and faults, and still allows no change after that.

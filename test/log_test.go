@@ -37,6 +37,8 @@ import (
 type churner struct {
 	*world
 	stop func()
+	// usedUp counts the lineages of each shard that founders began before they lost the lead.
+	usedUp map[ids.Shard]uint64
 
 	mu       sync.Mutex
 	kept     []saved // nobody ever deletes these
@@ -173,7 +175,7 @@ func (c *churner) wantInBucket(archives []bucketlog.Archive) {
 	for _, archive := range archives {
 		kept, deleted, _ := c.told()
 		head, view := c.replay(archive)
-		if head.Lineage != 1 {
+		if head.Lineage != 1+c.usedUp[archive.Shard] {
 			c.Fatalf("the log of shard %d has begun anew", archive.Shard)
 		}
 		for i, s := range slices.Concat(kept, deleted) {
@@ -234,7 +236,16 @@ func TestTheBucketAlwaysHasEveryAcknowledgedDecision(t *testing.T) {
 				c.Log = config.Log{BaseEvery: 2 * time.Second, Keep: time.Second}
 			}}))
 			archives := w.archives()
+			usedUp := map[ids.Shard]uint64{}
+			for _, archive := range archives {
+				eventually(w, "the shard is founded", func() bool {
+					head, _, err := archive.ReadHead(w.ctx)
+					usedUp[archive.Shard] = head.Lineage - 1
+					return err == nil && len(head.Bases) > 0
+				})
+			}
 			churn := w.startChurn()
+			churn.usedUp = usedUp
 			look := func() { churn.wantInBucket(archives) }
 			late.on.Store(true)
 			for _, node := range w.cluster.Nodes() {

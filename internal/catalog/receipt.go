@@ -68,6 +68,10 @@ func restorable(v *schema.View, s *schema.State, id ids.Hold) bool {
 // MayRestore reports whether a hold that has no row may come back with this layer in its chain. A lost layer never comes back (L3).
 func (c Committed) MayRestore(id ids.Hold, layer ids.Layer) bool {
 	state := c.State()
+	// A request reads its cited holds before it waits for the shard to serve. Until then, the extent of a doubt is not known.
+	if state.Serving() != nil {
+		return true
+	}
 	layerIsLost := layer.Shard == id.Shard && lostInThisDoubt(c.View, &state, layer.Serial)
 	return !layerIsLost && restorable(c.View, &state, id)
 }
