@@ -181,6 +181,9 @@ const (
 	// PeerServiceListShardEventsProcedure is the fully-qualified name of the PeerService's
 	// ListShardEvents RPC.
 	PeerServiceListShardEventsProcedure = "/tidemark.v1.PeerService/ListShardEvents"
+	// PeerServicePlanShardDeletionProcedure is the fully-qualified name of the PeerService's
+	// PlanShardDeletion RPC.
+	PeerServicePlanShardDeletionProcedure = "/tidemark.v1.PeerService/PlanShardDeletion"
 	// PeerServiceFindEventPlaceProcedure is the fully-qualified name of the PeerService's
 	// FindEventPlace RPC.
 	PeerServiceFindEventPlaceProcedure = "/tidemark.v1.PeerService/FindEventPlace"
@@ -245,6 +248,7 @@ type PeerServiceClient interface {
 	ListShardSnapshots(context.Context, *ListShardSnapshotsRequest) (*ListSnapshotsResponse, error)
 	ListShardNamespaces(context.Context, *ListShardNamespacesRequest) (*ListNamespacesResponse, error)
 	ListShardEvents(context.Context, *ListShardEventsRequest) (*ListShardEventsResponse, error)
+	PlanShardDeletion(context.Context, *PlanShardDeletionRequest) (*PlanShardDeletionResponse, error)
 	FindEventPlace(context.Context, *FindEventPlaceRequest) (*EventPlace, error)
 }
 
@@ -601,6 +605,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ListShardEvents")),
 			connect.WithClientOptions(opts...),
 		),
+		planShardDeletion: connect.NewClient[PlanShardDeletionRequest, PlanShardDeletionResponse](
+			httpClient,
+			baseURL+PeerServicePlanShardDeletionProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("PlanShardDeletion")),
+			connect.WithClientOptions(opts...),
+		),
 		findEventPlace: connect.NewClient[FindEventPlaceRequest, EventPlace](
 			httpClient,
 			baseURL+PeerServiceFindEventPlaceProcedure,
@@ -669,6 +679,7 @@ type peerServiceClient struct {
 	listShardSnapshots    *connect.Client[ListShardSnapshotsRequest, ListSnapshotsResponse]
 	listShardNamespaces   *connect.Client[ListShardNamespacesRequest, ListNamespacesResponse]
 	listShardEvents       *connect.Client[ListShardEventsRequest, ListShardEventsResponse]
+	planShardDeletion     *connect.Client[PlanShardDeletionRequest, PlanShardDeletionResponse]
 	findEventPlace        *connect.Client[FindEventPlaceRequest, EventPlace]
 }
 
@@ -1185,6 +1196,15 @@ func (c *peerServiceClient) ListShardEvents(ctx context.Context, req *ListShardE
 	return nil, err
 }
 
+// PlanShardDeletion calls tidemark.v1.PeerService.PlanShardDeletion.
+func (c *peerServiceClient) PlanShardDeletion(ctx context.Context, req *PlanShardDeletionRequest) (*PlanShardDeletionResponse, error) {
+	response, err := c.planShardDeletion.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // FindEventPlace calls tidemark.v1.PeerService.FindEventPlace.
 func (c *peerServiceClient) FindEventPlace(ctx context.Context, req *FindEventPlaceRequest) (*EventPlace, error) {
 	response, err := c.findEventPlace.CallUnary(ctx, connect.NewRequest(req))
@@ -1253,6 +1273,7 @@ type PeerServiceHandler interface {
 	ListShardSnapshots(context.Context, *ListShardSnapshotsRequest) (*ListSnapshotsResponse, error)
 	ListShardNamespaces(context.Context, *ListShardNamespacesRequest) (*ListNamespacesResponse, error)
 	ListShardEvents(context.Context, *ListShardEventsRequest) (*ListShardEventsResponse, error)
+	PlanShardDeletion(context.Context, *PlanShardDeletionRequest) (*PlanShardDeletionResponse, error)
 	FindEventPlace(context.Context, *FindEventPlaceRequest) (*EventPlace, error)
 }
 
@@ -1605,6 +1626,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ListShardEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServicePlanShardDeletionHandler := connect.NewUnaryHandlerSimple(
+		PeerServicePlanShardDeletionProcedure,
+		svc.PlanShardDeletion,
+		connect.WithSchema(peerServiceMethods.ByName("PlanShardDeletion")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceFindEventPlaceHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceFindEventPlaceProcedure,
 		svc.FindEventPlace,
@@ -1727,6 +1754,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceListShardNamespacesHandler.ServeHTTP(w, r)
 		case PeerServiceListShardEventsProcedure:
 			peerServiceListShardEventsHandler.ServeHTTP(w, r)
+		case PeerServicePlanShardDeletionProcedure:
+			peerServicePlanShardDeletionHandler.ServeHTTP(w, r)
 		case PeerServiceFindEventPlaceProcedure:
 			peerServiceFindEventPlaceHandler.ServeHTTP(w, r)
 		default:
@@ -1964,6 +1993,10 @@ func (UnimplementedPeerServiceHandler) ListShardNamespaces(context.Context, *Lis
 
 func (UnimplementedPeerServiceHandler) ListShardEvents(context.Context, *ListShardEventsRequest) (*ListShardEventsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListShardEvents is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) PlanShardDeletion(context.Context, *PlanShardDeletionRequest) (*PlanShardDeletionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.PlanShardDeletion is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) FindEventPlace(context.Context, *FindEventPlaceRequest) (*EventPlace, error) {

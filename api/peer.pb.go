@@ -4635,6 +4635,211 @@ func (x *ListShardHoldsRequest) GetRequest() *ListHoldsRequest {
 }
 
 // Lists the namespaces that have snapshots on one shard.
+type PlanShardDeletionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Request       *PlanDeletionRequest   `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`   // with only this shard's snapshots
+	Unlinked      []string               `protobuf:"bytes,3,rep,name=unlinked,proto3" json:"unlinked,omitempty"` // a layer of this shard, for each link to it that the deletion would end
+	Share         string                 `protobuf:"bytes,4,opt,name=share,proto3" json:"share,omitempty"`       // as in ListShardSnapshotsRequest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanShardDeletionRequest) Reset() {
+	*x = PlanShardDeletionRequest{}
+	mi := &file_peer_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanShardDeletionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanShardDeletionRequest) ProtoMessage() {}
+
+func (x *PlanShardDeletionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanShardDeletionRequest.ProtoReflect.Descriptor instead.
+func (*PlanShardDeletionRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *PlanShardDeletionRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *PlanShardDeletionRequest) GetRequest() *PlanDeletionRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *PlanShardDeletionRequest) GetUnlinked() []string {
+	if x != nil {
+		return x.Unlinked
+	}
+	return nil
+}
+
+func (x *PlanShardDeletionRequest) GetShare() string {
+	if x != nil {
+		return x.Share
+	}
+	return ""
+}
+
+type PlanShardDeletionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Plan          *PlanDeletionResponse  `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Unlinked      []string               `protobuf:"bytes,2,rep,name=unlinked,proto3" json:"unlinked,omitempty"` // the parents of this shard's links that would end
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanShardDeletionResponse) Reset() {
+	*x = PlanShardDeletionResponse{}
+	mi := &file_peer_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanShardDeletionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanShardDeletionResponse) ProtoMessage() {}
+
+func (x *PlanShardDeletionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanShardDeletionResponse.ProtoReflect.Descriptor instead.
+func (*PlanShardDeletionResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *PlanShardDeletionResponse) GetPlan() *PlanDeletionResponse {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *PlanShardDeletionResponse) GetUnlinked() []string {
+	if x != nil {
+		return x.Unlinked
+	}
+	return nil
+}
+
+// What the page token of DeleteNamespace has.
+type NamespaceDeletionPage struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Namespace     string                  `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	SkipTrash     bool                    `protobuf:"varint,2,opt,name=skip_trash,json=skipTrash,proto3" json:"skip_trash,omitempty"`
+	Stage         uint32                  `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"` // this and `listing_token` say where the search goes on
+	ListingToken  string                  `protobuf:"bytes,4,opt,name=listing_token,json=listingToken,proto3" json:"listing_token,omitempty"`
+	Snapshots     []*Snapshot             `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // only `id` and `undeletions`
+	Sandboxes     []*DeleteSandboxRequest `protobuf:"bytes,6,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"` // only the token, the ID and what is expected
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamespaceDeletionPage) Reset() {
+	*x = NamespaceDeletionPage{}
+	mi := &file_peer_proto_msgTypes[84]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamespaceDeletionPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamespaceDeletionPage) ProtoMessage() {}
+
+func (x *NamespaceDeletionPage) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[84]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamespaceDeletionPage.ProtoReflect.Descriptor instead.
+func (*NamespaceDeletionPage) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *NamespaceDeletionPage) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *NamespaceDeletionPage) GetSkipTrash() bool {
+	if x != nil {
+		return x.SkipTrash
+	}
+	return false
+}
+
+func (x *NamespaceDeletionPage) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *NamespaceDeletionPage) GetListingToken() string {
+	if x != nil {
+		return x.ListingToken
+	}
+	return ""
+}
+
+func (x *NamespaceDeletionPage) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *NamespaceDeletionPage) GetSandboxes() []*DeleteSandboxRequest {
+	if x != nil {
+		return x.Sandboxes
+	}
+	return nil
+}
+
 // How far a reader of events has come in one shard's log.
 type EventPlace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4652,7 +4857,7 @@ type EventPlace struct {
 
 func (x *EventPlace) Reset() {
 	*x = EventPlace{}
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4664,7 +4869,7 @@ func (x *EventPlace) String() string {
 func (*EventPlace) ProtoMessage() {}
 
 func (x *EventPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4677,7 +4882,7 @@ func (x *EventPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventPlace.ProtoReflect.Descriptor instead.
 func (*EventPlace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{82}
+	return file_peer_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *EventPlace) GetLineage() uint64 {
@@ -4747,7 +4952,7 @@ type EventCursor struct {
 
 func (x *EventCursor) Reset() {
 	*x = EventCursor{}
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4759,7 +4964,7 @@ func (x *EventCursor) String() string {
 func (*EventCursor) ProtoMessage() {}
 
 func (x *EventCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4772,7 +4977,7 @@ func (x *EventCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCursor.ProtoReflect.Descriptor instead.
 func (*EventCursor) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{83}
+	return file_peer_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *EventCursor) GetPlaces() []*EventPlace {
@@ -4800,7 +5005,7 @@ type FindEventPlaceRequest struct {
 
 func (x *FindEventPlaceRequest) Reset() {
 	*x = FindEventPlaceRequest{}
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4812,7 +5017,7 @@ func (x *FindEventPlaceRequest) String() string {
 func (*FindEventPlaceRequest) ProtoMessage() {}
 
 func (x *FindEventPlaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4825,7 +5030,7 @@ func (x *FindEventPlaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindEventPlaceRequest.ProtoReflect.Descriptor instead.
 func (*FindEventPlaceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{84}
+	return file_peer_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *FindEventPlaceRequest) GetShard() uint32 {
@@ -4865,7 +5070,7 @@ type ListShardEventsRequest struct {
 
 func (x *ListShardEventsRequest) Reset() {
 	*x = ListShardEventsRequest{}
-	mi := &file_peer_proto_msgTypes[85]
+	mi := &file_peer_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4877,7 +5082,7 @@ func (x *ListShardEventsRequest) String() string {
 func (*ListShardEventsRequest) ProtoMessage() {}
 
 func (x *ListShardEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[85]
+	mi := &file_peer_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +5095,7 @@ func (x *ListShardEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardEventsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{85}
+	return file_peer_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListShardEventsRequest) GetShard() uint32 {
@@ -4960,7 +5165,7 @@ type ListShardEventsResponse struct {
 
 func (x *ListShardEventsResponse) Reset() {
 	*x = ListShardEventsResponse{}
-	mi := &file_peer_proto_msgTypes[86]
+	mi := &file_peer_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4972,7 +5177,7 @@ func (x *ListShardEventsResponse) String() string {
 func (*ListShardEventsResponse) ProtoMessage() {}
 
 func (x *ListShardEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[86]
+	mi := &file_peer_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4985,7 +5190,7 @@ func (x *ListShardEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardEventsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{86}
+	return file_peer_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListShardEventsResponse) GetEvents() []*Event {
@@ -5020,7 +5225,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5032,7 +5237,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5045,7 +5250,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{87}
+	return file_peer_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -5083,7 +5288,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[88]
+	mi := &file_peer_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5095,7 +5300,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[88]
+	mi := &file_peer_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5108,7 +5313,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{88}
+	return file_peer_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -5152,7 +5357,7 @@ type SnapshotChoice struct {
 
 func (x *SnapshotChoice) Reset() {
 	*x = SnapshotChoice{}
-	mi := &file_peer_proto_msgTypes[89]
+	mi := &file_peer_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5164,7 +5369,7 @@ func (x *SnapshotChoice) String() string {
 func (*SnapshotChoice) ProtoMessage() {}
 
 func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[89]
+	mi := &file_peer_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5177,7 +5382,7 @@ func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChoice.ProtoReflect.Descriptor instead.
 func (*SnapshotChoice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{89}
+	return file_peer_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *SnapshotChoice) GetLabel() string {
@@ -5513,7 +5718,23 @@ const file_peer_proto_rawDesc = "" +
 	"\x06paused\x18\x02 \x01(\tR\x06paused\"f\n" +
 	"\x15ListShardHoldsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
-	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"\xc3\x01\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"\x9e\x01\n" +
+	"\x18PlanShardDeletionRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12:\n" +
+	"\arequest\x18\x02 \x01(\v2 .tidemark.v1.PlanDeletionRequestR\arequest\x12\x1a\n" +
+	"\bunlinked\x18\x03 \x03(\tR\bunlinked\x12\x14\n" +
+	"\x05share\x18\x04 \x01(\tR\x05share\"n\n" +
+	"\x19PlanShardDeletionResponse\x125\n" +
+	"\x04plan\x18\x01 \x01(\v2!.tidemark.v1.PlanDeletionResponseR\x04plan\x12\x1a\n" +
+	"\bunlinked\x18\x02 \x03(\tR\bunlinked\"\x85\x02\n" +
+	"\x15NamespaceDeletionPage\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1d\n" +
+	"\n" +
+	"skip_trash\x18\x02 \x01(\bR\tskipTrash\x12\x14\n" +
+	"\x05stage\x18\x03 \x01(\rR\x05stage\x12#\n" +
+	"\rlisting_token\x18\x04 \x01(\tR\flistingToken\x123\n" +
+	"\tsnapshots\x18\x05 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12?\n" +
+	"\tsandboxes\x18\x06 \x03(\v2!.tidemark.v1.DeleteSandboxRequestR\tsandboxes\"\xc3\x01\n" +
 	"\n" +
 	"EventPlace\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x04R\alineage\x12\x12\n" +
@@ -5563,7 +5784,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
-	"\x0fLIVENESS_SILENT\x10\x022\xa3%\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\x87&\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -5623,7 +5844,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x0eListShardHolds\x12\".tidemark.v1.ListShardHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12`\n" +
 	"\x12ListShardSnapshots\x12&.tidemark.v1.ListShardSnapshotsRequest\x1a\".tidemark.v1.ListSnapshotsResponse\x12c\n" +
 	"\x13ListShardNamespaces\x12'.tidemark.v1.ListShardNamespacesRequest\x1a#.tidemark.v1.ListNamespacesResponse\x12\\\n" +
-	"\x0fListShardEvents\x12#.tidemark.v1.ListShardEventsRequest\x1a$.tidemark.v1.ListShardEventsResponse\x12M\n" +
+	"\x0fListShardEvents\x12#.tidemark.v1.ListShardEventsRequest\x1a$.tidemark.v1.ListShardEventsResponse\x12b\n" +
+	"\x11PlanShardDeletion\x12%.tidemark.v1.PlanShardDeletionRequest\x1a&.tidemark.v1.PlanShardDeletionResponse\x12M\n" +
 	"\x0eFindEventPlace\x12\".tidemark.v1.FindEventPlaceRequest\x1a\x17.tidemark.v1.EventPlaceB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
 var (
@@ -5639,7 +5861,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 91)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 94)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -5724,214 +5946,226 @@ var file_peer_proto_goTypes = []any{
 	(*ClearSnapshotsRequest)(nil),        // 80: tidemark.v1.ClearSnapshotsRequest
 	(*ClearSnapshotsResponse)(nil),       // 81: tidemark.v1.ClearSnapshotsResponse
 	(*ListShardHoldsRequest)(nil),        // 82: tidemark.v1.ListShardHoldsRequest
-	(*EventPlace)(nil),                   // 83: tidemark.v1.EventPlace
-	(*EventCursor)(nil),                  // 84: tidemark.v1.EventCursor
-	(*FindEventPlaceRequest)(nil),        // 85: tidemark.v1.FindEventPlaceRequest
-	(*ListShardEventsRequest)(nil),       // 86: tidemark.v1.ListShardEventsRequest
-	(*ListShardEventsResponse)(nil),      // 87: tidemark.v1.ListShardEventsResponse
-	(*ListShardNamespacesRequest)(nil),   // 88: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),    // 89: tidemark.v1.ListShardSnapshotsRequest
-	(*SnapshotChoice)(nil),               // 90: tidemark.v1.SnapshotChoice
-	nil,                                  // 91: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),             // 92: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 93: tidemark.v1.Terms
-	(*Name)(nil),                         // 94: tidemark.v1.Name
-	(*Dropped)(nil),                      // 95: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 96: tidemark.v1.Relative
-	(*Hold)(nil),                         // 97: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 98: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 99: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 100: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 101: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 102: tidemark.v1.ListHoldsRequest
-	(*Event)(nil),                        // 103: tidemark.v1.Event
-	(*ListNamespacesRequest)(nil),        // 104: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 105: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 106: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 107: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 108: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 109: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 110: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 111: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 112: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 113: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 114: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 115: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 116: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 117: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 118: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 119: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 120: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 121: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 122: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 123: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 124: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 125: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 126: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 127: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 128: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 129: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 130: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 131: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 132: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 133: tidemark.v1.ListNamespacesResponse
+	(*PlanShardDeletionRequest)(nil),     // 83: tidemark.v1.PlanShardDeletionRequest
+	(*PlanShardDeletionResponse)(nil),    // 84: tidemark.v1.PlanShardDeletionResponse
+	(*NamespaceDeletionPage)(nil),        // 85: tidemark.v1.NamespaceDeletionPage
+	(*EventPlace)(nil),                   // 86: tidemark.v1.EventPlace
+	(*EventCursor)(nil),                  // 87: tidemark.v1.EventCursor
+	(*FindEventPlaceRequest)(nil),        // 88: tidemark.v1.FindEventPlaceRequest
+	(*ListShardEventsRequest)(nil),       // 89: tidemark.v1.ListShardEventsRequest
+	(*ListShardEventsResponse)(nil),      // 90: tidemark.v1.ListShardEventsResponse
+	(*ListShardNamespacesRequest)(nil),   // 91: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),    // 92: tidemark.v1.ListShardSnapshotsRequest
+	(*SnapshotChoice)(nil),               // 93: tidemark.v1.SnapshotChoice
+	nil,                                  // 94: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),             // 95: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 96: tidemark.v1.Terms
+	(*Name)(nil),                         // 97: tidemark.v1.Name
+	(*Dropped)(nil),                      // 98: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 99: tidemark.v1.Relative
+	(*Hold)(nil),                         // 100: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 101: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 102: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 103: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 104: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 105: tidemark.v1.ListHoldsRequest
+	(*PlanDeletionRequest)(nil),          // 106: tidemark.v1.PlanDeletionRequest
+	(*PlanDeletionResponse)(nil),         // 107: tidemark.v1.PlanDeletionResponse
+	(*DeleteSandboxRequest)(nil),         // 108: tidemark.v1.DeleteSandboxRequest
+	(*Event)(nil),                        // 109: tidemark.v1.Event
+	(*ListNamespacesRequest)(nil),        // 110: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 111: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 112: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 113: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 114: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 115: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 116: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 117: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 118: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 119: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 120: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 121: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 122: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 123: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 124: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 125: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 126: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 127: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 128: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 129: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 130: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 131: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 132: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 133: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 134: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 135: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 136: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 137: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 138: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 139: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	92,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	93,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	93,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	95,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	96,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	96,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	16,  // 3: tidemark.v1.ShardLoad.others:type_name -> tidemark.v1.SleepingLoad
 	15,  // 4: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	94,  // 5: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
-	95,  // 6: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	97,  // 5: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
+	98,  // 6: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
 	43,  // 7: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	96,  // 8: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	97,  // 9: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	91,  // 10: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	99,  // 8: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	100, // 9: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	94,  // 10: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	0,   // 11: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	98,  // 12: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	101, // 12: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
 	57,  // 13: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
 	58,  // 14: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
 	60,  // 15: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
 	62,  // 16: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
 	61,  // 17: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
 	62,  // 18: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	99,  // 19: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	100, // 20: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	102, // 19: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	103, // 20: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
 	78,  // 21: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	101, // 22: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	104, // 22: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
 	78,  // 23: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
 	49,  // 24: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	102, // 25: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	83,  // 26: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
-	83,  // 27: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
-	103, // 28: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
-	83,  // 29: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
-	104, // 30: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	105, // 31: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	90,  // 32: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
-	106, // 33: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	1,   // 34: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	6,   // 35: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 36: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 37: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	107, // 38: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	108, // 39: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	109, // 40: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	110, // 41: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	111, // 42: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	112, // 43: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	113, // 44: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 45: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 46: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	18,  // 47: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	24,  // 48: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	20,  // 49: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
-	22,  // 50: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
-	26,  // 51: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	51,  // 52: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	114, // 53: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	115, // 54: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 55: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 56: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	28,  // 57: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
-	30,  // 58: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	32,  // 59: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	34,  // 60: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	37,  // 61: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	39,  // 62: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	36,  // 63: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	41,  // 64: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	44,  // 65: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	46,  // 66: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	48,  // 67: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 68: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 69: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 70: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	49,  // 71: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	49,  // 72: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	98,  // 73: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	53,  // 74: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	116, // 75: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	54,  // 76: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	56,  // 77: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	63,  // 78: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	65,  // 79: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	67,  // 80: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	69,  // 81: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	75,  // 82: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	71,  // 83: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	73,  // 84: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	77,  // 85: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	80,  // 86: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	82,  // 87: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	89,  // 88: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	88,  // 89: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	86,  // 90: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
-	85,  // 91: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
-	117, // 92: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 93: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	118, // 94: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	119, // 95: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 96: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	120, // 97: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	120, // 98: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	121, // 99: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	122, // 100: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	123, // 101: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	118, // 102: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 103: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	17,  // 104: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	19,  // 105: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	25,  // 106: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21,  // 107: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
-	23,  // 108: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
-	27,  // 109: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	52,  // 110: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	124, // 111: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	125, // 112: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	126, // 113: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 114: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	29,  // 115: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	31,  // 116: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	33,  // 117: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	35,  // 118: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	38,  // 119: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	40,  // 120: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	127, // 121: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	42,  // 122: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	45,  // 123: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	47,  // 124: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	128, // 125: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	101, // 126: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	101, // 127: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 128: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	50,  // 129: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	50,  // 130: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	129, // 131: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	129, // 132: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	130, // 133: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	55,  // 134: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	59,  // 135: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	64,  // 136: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	66,  // 137: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	68,  // 138: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	70,  // 139: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	76,  // 140: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	72,  // 141: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	74,  // 142: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	79,  // 143: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	81,  // 144: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	131, // 145: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	132, // 146: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	133, // 147: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	87,  // 148: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
-	83,  // 149: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
-	92,  // [92:150] is the sub-list for method output_type
-	34,  // [34:92] is the sub-list for method input_type
-	34,  // [34:34] is the sub-list for extension type_name
-	34,  // [34:34] is the sub-list for extension extendee
-	0,   // [0:34] is the sub-list for field type_name
+	105, // 25: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	106, // 26: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
+	107, // 27: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
+	104, // 28: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
+	108, // 29: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
+	86,  // 30: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
+	86,  // 31: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
+	109, // 32: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
+	86,  // 33: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
+	110, // 34: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	111, // 35: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	93,  // 36: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	112, // 37: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	1,   // 38: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	6,   // 39: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 40: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 41: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	113, // 42: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	114, // 43: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	115, // 44: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	116, // 45: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	117, // 46: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	118, // 47: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	119, // 48: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 49: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 50: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	18,  // 51: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	24,  // 52: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	20,  // 53: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
+	22,  // 54: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
+	26,  // 55: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	51,  // 56: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	120, // 57: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	121, // 58: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 59: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 60: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	28,  // 61: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	30,  // 62: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	32,  // 63: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	34,  // 64: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	37,  // 65: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	39,  // 66: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	36,  // 67: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	41,  // 68: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	44,  // 69: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	46,  // 70: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	48,  // 71: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 72: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 73: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 74: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	49,  // 75: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	49,  // 76: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	101, // 77: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	53,  // 78: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	122, // 79: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	54,  // 80: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	56,  // 81: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	63,  // 82: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	65,  // 83: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	67,  // 84: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	69,  // 85: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	75,  // 86: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	71,  // 87: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	73,  // 88: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	77,  // 89: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	80,  // 90: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	82,  // 91: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	92,  // 92: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	91,  // 93: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	89,  // 94: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
+	83,  // 95: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
+	88,  // 96: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
+	123, // 97: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 98: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	124, // 99: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	125, // 100: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 101: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	126, // 102: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	126, // 103: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	127, // 104: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	128, // 105: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	129, // 106: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	124, // 107: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 108: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	17,  // 109: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	19,  // 110: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	25,  // 111: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21,  // 112: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	23,  // 113: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	27,  // 114: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	52,  // 115: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	130, // 116: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	131, // 117: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	132, // 118: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 119: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	29,  // 120: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	31,  // 121: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	33,  // 122: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	35,  // 123: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	38,  // 124: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	40,  // 125: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	133, // 126: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	42,  // 127: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	45,  // 128: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	47,  // 129: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	134, // 130: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	104, // 131: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	104, // 132: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 133: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	50,  // 134: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	50,  // 135: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	135, // 136: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	135, // 137: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	136, // 138: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	55,  // 139: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	59,  // 140: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	64,  // 141: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	66,  // 142: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	68,  // 143: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	70,  // 144: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	76,  // 145: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	72,  // 146: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	74,  // 147: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	79,  // 148: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	81,  // 149: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	137, // 150: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	138, // 151: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	139, // 152: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	90,  // 153: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
+	84,  // 154: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
+	86,  // 155: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
+	97,  // [97:156] is the sub-list for method output_type
+	38,  // [38:97] is the sub-list for method input_type
+	38,  // [38:38] is the sub-list for extension type_name
+	38,  // [38:38] is the sub-list for extension extendee
+	0,   // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5953,7 +6187,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   91,
+			NumMessages:   94,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

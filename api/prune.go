@@ -13,3 +13,14 @@ const (
 
 // MaxChosen is how many values, sandboxes and snapshots a SnapshotChoice may name together.
 const MaxChosen = 500
+
+// MaxPlanned is how many snapshots PlanDeletion takes.
+const MaxPlanned = 10_000
+
+// These are the values of Leftover.Why.
+const (
+	LeftRunning = "running"
+	LeftChanged = "changed"
+	LeftNamed   = "named"
+	LeftName    = "name"
+)

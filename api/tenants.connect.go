@@ -62,6 +62,12 @@ const (
 	TenantServiceSetExpiryProcedure = "/tidemark.v1.TenantService/SetExpiry"
 	// TenantServiceSetTrashProcedure is the fully-qualified name of the TenantService's SetTrash RPC.
 	TenantServiceSetTrashProcedure = "/tidemark.v1.TenantService/SetTrash"
+	// TenantServicePlanDeletionProcedure is the fully-qualified name of the TenantService's
+	// PlanDeletion RPC.
+	TenantServicePlanDeletionProcedure = "/tidemark.v1.TenantService/PlanDeletion"
+	// TenantServiceDeleteNamespaceProcedure is the fully-qualified name of the TenantService's
+	// DeleteNamespace RPC.
+	TenantServiceDeleteNamespaceProcedure = "/tidemark.v1.TenantService/DeleteNamespace"
 	// TenantServiceBeginChangeProcedure is the fully-qualified name of the TenantService's BeginChange
 	// RPC.
 	TenantServiceBeginChangeProcedure = "/tidemark.v1.TenantService/BeginChange"
@@ -79,6 +85,8 @@ type TenantServiceClient interface {
 	Prune(context.Context, *PruneRequest) (*PruneResponse, error)
 	SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error)
 	SetTrash(context.Context, *SetTrashRequest) (*SetTrashResponse, error)
+	PlanDeletion(context.Context, *PlanDeletionRequest) (*PlanDeletionResponse, error)
+	DeleteNamespace(context.Context, *DeleteNamespaceRequest) (*DeleteNamespaceResponse, error)
 	BeginChange(context.Context, *BeginChangeRequest) (*BeginChangeResponse, error)
 }
 
@@ -153,6 +161,18 @@ func NewTenantServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(tenantServiceMethods.ByName("SetTrash")),
 			connect.WithClientOptions(opts...),
 		),
+		planDeletion: connect.NewClient[PlanDeletionRequest, PlanDeletionResponse](
+			httpClient,
+			baseURL+TenantServicePlanDeletionProcedure,
+			connect.WithSchema(tenantServiceMethods.ByName("PlanDeletion")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteNamespace: connect.NewClient[DeleteNamespaceRequest, DeleteNamespaceResponse](
+			httpClient,
+			baseURL+TenantServiceDeleteNamespaceProcedure,
+			connect.WithSchema(tenantServiceMethods.ByName("DeleteNamespace")),
+			connect.WithClientOptions(opts...),
+		),
 		beginChange: connect.NewClient[BeginChangeRequest, BeginChangeResponse](
 			httpClient,
 			baseURL+TenantServiceBeginChangeProcedure,
@@ -164,17 +184,19 @@ func NewTenantServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // tenantServiceClient implements TenantServiceClient.
 type tenantServiceClient struct {
-	listNamespaces *connect.Client[ListNamespacesRequest, ListNamespacesResponse]
-	getNamespace   *connect.Client[GetNamespaceRequest, GetNamespaceResponse]
-	listEvents     *connect.Client[ListEventsRequest, ListEventsResponse]
-	getQuota       *connect.Client[GetQuotaRequest, GetQuotaResponse]
-	setQuota       *connect.Client[SetQuotaRequest, SetQuotaResponse]
-	setRetention   *connect.Client[SetRetentionRequest, SetRetentionResponse]
-	planRetention  *connect.Client[PlanRetentionRequest, PlanRetentionResponse]
-	prune          *connect.Client[PruneRequest, PruneResponse]
-	setExpiry      *connect.Client[SetExpiryRequest, SetExpiryResponse]
-	setTrash       *connect.Client[SetTrashRequest, SetTrashResponse]
-	beginChange    *connect.Client[BeginChangeRequest, BeginChangeResponse]
+	listNamespaces  *connect.Client[ListNamespacesRequest, ListNamespacesResponse]
+	getNamespace    *connect.Client[GetNamespaceRequest, GetNamespaceResponse]
+	listEvents      *connect.Client[ListEventsRequest, ListEventsResponse]
+	getQuota        *connect.Client[GetQuotaRequest, GetQuotaResponse]
+	setQuota        *connect.Client[SetQuotaRequest, SetQuotaResponse]
+	setRetention    *connect.Client[SetRetentionRequest, SetRetentionResponse]
+	planRetention   *connect.Client[PlanRetentionRequest, PlanRetentionResponse]
+	prune           *connect.Client[PruneRequest, PruneResponse]
+	setExpiry       *connect.Client[SetExpiryRequest, SetExpiryResponse]
+	setTrash        *connect.Client[SetTrashRequest, SetTrashResponse]
+	planDeletion    *connect.Client[PlanDeletionRequest, PlanDeletionResponse]
+	deleteNamespace *connect.Client[DeleteNamespaceRequest, DeleteNamespaceResponse]
+	beginChange     *connect.Client[BeginChangeRequest, BeginChangeResponse]
 }
 
 // ListNamespaces calls tidemark.v1.TenantService.ListNamespaces.
@@ -267,6 +289,24 @@ func (c *tenantServiceClient) SetTrash(ctx context.Context, req *SetTrashRequest
 	return nil, err
 }
 
+// PlanDeletion calls tidemark.v1.TenantService.PlanDeletion.
+func (c *tenantServiceClient) PlanDeletion(ctx context.Context, req *PlanDeletionRequest) (*PlanDeletionResponse, error) {
+	response, err := c.planDeletion.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteNamespace calls tidemark.v1.TenantService.DeleteNamespace.
+func (c *tenantServiceClient) DeleteNamespace(ctx context.Context, req *DeleteNamespaceRequest) (*DeleteNamespaceResponse, error) {
+	response, err := c.deleteNamespace.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // BeginChange calls tidemark.v1.TenantService.BeginChange.
 func (c *tenantServiceClient) BeginChange(ctx context.Context, req *BeginChangeRequest) (*BeginChangeResponse, error) {
 	response, err := c.beginChange.CallUnary(ctx, connect.NewRequest(req))
@@ -288,6 +328,8 @@ type TenantServiceHandler interface {
 	Prune(context.Context, *PruneRequest) (*PruneResponse, error)
 	SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error)
 	SetTrash(context.Context, *SetTrashRequest) (*SetTrashResponse, error)
+	PlanDeletion(context.Context, *PlanDeletionRequest) (*PlanDeletionResponse, error)
+	DeleteNamespace(context.Context, *DeleteNamespaceRequest) (*DeleteNamespaceResponse, error)
 	BeginChange(context.Context, *BeginChangeRequest) (*BeginChangeResponse, error)
 }
 
@@ -358,6 +400,18 @@ func NewTenantServiceHandler(svc TenantServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(tenantServiceMethods.ByName("SetTrash")),
 		connect.WithHandlerOptions(opts...),
 	)
+	tenantServicePlanDeletionHandler := connect.NewUnaryHandlerSimple(
+		TenantServicePlanDeletionProcedure,
+		svc.PlanDeletion,
+		connect.WithSchema(tenantServiceMethods.ByName("PlanDeletion")),
+		connect.WithHandlerOptions(opts...),
+	)
+	tenantServiceDeleteNamespaceHandler := connect.NewUnaryHandlerSimple(
+		TenantServiceDeleteNamespaceProcedure,
+		svc.DeleteNamespace,
+		connect.WithSchema(tenantServiceMethods.ByName("DeleteNamespace")),
+		connect.WithHandlerOptions(opts...),
+	)
 	tenantServiceBeginChangeHandler := connect.NewUnaryHandlerSimple(
 		TenantServiceBeginChangeProcedure,
 		svc.BeginChange,
@@ -386,6 +440,10 @@ func NewTenantServiceHandler(svc TenantServiceHandler, opts ...connect.HandlerOp
 			tenantServiceSetExpiryHandler.ServeHTTP(w, r)
 		case TenantServiceSetTrashProcedure:
 			tenantServiceSetTrashHandler.ServeHTTP(w, r)
+		case TenantServicePlanDeletionProcedure:
+			tenantServicePlanDeletionHandler.ServeHTTP(w, r)
+		case TenantServiceDeleteNamespaceProcedure:
+			tenantServiceDeleteNamespaceHandler.ServeHTTP(w, r)
 		case TenantServiceBeginChangeProcedure:
 			tenantServiceBeginChangeHandler.ServeHTTP(w, r)
 		default:
@@ -435,6 +493,14 @@ func (UnimplementedTenantServiceHandler) SetExpiry(context.Context, *SetExpiryRe
 
 func (UnimplementedTenantServiceHandler) SetTrash(context.Context, *SetTrashRequest) (*SetTrashResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.TenantService.SetTrash is not implemented"))
+}
+
+func (UnimplementedTenantServiceHandler) PlanDeletion(context.Context, *PlanDeletionRequest) (*PlanDeletionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.TenantService.PlanDeletion is not implemented"))
+}
+
+func (UnimplementedTenantServiceHandler) DeleteNamespace(context.Context, *DeleteNamespaceRequest) (*DeleteNamespaceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.TenantService.DeleteNamespace is not implemented"))
 }
 
 func (UnimplementedTenantServiceHandler) BeginChange(context.Context, *BeginChangeRequest) (*BeginChangeResponse, error) {

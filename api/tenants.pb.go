@@ -2041,6 +2041,340 @@ func (x *Event) GetHolder() string {
 	return ""
 }
 
+// Says what deleting some snapshots, or all that a namespace has, would free once they have left the trash. It changes nothing.
+// A layer does not count if any other snapshot, sandbox, upload or hold needs it now.
+type PlanDeletionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Snapshots     []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`    // up to 10,000 IDs; any that is gone, or is of another namespace, is ignored
+	Everything    bool                   `protobuf:"varint,3,opt,name=everything,proto3" json:"everything,omitempty"` // in place of `snapshots`: all snapshots and sandboxes, also those that run or are in the trash
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanDeletionRequest) Reset() {
+	*x = PlanDeletionRequest{}
+	mi := &file_tenants_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanDeletionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanDeletionRequest) ProtoMessage() {}
+
+func (x *PlanDeletionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanDeletionRequest.ProtoReflect.Descriptor instead.
+func (*PlanDeletionRequest) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *PlanDeletionRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *PlanDeletionRequest) GetSnapshots() []string {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *PlanDeletionRequest) GetEverything() bool {
+	if x != nil {
+		return x.Everything
+	}
+	return false
+}
+
+type PlanDeletionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FreedBytes    int64                  `protobuf:"varint,1,opt,name=freed_bytes,json=freedBytes,proto3" json:"freed_bytes,omitempty"` // whichever namespace pays for them
+	FreedLayers   int64                  `protobuf:"varint,2,opt,name=freed_layers,json=freedLayers,proto3" json:"freed_layers,omitempty"`
+	Snapshots     int64                  `protobuf:"varint,3,opt,name=snapshots,proto3" json:"snapshots,omitempty"` // how many it has found
+	Sandboxes     int64                  `protobuf:"varint,4,opt,name=sandboxes,proto3" json:"sandboxes,omitempty"`
+	Incomplete    bool                   `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"` // a shard has more than a million, so more may be freed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanDeletionResponse) Reset() {
+	*x = PlanDeletionResponse{}
+	mi := &file_tenants_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanDeletionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanDeletionResponse) ProtoMessage() {}
+
+func (x *PlanDeletionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanDeletionResponse.ProtoReflect.Descriptor instead.
+func (*PlanDeletionResponse) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *PlanDeletionResponse) GetFreedBytes() int64 {
+	if x != nil {
+		return x.FreedBytes
+	}
+	return 0
+}
+
+func (x *PlanDeletionResponse) GetFreedLayers() int64 {
+	if x != nil {
+		return x.FreedLayers
+	}
+	return 0
+}
+
+func (x *PlanDeletionResponse) GetSnapshots() int64 {
+	if x != nil {
+		return x.Snapshots
+	}
+	return 0
+}
+
+func (x *PlanDeletionResponse) GetSandboxes() int64 {
+	if x != nil {
+		return x.Sandboxes
+	}
+	return 0
+}
+
+func (x *PlanDeletionResponse) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
+// Deletes a namespace's sandboxes, and its snapshots with their names, a page at a time. It leaves the sandboxes that have
+// a writer. The namespace's settings and keys stay, so whoever may write to it can fill it again.
+//
+// The first call deletes nothing. Each later one deletes just what the call before it has found, unless that has been
+// opened or undeleted since. So a late or repeated request does no harm. Go on while there is a `next_page_token`.
+type DeleteNamespaceRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"` // it must not be empty
+	// Also empties its trash, as far as SetTrash allows. Otherwise each deletion can be undone for 30 minutes, while there is room.
+	SkipTrash     bool    `protobuf:"varint,2,opt,name=skip_trash,json=skipTrash,proto3" json:"skip_trash,omitempty"`
+	PageToken     string  `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteNamespaceRequest) Reset() {
+	*x = DeleteNamespaceRequest{}
+	mi := &file_tenants_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteNamespaceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteNamespaceRequest) ProtoMessage() {}
+
+func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteNamespaceRequest.ProtoReflect.Descriptor instead.
+func (*DeleteNamespaceRequest) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *DeleteNamespaceRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *DeleteNamespaceRequest) GetSkipTrash() bool {
+	if x != nil {
+		return x.SkipTrash
+	}
+	return false
+}
+
+func (x *DeleteNamespaceRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *DeleteNamespaceRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+type DeleteNamespaceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshots     int64                  `protobuf:"varint,1,opt,name=snapshots,proto3" json:"snapshots,omitempty"` // how many this call has deleted, without sandboxes' checkpoints
+	Sandboxes     int64                  `protobuf:"varint,2,opt,name=sandboxes,proto3" json:"sandboxes,omitempty"`
+	Left          []*Leftover            `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,4,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteNamespaceResponse) Reset() {
+	*x = DeleteNamespaceResponse{}
+	mi := &file_tenants_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteNamespaceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteNamespaceResponse) ProtoMessage() {}
+
+func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteNamespaceResponse.ProtoReflect.Descriptor instead.
+func (*DeleteNamespaceResponse) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *DeleteNamespaceResponse) GetSnapshots() int64 {
+	if x != nil {
+		return x.Snapshots
+	}
+	return 0
+}
+
+func (x *DeleteNamespaceResponse) GetSandboxes() int64 {
+	if x != nil {
+		return x.Sandboxes
+	}
+	return 0
+}
+
+func (x *DeleteNamespaceResponse) GetLeft() []*Leftover {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+func (x *DeleteNamespaceResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type Leftover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	What  string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"` // a sandbox's name, an ID, or a snapshot's name
+	// "running": the sandbox has a writer. "changed": it was opened, named or undeleted meanwhile.
+	// "named": the snapshot has a name of another namespace. "name": the name's snapshot is still there.
+	Why           string `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leftover) Reset() {
+	*x = Leftover{}
+	mi := &file_tenants_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leftover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leftover) ProtoMessage() {}
+
+func (x *Leftover) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
+func (*Leftover) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Leftover) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
+func (x *Leftover) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 var File_tenants_proto protoreflect.FileDescriptor
 
 const file_tenants_proto_rawDesc = "" +
@@ -2209,7 +2543,37 @@ const file_tenants_proto_rawDesc = "" +
 	"\vreplaced_by\x18\x06 \x01(\tR\n" +
 	"replacedBy\x12\x12\n" +
 	"\x04host\x18\a \x01(\tR\x04host\x12\x16\n" +
-	"\x06holder\x18\b \x01(\tR\x06holder2\xf4\x06\n" +
+	"\x06holder\x18\b \x01(\tR\x06holder\"q\n" +
+	"\x13PlanDeletionRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1c\n" +
+	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x12\x1e\n" +
+	"\n" +
+	"everything\x18\x03 \x01(\bR\n" +
+	"everything\"\xb6\x01\n" +
+	"\x14PlanDeletionResponse\x12\x1f\n" +
+	"\vfreed_bytes\x18\x01 \x01(\x03R\n" +
+	"freedBytes\x12!\n" +
+	"\ffreed_layers\x18\x02 \x01(\x03R\vfreedLayers\x12\x1c\n" +
+	"\tsnapshots\x18\x03 \x01(\x03R\tsnapshots\x12\x1c\n" +
+	"\tsandboxes\x18\x04 \x01(\x03R\tsandboxes\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x05 \x01(\bR\n" +
+	"incomplete\"\xa1\x01\n" +
+	"\x16DeleteNamespaceRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1d\n" +
+	"\n" +
+	"skip_trash\x18\x02 \x01(\bR\tskipTrash\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xa8\x01\n" +
+	"\x17DeleteNamespaceResponse\x12\x1c\n" +
+	"\tsnapshots\x18\x01 \x01(\x03R\tsnapshots\x12\x1c\n" +
+	"\tsandboxes\x18\x02 \x01(\x03R\tsandboxes\x12)\n" +
+	"\x04left\x18\x03 \x03(\v2\x15.tidemark.v1.LeftoverR\x04left\x12&\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\"0\n" +
+	"\bLeftover\x12\x12\n" +
+	"\x04what\x18\x01 \x01(\tR\x04what\x12\x10\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why2\xa7\b\n" +
 	"\rTenantService\x12Y\n" +
 	"\x0eListNamespaces\x12\".tidemark.v1.ListNamespacesRequest\x1a#.tidemark.v1.ListNamespacesResponse\x12S\n" +
 	"\fGetNamespace\x12 .tidemark.v1.GetNamespaceRequest\x1a!.tidemark.v1.GetNamespaceResponse\x12M\n" +
@@ -2221,7 +2585,9 @@ const file_tenants_proto_rawDesc = "" +
 	"\rPlanRetention\x12!.tidemark.v1.PlanRetentionRequest\x1a\".tidemark.v1.PlanRetentionResponse\x12>\n" +
 	"\x05Prune\x12\x19.tidemark.v1.PruneRequest\x1a\x1a.tidemark.v1.PruneResponse\x12J\n" +
 	"\tSetExpiry\x12\x1d.tidemark.v1.SetExpiryRequest\x1a\x1e.tidemark.v1.SetExpiryResponse\x12G\n" +
-	"\bSetTrash\x12\x1c.tidemark.v1.SetTrashRequest\x1a\x1d.tidemark.v1.SetTrashResponse\x12P\n" +
+	"\bSetTrash\x12\x1c.tidemark.v1.SetTrashRequest\x1a\x1d.tidemark.v1.SetTrashResponse\x12S\n" +
+	"\fPlanDeletion\x12 .tidemark.v1.PlanDeletionRequest\x1a!.tidemark.v1.PlanDeletionResponse\x12\\\n" +
+	"\x0fDeleteNamespace\x12#.tidemark.v1.DeleteNamespaceRequest\x1a$.tidemark.v1.DeleteNamespaceResponse\x12P\n" +
 	"\vBeginChange\x12\x1f.tidemark.v1.BeginChangeRequest\x1a .tidemark.v1.BeginChangeResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
 var (
@@ -2236,43 +2602,48 @@ func file_tenants_proto_rawDescGZIP() []byte {
 	return file_tenants_proto_rawDescData
 }
 
-var file_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_tenants_proto_goTypes = []any{
-	(*Usage)(nil),                  // 0: tidemark.v1.Usage
-	(*Quota)(nil),                  // 1: tidemark.v1.Quota
-	(*RetentionRule)(nil),          // 2: tidemark.v1.RetentionRule
-	(*Namespace)(nil),              // 3: tidemark.v1.Namespace
-	(*ListNamespacesRequest)(nil),  // 4: tidemark.v1.ListNamespacesRequest
-	(*ListNamespacesResponse)(nil), // 5: tidemark.v1.ListNamespacesResponse
-	(*GetNamespaceRequest)(nil),    // 6: tidemark.v1.GetNamespaceRequest
-	(*GetNamespaceResponse)(nil),   // 7: tidemark.v1.GetNamespaceResponse
-	(*QuotaScope)(nil),             // 8: tidemark.v1.QuotaScope
-	(*GetQuotaRequest)(nil),        // 9: tidemark.v1.GetQuotaRequest
-	(*GetQuotaResponse)(nil),       // 10: tidemark.v1.GetQuotaResponse
-	(*SetQuotaRequest)(nil),        // 11: tidemark.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),       // 12: tidemark.v1.SetQuotaResponse
-	(*SetRetentionRequest)(nil),    // 13: tidemark.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),   // 14: tidemark.v1.SetRetentionResponse
-	(*SetTrashRequest)(nil),        // 15: tidemark.v1.SetTrashRequest
-	(*SetTrashResponse)(nil),       // 16: tidemark.v1.SetTrashResponse
-	(*PlanRetentionRequest)(nil),   // 17: tidemark.v1.PlanRetentionRequest
-	(*PlanRetentionResponse)(nil),  // 18: tidemark.v1.PlanRetentionResponse
-	(*PruneRequest)(nil),           // 19: tidemark.v1.PruneRequest
-	(*PruneResponse)(nil),          // 20: tidemark.v1.PruneResponse
-	(*Pruned)(nil),                 // 21: tidemark.v1.Pruned
-	(*SetExpiryRequest)(nil),       // 22: tidemark.v1.SetExpiryRequest
-	(*SetExpiryResponse)(nil),      // 23: tidemark.v1.SetExpiryResponse
-	(*BeginChangeRequest)(nil),     // 24: tidemark.v1.BeginChangeRequest
-	(*BeginChangeResponse)(nil),    // 25: tidemark.v1.BeginChangeResponse
-	(*ListEventsRequest)(nil),      // 26: tidemark.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 27: tidemark.v1.ListEventsResponse
-	(*Event)(nil),                  // 28: tidemark.v1.Event
-	nil,                            // 29: tidemark.v1.RetentionRule.LabelsEntry
-	(*Caller)(nil),                 // 30: tidemark.v1.Caller
-	(*Snapshot)(nil),               // 31: tidemark.v1.Snapshot
+	(*Usage)(nil),                   // 0: tidemark.v1.Usage
+	(*Quota)(nil),                   // 1: tidemark.v1.Quota
+	(*RetentionRule)(nil),           // 2: tidemark.v1.RetentionRule
+	(*Namespace)(nil),               // 3: tidemark.v1.Namespace
+	(*ListNamespacesRequest)(nil),   // 4: tidemark.v1.ListNamespacesRequest
+	(*ListNamespacesResponse)(nil),  // 5: tidemark.v1.ListNamespacesResponse
+	(*GetNamespaceRequest)(nil),     // 6: tidemark.v1.GetNamespaceRequest
+	(*GetNamespaceResponse)(nil),    // 7: tidemark.v1.GetNamespaceResponse
+	(*QuotaScope)(nil),              // 8: tidemark.v1.QuotaScope
+	(*GetQuotaRequest)(nil),         // 9: tidemark.v1.GetQuotaRequest
+	(*GetQuotaResponse)(nil),        // 10: tidemark.v1.GetQuotaResponse
+	(*SetQuotaRequest)(nil),         // 11: tidemark.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),        // 12: tidemark.v1.SetQuotaResponse
+	(*SetRetentionRequest)(nil),     // 13: tidemark.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),    // 14: tidemark.v1.SetRetentionResponse
+	(*SetTrashRequest)(nil),         // 15: tidemark.v1.SetTrashRequest
+	(*SetTrashResponse)(nil),        // 16: tidemark.v1.SetTrashResponse
+	(*PlanRetentionRequest)(nil),    // 17: tidemark.v1.PlanRetentionRequest
+	(*PlanRetentionResponse)(nil),   // 18: tidemark.v1.PlanRetentionResponse
+	(*PruneRequest)(nil),            // 19: tidemark.v1.PruneRequest
+	(*PruneResponse)(nil),           // 20: tidemark.v1.PruneResponse
+	(*Pruned)(nil),                  // 21: tidemark.v1.Pruned
+	(*SetExpiryRequest)(nil),        // 22: tidemark.v1.SetExpiryRequest
+	(*SetExpiryResponse)(nil),       // 23: tidemark.v1.SetExpiryResponse
+	(*BeginChangeRequest)(nil),      // 24: tidemark.v1.BeginChangeRequest
+	(*BeginChangeResponse)(nil),     // 25: tidemark.v1.BeginChangeResponse
+	(*ListEventsRequest)(nil),       // 26: tidemark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),      // 27: tidemark.v1.ListEventsResponse
+	(*Event)(nil),                   // 28: tidemark.v1.Event
+	(*PlanDeletionRequest)(nil),     // 29: tidemark.v1.PlanDeletionRequest
+	(*PlanDeletionResponse)(nil),    // 30: tidemark.v1.PlanDeletionResponse
+	(*DeleteNamespaceRequest)(nil),  // 31: tidemark.v1.DeleteNamespaceRequest
+	(*DeleteNamespaceResponse)(nil), // 32: tidemark.v1.DeleteNamespaceResponse
+	(*Leftover)(nil),                // 33: tidemark.v1.Leftover
+	nil,                             // 34: tidemark.v1.RetentionRule.LabelsEntry
+	(*Caller)(nil),                  // 35: tidemark.v1.Caller
+	(*Snapshot)(nil),                // 36: tidemark.v1.Snapshot
 }
 var file_tenants_proto_depIdxs = []int32{
-	29, // 0: tidemark.v1.RetentionRule.labels:type_name -> tidemark.v1.RetentionRule.LabelsEntry
+	34, // 0: tidemark.v1.RetentionRule.labels:type_name -> tidemark.v1.RetentionRule.LabelsEntry
 	0,  // 1: tidemark.v1.Namespace.usage:type_name -> tidemark.v1.Usage
 	1,  // 2: tidemark.v1.Namespace.quota:type_name -> tidemark.v1.Quota
 	2,  // 3: tidemark.v1.Namespace.retention:type_name -> tidemark.v1.RetentionRule
@@ -2285,44 +2656,50 @@ var file_tenants_proto_depIdxs = []int32{
 	8,  // 10: tidemark.v1.SetQuotaRequest.scope:type_name -> tidemark.v1.QuotaScope
 	1,  // 11: tidemark.v1.SetQuotaRequest.quota:type_name -> tidemark.v1.Quota
 	2,  // 12: tidemark.v1.SetRetentionRequest.rule:type_name -> tidemark.v1.RetentionRule
-	30, // 13: tidemark.v1.SetTrashRequest.caller:type_name -> tidemark.v1.Caller
+	35, // 13: tidemark.v1.SetTrashRequest.caller:type_name -> tidemark.v1.Caller
 	2,  // 14: tidemark.v1.PlanRetentionRequest.rule:type_name -> tidemark.v1.RetentionRule
-	31, // 15: tidemark.v1.PlanRetentionResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	31, // 16: tidemark.v1.PlanRetentionResponse.abandoned_snapshots:type_name -> tidemark.v1.Snapshot
+	36, // 15: tidemark.v1.PlanRetentionResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	36, // 16: tidemark.v1.PlanRetentionResponse.abandoned_snapshots:type_name -> tidemark.v1.Snapshot
 	2,  // 17: tidemark.v1.PruneRequest.rule:type_name -> tidemark.v1.RetentionRule
-	30, // 18: tidemark.v1.PruneRequest.caller:type_name -> tidemark.v1.Caller
+	35, // 18: tidemark.v1.PruneRequest.caller:type_name -> tidemark.v1.Caller
 	21, // 19: tidemark.v1.PruneResponse.snapshots:type_name -> tidemark.v1.Pruned
-	31, // 20: tidemark.v1.Pruned.snapshot:type_name -> tidemark.v1.Snapshot
-	31, // 21: tidemark.v1.SetExpiryResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	36, // 20: tidemark.v1.Pruned.snapshot:type_name -> tidemark.v1.Snapshot
+	36, // 21: tidemark.v1.SetExpiryResponse.snapshot:type_name -> tidemark.v1.Snapshot
 	28, // 22: tidemark.v1.ListEventsResponse.events:type_name -> tidemark.v1.Event
-	31, // 23: tidemark.v1.Event.snapshot:type_name -> tidemark.v1.Snapshot
-	4,  // 24: tidemark.v1.TenantService.ListNamespaces:input_type -> tidemark.v1.ListNamespacesRequest
-	6,  // 25: tidemark.v1.TenantService.GetNamespace:input_type -> tidemark.v1.GetNamespaceRequest
-	26, // 26: tidemark.v1.TenantService.ListEvents:input_type -> tidemark.v1.ListEventsRequest
-	9,  // 27: tidemark.v1.TenantService.GetQuota:input_type -> tidemark.v1.GetQuotaRequest
-	11, // 28: tidemark.v1.TenantService.SetQuota:input_type -> tidemark.v1.SetQuotaRequest
-	13, // 29: tidemark.v1.TenantService.SetRetention:input_type -> tidemark.v1.SetRetentionRequest
-	17, // 30: tidemark.v1.TenantService.PlanRetention:input_type -> tidemark.v1.PlanRetentionRequest
-	19, // 31: tidemark.v1.TenantService.Prune:input_type -> tidemark.v1.PruneRequest
-	22, // 32: tidemark.v1.TenantService.SetExpiry:input_type -> tidemark.v1.SetExpiryRequest
-	15, // 33: tidemark.v1.TenantService.SetTrash:input_type -> tidemark.v1.SetTrashRequest
-	24, // 34: tidemark.v1.TenantService.BeginChange:input_type -> tidemark.v1.BeginChangeRequest
-	5,  // 35: tidemark.v1.TenantService.ListNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	7,  // 36: tidemark.v1.TenantService.GetNamespace:output_type -> tidemark.v1.GetNamespaceResponse
-	27, // 37: tidemark.v1.TenantService.ListEvents:output_type -> tidemark.v1.ListEventsResponse
-	10, // 38: tidemark.v1.TenantService.GetQuota:output_type -> tidemark.v1.GetQuotaResponse
-	12, // 39: tidemark.v1.TenantService.SetQuota:output_type -> tidemark.v1.SetQuotaResponse
-	14, // 40: tidemark.v1.TenantService.SetRetention:output_type -> tidemark.v1.SetRetentionResponse
-	18, // 41: tidemark.v1.TenantService.PlanRetention:output_type -> tidemark.v1.PlanRetentionResponse
-	20, // 42: tidemark.v1.TenantService.Prune:output_type -> tidemark.v1.PruneResponse
-	23, // 43: tidemark.v1.TenantService.SetExpiry:output_type -> tidemark.v1.SetExpiryResponse
-	16, // 44: tidemark.v1.TenantService.SetTrash:output_type -> tidemark.v1.SetTrashResponse
-	25, // 45: tidemark.v1.TenantService.BeginChange:output_type -> tidemark.v1.BeginChangeResponse
-	35, // [35:46] is the sub-list for method output_type
-	24, // [24:35] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	36, // 23: tidemark.v1.Event.snapshot:type_name -> tidemark.v1.Snapshot
+	35, // 24: tidemark.v1.DeleteNamespaceRequest.caller:type_name -> tidemark.v1.Caller
+	33, // 25: tidemark.v1.DeleteNamespaceResponse.left:type_name -> tidemark.v1.Leftover
+	4,  // 26: tidemark.v1.TenantService.ListNamespaces:input_type -> tidemark.v1.ListNamespacesRequest
+	6,  // 27: tidemark.v1.TenantService.GetNamespace:input_type -> tidemark.v1.GetNamespaceRequest
+	26, // 28: tidemark.v1.TenantService.ListEvents:input_type -> tidemark.v1.ListEventsRequest
+	9,  // 29: tidemark.v1.TenantService.GetQuota:input_type -> tidemark.v1.GetQuotaRequest
+	11, // 30: tidemark.v1.TenantService.SetQuota:input_type -> tidemark.v1.SetQuotaRequest
+	13, // 31: tidemark.v1.TenantService.SetRetention:input_type -> tidemark.v1.SetRetentionRequest
+	17, // 32: tidemark.v1.TenantService.PlanRetention:input_type -> tidemark.v1.PlanRetentionRequest
+	19, // 33: tidemark.v1.TenantService.Prune:input_type -> tidemark.v1.PruneRequest
+	22, // 34: tidemark.v1.TenantService.SetExpiry:input_type -> tidemark.v1.SetExpiryRequest
+	15, // 35: tidemark.v1.TenantService.SetTrash:input_type -> tidemark.v1.SetTrashRequest
+	29, // 36: tidemark.v1.TenantService.PlanDeletion:input_type -> tidemark.v1.PlanDeletionRequest
+	31, // 37: tidemark.v1.TenantService.DeleteNamespace:input_type -> tidemark.v1.DeleteNamespaceRequest
+	24, // 38: tidemark.v1.TenantService.BeginChange:input_type -> tidemark.v1.BeginChangeRequest
+	5,  // 39: tidemark.v1.TenantService.ListNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	7,  // 40: tidemark.v1.TenantService.GetNamespace:output_type -> tidemark.v1.GetNamespaceResponse
+	27, // 41: tidemark.v1.TenantService.ListEvents:output_type -> tidemark.v1.ListEventsResponse
+	10, // 42: tidemark.v1.TenantService.GetQuota:output_type -> tidemark.v1.GetQuotaResponse
+	12, // 43: tidemark.v1.TenantService.SetQuota:output_type -> tidemark.v1.SetQuotaResponse
+	14, // 44: tidemark.v1.TenantService.SetRetention:output_type -> tidemark.v1.SetRetentionResponse
+	18, // 45: tidemark.v1.TenantService.PlanRetention:output_type -> tidemark.v1.PlanRetentionResponse
+	20, // 46: tidemark.v1.TenantService.Prune:output_type -> tidemark.v1.PruneResponse
+	23, // 47: tidemark.v1.TenantService.SetExpiry:output_type -> tidemark.v1.SetExpiryResponse
+	16, // 48: tidemark.v1.TenantService.SetTrash:output_type -> tidemark.v1.SetTrashResponse
+	30, // 49: tidemark.v1.TenantService.PlanDeletion:output_type -> tidemark.v1.PlanDeletionResponse
+	32, // 50: tidemark.v1.TenantService.DeleteNamespace:output_type -> tidemark.v1.DeleteNamespaceResponse
+	25, // 51: tidemark.v1.TenantService.BeginChange:output_type -> tidemark.v1.BeginChangeResponse
+	39, // [39:52] is the sub-list for method output_type
+	26, // [26:39] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tenants_proto_init() }
@@ -2344,7 +2721,7 @@ func file_tenants_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenants_proto_rawDesc), len(file_tenants_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -168,6 +168,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Warnings that stood in for safe defaults](safe-defaults.md)
 - [The trash](trash.md)
 - [A feed of events](events.md)
+- [Deleting a tenant](deleting-a-tenant.md)
 - [Retention inside the cluster](retention.md)
 - [Retention that looks only at what has changed](retention-of-changes.md)
 - [Listing millions of snapshots](long-listings.md)

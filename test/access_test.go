@@ -196,6 +196,8 @@ var mayCall = map[protoreflect.Name]string{
 	"ListEvents":       "admin user",
 	"SetRetention":     "admin user",
 	"Prune":            "admin user",
+	"PlanDeletion":     "admin user",
+	"DeleteNamespace":  "admin user",
 	"PlanRetention":    "admin user",
 	"SetTrash":         "admin user",
 	"UndeleteSnapshot": "admin user",

@@ -53,6 +53,14 @@ func (r *Router) Prune(ctx context.Context, req *api.PruneRequest) (*api.PruneRe
 	return call(ctx, r, allShards, tenant(api.TenantServiceClient.Prune), req)
 }
 
+func (r *Router) PlanDeletion(ctx context.Context, req *api.PlanDeletionRequest) (*api.PlanDeletionResponse, error) {
+	return call(ctx, r, allShards, tenant(api.TenantServiceClient.PlanDeletion), req)
+}
+
+func (r *Router) DeleteNamespace(ctx context.Context, req *api.DeleteNamespaceRequest) (*api.DeleteNamespaceResponse, error) {
+	return call(ctx, r, allShards, tenant(api.TenantServiceClient.DeleteNamespace), req)
+}
+
 func (r *Router) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.SetExpiryResponse, error) {
 	return call(ctx, r, shardOf(req.GetSnapshot()), tenant(api.TenantServiceClient.SetExpiry), req)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,11 +29,15 @@ type pruning struct {
 	named     bool
 	dryRun    bool
 	skipTrash bool
+	measure   bool
 
 	names   map[string][]string // by snapshot
 	summary *api.PruneResponse  // the last page of the dry run
 	spared  int                 // how many are kept because they have names
 	doomed  doomedList
+	// measured has the IDs of the first snapshots that would go, and freed says what those free. Both need measure.
+	measured []string
+	freed    string
 }
 
 func init() {
@@ -66,6 +71,9 @@ it gives up after 20 s.`,
 		if err := p.choose(ctx, r); err != nil {
 			return err
 		}
+		if err := p.measureFreed(ctx, r); err != nil {
+			return err
+		}
 		if !p.dryRun && p.doomed.count > 0 {
 			return r.confirmed(cmd, p.plan(), func(ctx context.Context) error { return p.carryOut(ctx, r) })
 		}
@@ -78,6 +86,7 @@ it gives up after 20 s.`,
 	flags.BoolVar(&p.skipTrash, "now", false, "delete at once, so that it cannot be undone")
 	flags.BoolVar(&p.named, "named", false, "delete snapshots with names too, and those names")
 	flags.BoolVar(&p.dryRun, "dry-run", false, "list what would go, and change nothing")
+	flags.BoolVar(&p.measure, "freed", false, "also work out how many bytes it would free")
 	cmd.MarkFlagsOneRequired("label", "older-than", "keep-last")
 	root.AddCommand(cmd)
 }
@@ -127,6 +136,9 @@ func (p *pruning) take(r *remote, s *api.Pruned) error {
 		return nil
 	}
 	p.doomed.note(s.Snapshot)
+	if p.measure && len(p.measured) < api.MaxPlanned {
+		p.measured = append(p.measured, s.Snapshot.Id)
+	}
 	if p.dryRun {
 		return p.report(r, "would delete", s.Snapshot)
 	}
@@ -147,10 +159,10 @@ func unlessUnreadable[Req, Reply any](ctx context.Context, call func(context.Con
 	}
 }
 
-// totals states no bytes. A snapshot's size is that of its whole chain, so their sum would count shared layers many times.
+// totals states bytes only if they were measured. A snapshot's size is that of its whole chain, so their sum would count shared layers many times.
 func (p *pruning) totals() string {
-	totals := fmt.Sprintf("%d of the %d snapshots that match, freeing only the layers that nothing else uses. Spared for their names: %d.",
-		p.doomed.count, p.summary.Examined, p.spared)
+	totals := fmt.Sprintf("%d of the %d snapshots that match, freeing %s. Spared for their names: %d.",
+		p.doomed.count, p.summary.Examined, cmp.Or(p.freed, "only the layers that nothing else uses"), p.spared)
 	if p.summary.Incomplete {
 		totals += " There are too many to list in time, so run prune again afterwards, or narrow it with --label."
 	}

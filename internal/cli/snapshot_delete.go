@@ -21,7 +21,7 @@ func init() {
 }
 
 func deleteCommand(name string) *cobra.Command {
-	var named, now bool
+	var named, now, dryRun bool
 	trashFor := age(api.DefaultTrash)
 	cmd := &cobra.Command{
 		Use:   name + " SNAPSHOT...",
@@ -67,6 +67,9 @@ refused, unless --named.
 				plan = plan + "\n  " + line
 			}
 		}
+		if dryRun {
+			return r.printFreed(ctx, doomed)
+		}
 		return r.confirmed(cmd, plan, func(ctx context.Context) error {
 			for _, d := range doomed {
 				if err := d.remove(ctx, r, how); err != nil {
@@ -78,6 +81,7 @@ refused, unless --named.
 	})
 	r.addYesFlag(cmd)
 	cmd.Flags().BoolVar(&named, "named", false, "remove the snapshots' names too")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "say what deleting these snapshots would free, and change nothing")
 	cmd.Flags().BoolVar(&now, "now", false, "delete for good, even what is in the trash already")
 	cmd.Flags().Var(&trashFor, "trash-for", "keep them in the trash for this long, such as 12h or 7d; a time that you give holds even if room runs out")
 	cmd.MarkFlagsMutuallyExclusive("now", "trash-for")
@@ -88,6 +92,8 @@ refused, unless --named.
 type deletion struct {
 	id    string
 	names []string
+	// namespace is empty if the snapshot is gone already.
+	namespace string
 	// undeletions is the snapshot's count when the user was asked.
 	undeletions uint64
 	// sandbox is set if the ID is a sandbox's, and is as the user was shown it.
@@ -142,7 +148,7 @@ func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string,
 	if client.IsName(arg) && !slices.Contains(names, arg) { // It has just moved, which the deletion must notice.
 		names = append(names, arg)
 	}
-	return deletion{id: s.Id, names: names, undeletions: s.Undeletions}, describeSnapshot(s, names), err
+	return deletion{id: s.Id, names: names, namespace: s.Namespace, undeletions: s.Undeletions}, describeSnapshot(s, names), err
 }
 
 func describeSnapshot(s *api.Snapshot, names []string) string {

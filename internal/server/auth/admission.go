@@ -142,6 +142,8 @@ func listingPlaces(call string) int {
 	switch {
 	case call == api.TenantServicePlanRetentionProcedure, call == api.TenantServiceSetRetentionProcedure, call == api.TenantServicePruneProcedure:
 		return listingLimits.Places // these keep every shard busy
+	case call == api.TenantServicePlanDeletionProcedure, call == api.TenantServiceDeleteNamespaceProcedure:
+		return listingLimits.Places
 	case call == api.RepositoryServiceListSnapshotsProcedure:
 		return 1
 	case strings.Contains(call, "Service/List"), call == "/metrics":

@@ -90,6 +90,8 @@ var userRules = map[string]rule{
 	api.TenantServiceListEventsProcedure:         ruleFor((*Guard).readsNamespace),
 	api.TenantServiceSetRetentionProcedure:       ruleFor((*Guard).changesNamespace),
 	api.TenantServicePruneProcedure:              ruleFor((*Guard).changesNamespace),
+	api.TenantServicePlanDeletionProcedure:       ruleFor((*Guard).changesNamespace),
+	api.TenantServiceDeleteNamespaceProcedure:    ruleFor((*Guard).changesNamespace),
 	api.TenantServicePlanRetentionProcedure:      ruleFor((*Guard).changesNamespace),
 	api.TenantServiceSetExpiryProcedure:          ruleFor((*Guard).setsExpiry),
 	api.TenantServiceBeginChangeProcedure:        ruleFor((*Guard).beginsChange),
@@ -167,6 +169,8 @@ func setCaller(request any, who *certs.Identity) {
 	case *api.SealRequest:
 		req.Caller = callerOf(who)
 	case *api.PruneRequest:
+		req.Caller = callerOf(who)
+	case *api.DeleteNamespaceRequest:
 		req.Caller = callerOf(who)
 	case *api.PublishRequest:
 		req.Caller = callerOf(who)

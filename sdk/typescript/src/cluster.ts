@@ -246,6 +246,20 @@ export class Cluster {
 
   // Usage, quotas and retention
 
+  /** Says what deleting the snapshots with these IDs would free, or with null, all that the namespace has. */
+  async planDeletion(namespace: string, snapshots: readonly string[] | null, options?: CallOptions): Promise<messages.PlanDeletionResponse> {
+    if (snapshots === undefined) throw new TypeError("give a list of IDs, or null for all");
+    return this.tenants.planDeletion({ namespace: named(namespace), snapshots: snapshots?.slice(), everything: snapshots === null }, options);
+  }
+
+  /** Moves its sandboxes and snapshots to the trash, and returns what it has left, such as running sandboxes. It may be repeated. */
+  async deleteNamespace(namespace: string, options: CallOptions & { skipTrash?: boolean } = {}): Promise<messages.Leftover[]> {
+    const request = { namespace: named(namespace), skipTrash: options.skipTrash };
+    const left: messages.Leftover[] = [];
+    for await (const page of pages((pageToken) => this.tenants.deleteNamespace({ ...request, pageToken }, options))) left.push(...page.left);
+    return left;
+  }
+
   /** Returns its usage, which may be a second old, its quota and its retention rule. */
   async getNamespace(namespace: string, options?: CallOptions): Promise<messages.Namespace> {
     return present((await this.tenants.getNamespace({ namespace }, options)).namespace);

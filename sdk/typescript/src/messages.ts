@@ -363,6 +363,29 @@ export interface CreateVolumeResponse {
   volume?: Volume;
 }
 
+/** Deletes a namespace's sandboxes, and its snapshots with their names, a page at a time. It leaves the sandboxes that have
+ * a writer. The namespace's settings and keys stay, so whoever may write to it can fill it again.
+ * 
+ * The first call deletes nothing. Each later one deletes just what the call before it has found, unless that has been
+ * opened or undeleted since. So a late or repeated request does no harm. Go on while there is a `next_page_token`. */
+export interface DeleteNamespaceRequest {
+  /** it must not be empty */
+  namespace: string;
+  /** Also empties its trash, as far as SetTrash allows. Otherwise each deletion can be undone for 30 minutes, while there is room. */
+  skipTrash: boolean;
+  pageToken: string;
+  /** set by nodes */
+  caller?: Caller;
+}
+
+export interface DeleteNamespaceResponse {
+  /** how many this call has deleted, without sandboxes' checkpoints */
+  snapshots: number;
+  sandboxes: number;
+  left: Leftover[];
+  nextPageToken: string;
+}
+
 /** Frees the name and deposes the writer. The checkpoints go once the deletion can no longer be undone.
  * One that has a name stays until it has none. */
 export interface DeleteSandboxRequest {
@@ -829,6 +852,14 @@ export interface LayerSpec {
   spread: boolean;
 }
 
+export interface Leftover {
+  /** a sandbox's name, an ID, or a snapshot's name */
+  what: string;
+  /** "running": the sandbox has a writer. "changed": it was opened, named or undeleted meanwhile.
+   * "named": the snapshot has a name of another namespace. "name": the name's snapshot is still there. */
+  why: string;
+}
+
 export interface ListApiKeysRequest {
   pageToken: string;
 }
@@ -1186,6 +1217,27 @@ export interface PinResponse {
   packedChain?: PackedChain;
   /** the key of the last layer, if that is encrypted; it decrypts the whole chain */
   encryptionKey: Uint8Array;
+}
+
+/** Says what deleting some snapshots, or all that a namespace has, would free once they have left the trash. It changes nothing.
+ * A layer does not count if any other snapshot, sandbox, upload or hold needs it now. */
+export interface PlanDeletionRequest {
+  namespace: string;
+  /** up to 10,000 IDs; any that is gone, or is of another namespace, is ignored */
+  snapshots: string[];
+  /** in place of `snapshots`: all snapshots and sandboxes, also those that run or are in the trash */
+  everything: boolean;
+}
+
+export interface PlanDeletionResponse {
+  /** whichever namespace pays for them */
+  freedBytes: number;
+  freedLayers: number;
+  /** how many it has found */
+  snapshots: number;
+  sandboxes: number;
+  /** a shard has more than a million, so more may be freed */
+  incomplete: boolean;
 }
 
 /** A dry run. It says what a rule and the snapshots' own expiries would delete now, and changes nothing. */

@@ -288,6 +288,14 @@ export class TenantService {
     return decode(schema, "SetTrashResponse", await this.transport.call("/tidemark.v1.TenantService/SetTrash", request, options));
   }
 
+  async planDeletion(request: Init<messages.PlanDeletionRequest>, options?: CallOptions): Promise<messages.PlanDeletionResponse> {
+    return decode(schema, "PlanDeletionResponse", await this.transport.call("/tidemark.v1.TenantService/PlanDeletion", request, options));
+  }
+
+  async deleteNamespace(request: Init<messages.DeleteNamespaceRequest>, options?: CallOptions): Promise<messages.DeleteNamespaceResponse> {
+    return decode(schema, "DeleteNamespaceResponse", await this.transport.call("/tidemark.v1.TenantService/DeleteNamespace", request, options));
+  }
+
   async beginChange(request: Init<messages.BeginChangeRequest>, options?: CallOptions): Promise<messages.BeginChangeResponse> {
     return decode(schema, "BeginChangeResponse", await this.transport.call("/tidemark.v1.TenantService/BeginChange", request, options));
   }
@@ -460,6 +468,18 @@ const schema: Schema = {
   },
   CreateVolumeResponse: {
     volume: { type: "Volume", shape: "optional" },
+  },
+  DeleteNamespaceRequest: {
+    namespace: { type: "string" },
+    skipTrash: { type: "boolean" },
+    pageToken: { type: "string" },
+    caller: { type: "Caller", shape: "optional" },
+  },
+  DeleteNamespaceResponse: {
+    snapshots: { type: "number" },
+    sandboxes: { type: "number" },
+    left: { type: "Leftover", shape: "list" },
+    nextPageToken: { type: "string" },
   },
   DeleteSandboxRequest: {
     token: { type: "string" },
@@ -717,6 +737,10 @@ const schema: Schema = {
     partSha256: { type: "string", shape: "list" },
     spread: { type: "boolean" },
   },
+  Leftover: {
+    what: { type: "string" },
+    why: { type: "string" },
+  },
   ListApiKeysRequest: {
     pageToken: { type: "string" },
   },
@@ -923,6 +947,18 @@ const schema: Schema = {
     packedUrls: { type: "PackedURLs", shape: "optional" },
     packedChain: { type: "PackedChain", shape: "optional" },
     encryptionKey: { type: "Uint8Array" },
+  },
+  PlanDeletionRequest: {
+    namespace: { type: "string" },
+    snapshots: { type: "string", shape: "list" },
+    everything: { type: "boolean" },
+  },
+  PlanDeletionResponse: {
+    freedBytes: { type: "number" },
+    freedLayers: { type: "number" },
+    snapshots: { type: "number" },
+    sandboxes: { type: "number" },
+    incomplete: { type: "boolean" },
   },
   PlanRetentionRequest: {
     namespace: { type: "string" },

@@ -36,7 +36,7 @@ export interface Limits {
 const firstPauseMs = 10;
 const longestPauseMs = 1000;
 // These calls read a whole namespace, so a long silence does not show that their node is stuck.
-const longCalls = /\/(PlanRetention|Prune|ListEvents)$/;
+const longCalls = /\/(PlanRetention|Prune|ListEvents|PlanDeletion|DeleteNamespace)$/;
 const holdCalls = /\/(Pin|AddLayers|Release)$/;
 // Connect gives these codes to errors that leave the outcome open.
 const openCodes = ["unavailable", "canceled", "deadline_exceeded", "aborted", "internal", "unknown"];

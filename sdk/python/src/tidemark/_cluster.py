@@ -231,6 +231,18 @@ class Cluster:
 
     # Usage, quotas and retention
 
+    def plan_deletion(self, namespace: str, snapshots: Sequence[str] | None = None) -> messages.PlanDeletionResponse:
+        """Says what deleting the snapshots with these IDs would free, or with None, all that the namespace has."""
+        if isinstance(snapshots, str):
+            raise TypeError("snapshots is a list")
+        request = messages.PlanDeletionRequest(namespace=named(namespace), snapshots=list(snapshots or ()), everything=snapshots is None)
+        return self.tenants.plan_deletion(request)
+
+    def delete_namespace(self, namespace: str, *, skip_trash: bool = False) -> list[messages.Leftover]:
+        """Moves its sandboxes and snapshots to the trash, and returns what it has left, such as running sandboxes. It may be repeated."""
+        request = messages.DeleteNamespaceRequest(namespace=named(namespace), skip_trash=skip_trash)
+        return [left for page in pages(lambda token: self.tenants.delete_namespace(replace(request, page_token=token))) for left in page.left]
+
     def get_namespace(self, namespace: str) -> messages.Namespace:
         """Returns its usage, which may be a second old, its quota and its retention rule."""
         return present(self.tenants.get_namespace(messages.GetNamespaceRequest(namespace=namespace)).namespace)

@@ -23,7 +23,7 @@ from .errors import OverloadedError, UnavailableError
 _FIRST_PAUSE = 0.01
 _LONGEST_PAUSE = 1.0
 # These calls read a whole namespace, so a long silence does not show that their node is stuck.
-_LONG_CALLS = ("/PlanRetention", "/Prune", "/ListEvents")
+_LONG_CALLS = ("/PlanRetention", "/Prune", "/ListEvents", "/PlanDeletion", "/DeleteNamespace")
 # Connect gives these codes to errors that leave the outcome open.
 _OPEN_CODES = ("unavailable", "canceled", "deadline_exceeded", "aborted", "internal", "unknown")
 

@@ -366,6 +366,31 @@ class CreateVolumeResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class DeleteNamespaceRequest:
+    """Deletes a namespace's sandboxes, and its snapshots with their names, a page at a time. It leaves the sandboxes that have
+    a writer. The namespace's settings and keys stay, so whoever may write to it can fill it again.
+    
+    The first call deletes nothing. Each later one deletes just what the call before it has found, unless that has been
+    opened or undeleted since. So a late or repeated request does no harm. Go on while there is a `next_page_token`."""
+    namespace: str = ""
+    """it must not be empty"""
+    skip_trash: bool = False
+    """Also empties its trash, as far as SetTrash allows. Otherwise each deletion can be undone for 30 minutes, while there is room."""
+    page_token: str = ""
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class DeleteNamespaceResponse:
+    snapshots: int = 0
+    """how many this call has deleted, without sandboxes' checkpoints"""
+    sandboxes: int = 0
+    left: list[Leftover] = field(default_factory=list)
+    next_page_token: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
 class DeleteSandboxRequest:
     """Frees the name and deposes the writer. The checkpoints go once the deletion can no longer be undone.
     One that has a name stays until it has none."""
@@ -877,6 +902,15 @@ class LayerSpec:
 
 
 @dataclass(frozen=True, kw_only=True)
+class Leftover:
+    what: str = ""
+    """a sandbox's name, an ID, or a snapshot's name"""
+    why: str = ""
+    """"running": the sandbox has a writer. "changed": it was opened, named or undeleted meanwhile.
+    "named": the snapshot has a name of another namespace. "name": the name's snapshot is still there."""
+
+
+@dataclass(frozen=True, kw_only=True)
 class ListApiKeysRequest:
     page_token: str = ""
 
@@ -1267,6 +1301,29 @@ class PinResponse:
     packed_chain: PackedChain | None = None
     encryption_key: builtins.bytes = b""
     """the key of the last layer, if that is encrypted; it decrypts the whole chain"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PlanDeletionRequest:
+    """Says what deleting some snapshots, or all that a namespace has, would free once they have left the trash. It changes nothing.
+    A layer does not count if any other snapshot, sandbox, upload or hold needs it now."""
+    namespace: str = ""
+    snapshots: list[str] = field(default_factory=list)
+    """up to 10,000 IDs; any that is gone, or is of another namespace, is ignored"""
+    everything: bool = False
+    """in place of `snapshots`: all snapshots and sandboxes, also those that run or are in the trash"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PlanDeletionResponse:
+    freed_bytes: int = 0
+    """whichever namespace pays for them"""
+    freed_layers: int = 0
+    snapshots: int = 0
+    """how many it has found"""
+    sandboxes: int = 0
+    incomplete: bool = False
+    """a shard has more than a million, so more may be freed"""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -227,5 +227,11 @@ class TenantService:
     def set_trash(self, request: messages.SetTrashRequest, *, timeout: float | None = None) -> messages.SetTrashResponse:
         return self._transport.call("/tidemark.v1.TenantService/SetTrash", request, messages.SetTrashResponse, timeout)
 
+    def plan_deletion(self, request: messages.PlanDeletionRequest, *, timeout: float | None = None) -> messages.PlanDeletionResponse:
+        return self._transport.call("/tidemark.v1.TenantService/PlanDeletion", request, messages.PlanDeletionResponse, timeout)
+
+    def delete_namespace(self, request: messages.DeleteNamespaceRequest, *, timeout: float | None = None) -> messages.DeleteNamespaceResponse:
+        return self._transport.call("/tidemark.v1.TenantService/DeleteNamespace", request, messages.DeleteNamespaceResponse, timeout)
+
     def begin_change(self, request: messages.BeginChangeRequest, *, timeout: float | None = None) -> messages.BeginChangeResponse:
         return self._transport.call("/tidemark.v1.TenantService/BeginChange", request, messages.BeginChangeResponse, timeout)

@@ -1,0 +1,224 @@
+package removal
+
+import (
+	"context"
+	"encoding/base64"
+	"slices"
+	"strings"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/certs"
+)
+
+const pageSize = 1000
+
+// Cluster has a node's own calls, which no guard checks. The shards check the Caller of each deletion,
+// so a forged page token deletes nothing that its sender could not delete anyway.
+type Cluster interface {
+	ListSandboxes(context.Context, *api.ListSandboxesRequest) (*api.ListSandboxesResponse, error)
+	ListSnapshots(context.Context, *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error)
+	ListNames(context.Context, *api.ListNamesRequest) (*api.ListNamesResponse, error)
+	DeleteSandbox(context.Context, *api.DeleteSandboxRequest) (*api.SandboxResponse, error)
+	DeleteSnapshot(context.Context, *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error)
+}
+
+// These are the stages of a deletion. Sandboxes come before snapshots, because a purge turns named checkpoints into plain snapshots.
+const (
+	trashedSandboxes = iota
+	trashedSnapshots
+	liveSandboxes
+	liveSnapshots
+	remainingNames
+	finished
+)
+
+// A deletion is one call of DeleteNamespace.
+type deletion struct {
+	cluster Cluster
+	req     *api.DeleteNamespaceRequest
+	// emptiesTrash says that the snapshots of its page, if any, were found in the trash.
+	emptiesTrash bool
+
+	mu    sync.Mutex
+	reply *api.DeleteNamespaceResponse
+}
+
+// Delete deletes what the request's page token names, and puts what it finds next into the reply's.
+func Delete(ctx context.Context, cluster Cluster, req *api.DeleteNamespaceRequest) (*api.DeleteNamespaceResponse, error) {
+	page, err := openPage(req)
+	if err != nil {
+		return nil, err
+	}
+	d := &deletion{cluster: cluster, req: req, emptiesTrash: page.Stage <= liveSandboxes, reply: &api.DeleteNamespaceResponse{}}
+	if err := forEach(page.Sandboxes, func(box *api.DeleteSandboxRequest) error { return d.deleteSandbox(ctx, box) }); err != nil {
+		return nil, err
+	}
+	if err := forEach(page.Snapshots, func(s *api.Snapshot) error { return d.deleteSnapshot(ctx, s) }); err != nil {
+		return nil, err
+	}
+	page.Sandboxes, page.Snapshots = nil, nil
+	page.ListingToken, err = d.find(ctx, page)
+	if err != nil {
+		return nil, err
+	}
+	if page.ListingToken == "" {
+		page.Stage++
+	}
+	if page.Stage == finished {
+		return d.reply, nil
+	}
+	encoded, err := proto.Marshal(page)
+	d.reply.NextPageToken = base64.RawURLEncoding.EncodeToString(encoded)
+	return d.reply, err
+}
+
+func openPage(req *api.DeleteNamespaceRequest) (*api.NamespaceDeletionPage, error) {
+	if req.Namespace == "" {
+		return nil, api.Errorf(api.InvalidArgument, `namespace: name it; the default one is "default"`)
+	}
+	page := &api.NamespaceDeletionPage{Namespace: req.Namespace, SkipTrash: req.SkipTrash, Stage: liveSandboxes}
+	if req.SkipTrash {
+		page.Stage = trashedSandboxes
+	}
+	if req.PageToken == "" {
+		return page, nil
+	}
+	encoded, err := base64.RawURLEncoding.DecodeString(req.PageToken)
+	const mostBytes = 128 * pageSize
+	readable := err == nil && len(encoded) <= mostBytes && proto.Unmarshal(encoded, page) == nil
+	fitsRequest := page.Namespace == req.Namespace && page.SkipTrash == req.SkipTrash
+	inBounds := page.Stage < finished && len(page.Snapshots)+len(page.Sandboxes) <= pageSize
+	if !readable || !fitsRequest || !inBounds {
+		return nil, api.Errorf(api.InvalidArgument, "page_token: it is not from this deletion; start again with none")
+	}
+	return page, nil
+}
+
+// find fills a page from its stage's listing, and returns the token with which that goes on.
+func (d *deletion) find(ctx context.Context, page *api.NamespaceDeletionPage) (next string, _ error) {
+	switch page.Stage {
+	case trashedSandboxes, liveSandboxes:
+		return d.findSandboxes(ctx, page)
+	case trashedSnapshots, liveSnapshots:
+		return d.findSnapshots(ctx, page)
+	}
+	if strings.Contains(page.Namespace, "/") { // The names that begin like it are another namespace's.
+		return "", nil
+	}
+	listed, err := d.cluster.ListNames(ctx, &api.ListNamesRequest{Prefix: page.Namespace + "/", PageSize: pageSize, PageToken: page.ListingToken})
+	for _, n := range listed.GetNames() {
+		d.leave(n.Name, api.LeftName)
+	}
+	return listed.GetNextPageToken(), err
+}
+
+func (d *deletion) findSandboxes(ctx context.Context, page *api.NamespaceDeletionPage) (next string, _ error) {
+	listed, err := d.cluster.ListSandboxes(ctx, &api.ListSandboxesRequest{
+		Namespace: page.Namespace, Deleted: page.Stage == trashedSandboxes, PageSize: pageSize, PageToken: page.ListingToken,
+	})
+	for _, box := range listed.GetSandboxes() {
+		if box.Writer != "" {
+			d.leave(box.Name, api.LeftRunning)
+			continue
+		}
+		page.Sandboxes = append(page.Sandboxes, &api.DeleteSandboxRequest{
+			Token: ids.NewToken().String(), Sandbox: box.Id, ExpectedGeneration: box.Generation, ExpectedSequence: box.Sequence,
+		})
+	}
+	return listed.GetNextPageToken(), err
+}
+
+func (d *deletion) findSnapshots(ctx context.Context, page *api.NamespaceDeletionPage) (next string, _ error) {
+	trashed := page.Stage == trashedSnapshots
+	listed, err := d.cluster.ListSnapshots(ctx, &api.ListSnapshotsRequest{
+		Namespace: page.Namespace, Trashed: trashed, PageSize: pageSize, PageToken: page.ListingToken,
+	})
+	for _, s := range listed.GetSnapshots() {
+		if goesWithSandbox := s.Sandbox != "" && !trashed; !goesWithSandbox {
+			page.Snapshots = append(page.Snapshots, &api.Snapshot{Id: s.Id, Undeletions: s.Undeletions})
+		}
+	}
+	return listed.GetNextPageToken(), err
+}
+
+func (d *deletion) stay() (milliseconds int64, _ api.TrashMode) {
+	if d.req.SkipTrash {
+		return 0, api.TrashMode_TRASH_MODE_PURGE
+	}
+	return api.DefaultTrash.Milliseconds(), api.TrashMode_TRASH_MODE_WHILE_ROOM
+}
+
+func (d *deletion) deleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest) error {
+	req.Caller = d.req.Caller
+	req.TrashForMs, req.TrashMode = d.stay()
+	_, err := d.cluster.DeleteSandbox(ctx, req)
+	return d.note(req.Sandbox, &d.reply.Sandboxes, err)
+}
+
+func (d *deletion) deleteSnapshot(ctx context.Context, s *api.Snapshot) error {
+	req := &api.DeleteSnapshotRequest{Snapshot: s.Id, Undeletions: &s.Undeletions, Caller: d.req.Caller}
+	req.TrashForMs, req.TrashMode = d.stay()
+	err := d.send(ctx, req)
+	if api.ReasonOf(err) != api.SnapshotNamed {
+		return d.note(s.Id, &d.reply.Snapshots, err)
+	}
+	listed, err := d.cluster.ListNames(ctx, &api.ListNamesRequest{Snapshot: s.Id, PageSize: pageSize})
+	if err != nil {
+		return err
+	}
+	req = proto.CloneOf(req)
+	for _, n := range listed.Names {
+		if !d.ownsName(n.Name) {
+			d.leave(s.Id, api.LeftNamed)
+			return nil
+		}
+		req.Names = append(req.Names, n.Name)
+	}
+	return d.note(s.Id, &d.reply.Snapshots, d.send(ctx, req))
+}
+
+// send deletes a snapshot. If a squash has replaced that meanwhile, the listing may have missed the copy.
+func (d *deletion) send(ctx context.Context, req *api.DeleteSnapshotRequest) error {
+	reply, err := d.cluster.DeleteSnapshot(ctx, req)
+	if wasLive := !d.emptiesTrash; wasLive && reply.GetReplacedBy() != "" {
+		d.leave(reply.ReplacedBy, api.LeftChanged)
+	}
+	return err
+}
+
+// ownsName reports whether a name is the namespace's, and the caller may remove it.
+func (d *deletion) ownsName(name string) bool {
+	if namespace, _, hasSlash := strings.Cut(name, "/"); hasSlash {
+		return namespace == d.req.Namespace
+	}
+	caller := d.req.Caller
+	hasAllNames := certs.Role(caller.GetRole()) != certs.User || slices.Contains(caller.GetWrite(), "*")
+	return d.req.Namespace == tenants.DefaultNamespace && hasAllNames
+}
+
+// note puts the outcome of one deletion into the reply, or returns its error.
+func (d *deletion) note(id string, deleted *int64, err error) error {
+	switch api.ReasonOf(err) {
+	case "":
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		*deleted++
+	case api.NotFound:
+	case api.SandboxTaken, api.SandboxMoved, api.SnapshotUndeleted, api.SnapshotNamed, api.NameMoved:
+		d.leave(id, api.LeftChanged)
+	default:
+		return err
+	}
+	return nil
+}
+
+func (d *deletion) leave(what, why string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.reply.Left = append(d.reply.Left, &api.Leftover{What: what, Why: why})
+}
