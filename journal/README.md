@@ -169,6 +169,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [The trash](trash.md)
 - [A feed of events](events.md)
 - [Deleting a tenant](deleting-a-tenant.md)
+- [Copying to another repository](copying.md)
 - [Retention inside the cluster](retention.md)
 - [Retention that looks only at what has changed](retention-of-changes.md)
 - [Listing millions of snapshots](long-listings.md)

@@ -14,7 +14,7 @@ func arrangeHelp() {
   tidemark restore $(tidemark push disk=rootfs.img) vm1`
 	snapshotGroup.SuggestFor = []string{"list", "delete"}
 	for _, group := range []struct{ title, commands string }{
-		{"Snapshots and their files:", "ls rm undelete push import restore attach squash snapshot name prune events"},
+		{"Snapshots and their files:", "ls rm undelete push import restore attach squash copy snapshot name prune events"},
 		{"Snapshots as writable files, on a host that runs VMs:", "agent volume sandbox"},
 		{"Layers and holds, as a host's agent uses them:", "register heartbeat pin holds release read add seal publish layer"},
 		{"Running a cluster:", "up serve store certs keys doctor node backup recover salvage"},

@@ -69,20 +69,24 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 		if r.journal != nil && api.UnknownHolder.In(err) || api.Overtaken.In(err) {
 			err = interrupted(err)
 		}
-		// Close the client even after Ctrl-C, so that an interrupted request leaves no hold.
-		closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
-		defer cancel()
-		if unfinished := r.Close(closing); errors.Is(unfinished, client.ErrTicketKept) {
-			fmt.Fprintln(os.Stderr, "tidemark: this run's ticket was not handed back; a later command on this machine will do that")
-		} else {
-			err = errors.Join(err, unfinished)
-		}
-		if r.journal != nil {
-			err = errors.Join(err, r.journal.Close())
-		}
-		return err
+		return errors.Join(err, r.disconnect(ctx))
 	}
 	return r
+}
+
+// disconnect closes the client even after Ctrl-C, so that an interrupted request leaves no hold.
+func (r *remote) disconnect(ctx context.Context) error {
+	closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+	defer cancel()
+	err := r.Close(closing)
+	if errors.Is(err, client.ErrTicketKept) {
+		fmt.Fprintln(os.Stderr, "tidemark: this run's ticket was not handed back; a later command on this machine will do that")
+		err = nil
+	}
+	if r.journal != nil {
+		err = errors.Join(err, r.journal.Close())
+	}
+	return err
 }
 
 // addClusterFlags gives cmd the flags that r.connect needs.
@@ -133,6 +137,11 @@ func (r *remote) connect() (err error) {
 	if r.credentialFile == "" { // the flag takes precedence over the environment
 		config.APIKey = strings.TrimSpace(os.Getenv(apiKeyVariable))
 	}
+	return r.connectAs(config)
+}
+
+// connectAs makes the client for r.nodes.
+func (r *remote) connectAs(config client.Config) (err error) {
 	r.who, err = identityIn(config)
 	if err != nil {
 		return err
