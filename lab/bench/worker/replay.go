@@ -15,11 +15,13 @@ import (
 type replay func(context.Context) (wrong, err error)
 
 // sometimes has one request in a hundred sent again, late.
-func (w *worker) sometimes(what string, again replay) {
+func (w *worker) sometimes(what string, again replay) { w.sometimesSince(time.Now(), what, again) }
+
+// sometimesSince is sometimes for a request that may have been retried for long, so that its token is much older than its answer.
+func (w *worker) sometimesSince(made time.Time, what string, again replay) {
 	if !chance(replayShare) {
 		return
 	}
-	answered := time.Now()
 	w.after(w.Workload.ReplayAfter, func() {
 		now := time.Now()
 		ctx, cancel := context.WithTimeout(w.ctx, Timeout)
@@ -30,9 +32,9 @@ func (w *worker) sometimes(what string, again replay) {
 		switch {
 		case reason.Retryable():
 			w.miss(now, "replay of "+what, err)
-		case reason == api.TokenExpired && w.Workload.TokenWindow < max(w.Workload.ReplayAfter+Timeout, time.Since(answered))+Timeout:
+		case reason == api.TokenExpired && w.Workload.TokenWindow < max(w.Workload.ReplayAfter+Timeout, time.Since(made))+Timeout:
 		case err != nil:
-			w.violation("replay of "+what, err)
+			w.violation(fmt.Sprintf("replay of %s after %.0f s", what, time.Since(made).Seconds()), err)
 		case wrong != nil:
 			w.violation("replay of "+what, wrong)
 		}

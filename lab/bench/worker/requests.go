@@ -232,7 +232,8 @@ func (w *worker) adopt(host *host, s *snapshot, draft Draft, published *api.Snap
 	s.born = time.Now()
 	// The first layer is the last to go.
 	s.watched = w.sample(draft.Layers()[0].Key, s.layers[0], doomedShare)
-	w.sometimes("a publish", w.replayPublish(host, draft.PublishRequest(), s))
+	token, _ := ids.ParseToken(draft.PublishRequest().Token) // a node has accepted it
+	w.sometimesSince(time.UnixMilli(token.UnixMilli()), "a publish", w.replayPublish(host, draft.PublishRequest(), s))
 	if old := w.snapshots.add(s, chance(doomedShare)); old != nil {
 		w.crew.do(func() { w.sendDelete(old.id) })
 		return
