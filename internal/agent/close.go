@@ -24,12 +24,24 @@ const (
 )
 
 func (a *agent) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*api.CloseVolumeResponse, error) {
-	unlock, err := a.lockName(ctx, req.Name)
+	reply, err := a.closeNamed(ctx, req.Name, req)
+	if err != nil || reply.WasOpen {
+		return reply, err
+	}
+	if req.Id == 0 {
+		return reply, nil
+	}
+	// A power cut may have taken the volume's record, and so its name.
+	return a.closeNamed(ctx, volume.DamagedName(req.Id), req)
+}
+
+func (a *agent) closeNamed(ctx context.Context, name string, req *api.CloseVolumeRequest) (*api.CloseVolumeResponse, error) {
+	unlock, err := a.lockName(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	v, err := a.findVolume(req.Name, req.Id)
+	v, err := a.findVolume(name, req.Id)
 	if err != nil {
 		return &api.CloseVolumeResponse{}, nil
 	}

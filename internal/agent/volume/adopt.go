@@ -239,11 +239,14 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 	return nil
 }
 
+// DamagedName is the name of a volume whose own is lost or taken.
+func DamagedName(id uint64) string { return fmt.Sprintf("damaged-%d", id) }
+
 // broken registers a volume that cannot be used, and can only be closed. Its files stay until then,
 // for whoever wants to salvage them.
 func (a *adoption) broken(id uint64, record volumeRecord, why error) *Volume {
 	if record.Name == "" || a.m.volumes[record.Name] != nil {
-		record.Name = fmt.Sprintf("damaged-%d", id)
+		record.Name = DamagedName(id)
 	}
 	if record.Next != nil {
 		// If the disk was full, that checkpoint may even have been confirmed to its caller.
