@@ -33,15 +33,16 @@ func (c calls) Witness(ctx context.Context, req *api.WitnessRequest) (*api.Witne
 // BucketPeers returns the nodes with which this one compares its buckets.
 func (r *Router) BucketPeers() store.Peers { return &bucketPeers{router: r} }
 
-// zonesLast is how long the nodes' zones are remembered, since a view of the whole cluster is too dear for each seal.
-const zonesLast = time.Second
+// viewLasts is how long the nodes' zones and silences are remembered, since a view of the whole cluster is too dear for each seal.
+const viewLasts = time.Second
 
 type bucketPeers struct {
 	router *Router
 
-	mu        sync.Mutex
-	zones     map[string]string
-	zonesRead time.Time
+	mu     sync.Mutex
+	zones  map[string]string
+	silent map[string]bool
+	viewed time.Time
 }
 
 func (p *bucketPeers) Others() []string {
@@ -56,15 +57,28 @@ func (p *bucketPeers) Others() []string {
 func (p *bucketPeers) Zones() (own string, others map[string]string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	replicated, hasZones := p.router.engine.(interface{ View() cluster.View })
-	if hasZones && time.Since(p.zonesRead) > zonesLast {
-		p.zones = map[string]string{}
-		for url, node := range replicated.View().Nodes {
-			p.zones[url] = node.Zone
-		}
-		p.zonesRead = time.Now()
-	}
+	p.refresh()
 	return p.router.config.Zone, p.zones
+}
+
+func (p *bucketPeers) IsSilent(url string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.refresh()
+	return p.silent[url]
+}
+
+// refresh reads the engine's view again, if that is due. The caller has locked mu.
+func (p *bucketPeers) refresh() {
+	replicated, hasView := p.router.engine.(interface{ View() cluster.View })
+	if !hasView || time.Since(p.viewed) <= viewLasts {
+		return
+	}
+	p.zones, p.silent = map[string]string{}, map[string]bool{}
+	for url, node := range replicated.View().Nodes {
+		p.zones[url], p.silent[url] = node.Zone, !node.Live
+	}
+	p.viewed = time.Now()
 }
 
 func (p *bucketPeers) AnswerProbe(ctx context.Context, url, probe string) (store.ProbeAnswer, error) {

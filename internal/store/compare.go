@@ -62,6 +62,8 @@ type Peers interface {
 	Others() []string
 	// Zones returns this node's zone, and the zones of the others by their URLs.
 	Zones() (own string, others map[string]string)
+	// IsSilent reports whether one of them has not been heard from lately. A store that stalls does not cause that.
+	IsSilent(url string) bool
 	// AnswerProbe calls Layers.AnswerProbe on one of them.
 	AnswerProbe(ctx context.Context, url, name string) (ProbeAnswer, error)
 	// Witness calls Layers.Witness on one of them. It returns ErrBusy if that one is overloaded.

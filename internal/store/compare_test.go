@@ -71,6 +71,11 @@ func (n *comparingNode) AnswerProbe(ctx context.Context, name, probe string) (Pr
 	return peer.(*comparingNode).Layers.AnswerProbe(ctx, probe)
 }
 
+func (n *comparingNode) IsSilent(name string) bool {
+	_, running := n.cluster.running.Load(name)
+	return !running
+}
+
 func (n *comparingNode) Witness(ctx context.Context, name string, sought Sought) (bool, error) {
 	n.cluster.questions.Add(1)
 	peer, running := n.cluster.running.Load(name)

@@ -180,7 +180,18 @@ func (p *poll) count(answer testimony) {
 func (p *poll) askFurther(n int) {
 	n = min(n, len(p.unasked))
 	members := min(n, max(p.first+p.spares-p.asked, 0))
-	p.ask(members + p.witnesses.further.take(n-members, time.Now()))
+	if n > members && p.liveCanMakeCommittee() {
+		n = members + p.witnesses.further.take(n-members, time.Now())
+	}
+	p.ask(n)
+}
+
+// liveCanMakeCommittee is false if, for example, the only other zone is down. Each poll must
+// then ask every peer before it can end, so a ration would stop nearly all seals and records.
+func (p *poll) liveCanMakeCommittee() bool {
+	peers := p.witnesses.peers
+	live := slices.DeleteFunc(peers.Others(), peers.IsSilent)
+	return len(live) >= quorum && slices.ContainsFunc(live, p.isElsewhere)
 }
 
 func (p *poll) hedge() {

@@ -30,3 +30,28 @@ func TestAStallOfEveryCommitteeDoesNotMakeEachSealAskAllPeers(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRationStopsNoSealsWhileNoCommitteeIsAlive(t *testing.T) {
+	for _, shape := range []struct {
+		zones     string
+		survivors int
+	}{{"xxxxxxyyyyyy", 6}, {"xyzxyzxyzxyz", 2}} {
+		onComparingCluster(t, func(t *testing.T, c *comparingCluster) {
+			c.names = strings.Split("abcdefghijkl", "")
+			c.setZones(shape.zones)
+			nodes, _ := c.startCounted(time.Millisecond)
+			for _, name := range c.names[shape.survivors:] {
+				c.running.Delete(name)
+			}
+			began := time.Now()
+			for range 100 {
+				if !nodes[0].sealsIn(c.original) {
+					t.Fatal("a sound layer was refused")
+				}
+			}
+			if took := time.Since(began); took > 3*time.Second {
+				t.Errorf("%+v: the seals took %v of virtual time", shape, took)
+			}
+		})
+	}
+}
