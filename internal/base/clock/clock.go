@@ -48,6 +48,9 @@ func (s *System) Follow(ctx context.Context, path string) {
 
 // Sleep waits, and reports whether ctx is still alive.
 func Sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 { // In a synctest bubble, a timer that is already due can crash Go's race detector.
+		return ctx.Err() == nil
+	}
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {

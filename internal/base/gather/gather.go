@@ -38,9 +38,18 @@ func (b *Batcher[T]) Add(item T) {
 	switch {
 	case len(b.waiting) > 1:
 	case b.running > 0, b.crowded:
-		spacing := max(Spacing, 2*batch.NodeTempo.Beat(time.Now()))
-		time.AfterFunc(spacing-time.Since(b.began), b.begin)
+		b.beginAfterSpacing()
 	default:
+		go b.begin()
+	}
+}
+
+// beginAfterSpacing needs mu to be locked. Like clock.Sleep, it sets no timer that is already due.
+func (b *Batcher[T]) beginAfterSpacing() {
+	spacing := max(Spacing, 2*batch.NodeTempo.Beat(time.Now()))
+	if wait := spacing - time.Since(b.began); wait > 0 {
+		time.AfterFunc(wait, b.begin)
+	} else {
 		go b.begin()
 	}
 }
