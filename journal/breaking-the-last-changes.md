@@ -42,3 +42,28 @@ For the probe, the other option was to distrust a store that gives no clear answ
 
 `internal/image`, `lab/`, the tests, and the Python and TypeScript SDKs' calls for images and hosts.
 The searches in `tables/lanes.go` and the planning of moves were read once, and rest on their own tests.
+
+## A second reading
+
+Another reader went through the changes after 6e8331c3: the beat, the rationed witnesses, events, deleting a tenant, copying, regrouping after a removal, cancelling pins, and piped archives.
+Again no fault test and no load was run. It found no loss of data, and nothing that shows one tenant another's.
+
+| Found | Shown by | Fix |
+|---|---|---|
+| **The ration of witnesses nearly stopped seals while the only other zone was down,** or only one peer lived. Each poll must then ask every peer, and a node got 20 further questions a second. Ownership records share that ration. | `TestTheRationStopsNoSealsWhileNoCommitteeIsAlive`: with 6 of 12 nodes, 100 seals took 22 s of virtual time | There is no ration while the peers that gossip hears cannot make a committee |
+| **A test in a `synctest` bubble could crash the race detector.** | One crash of `internal/store` | See [tests that failed by chance](tests-that-failed-by-chance.md#a-crash-of-the-race-detector) |
+| The fake node in the test of cancelled pins could grant a token that it had cancelled. | Reading | Its author was told before it was merged |
+
+For the ration, I rejected lifting it whenever the other zones' witnesses are late or fail. A store that stalls causes just that, and does not silence gossip.
+
+| Wrong guess | Why not |
+|---|---|
+| A cancelled token keeps a receipt from restoring its hold, or stays in a journal | `reclaimToken` drops any record, and `token_mismatch` ends the journal's entry |
+| `namespace delete --now` purges a sandbox that was undeleted after it was listed | An undeletion changes the generation |
+| A copy calls a layer of over 32 parts corrupt | Nodes accept so many only of the largest size, which the copy keeps |
+| A deletion with no tombstone is told as a publish | Every deletion goes through `DeleteSnapshotRow` |
+
+These were left as they are, and rest on reading alone:
+
+- An import from a named pipe that has no writer yet sees an empty archive, and fails.
+- With several buckets and few descriptors, reads of small layers may take all of one slow bucket's connections for glances, and not half.

@@ -70,3 +70,9 @@ so we infer that the host was a few holds over, and one release made no room. Th
 
 On the same cores, at a load of 350, `TestTheBucketAlwaysHasEveryAcknowledgedDecision` found a shard in its fourth lineage at its first look. The start of the nodes' logs was not kept.
 A founder that loses the lead uses a lineage up, so we infer that three did. The test now reads each lineage before its load and faults, and still allows no change after that.
+
+## A crash of the race detector
+
+`internal/store` once died under `-race` with a dump of registers. In a `synctest` bubble, Go 1.26.8 runs a timer that is already due on its caller's thread, with the one race context that all the bubble's timers share.
+A test with only eight goroutines that call `time.AfterFunc(-1, …)` died in one run of three, with the same constants in its registers. So we infer that this was the cause.
+`gather` and `clock.Sleep` now set no such timer. To look for others, we ran the tests that use bubbles with a runtime that prints each one.
