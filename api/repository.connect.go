@@ -90,6 +90,9 @@ const (
 	// RepositoryServiceReleaseProcedure is the fully-qualified name of the RepositoryService's Release
 	// RPC.
 	RepositoryServiceReleaseProcedure = "/tidemark.v1.RepositoryService/Release"
+	// RepositoryServiceCancelPinsProcedure is the fully-qualified name of the RepositoryService's
+	// CancelPins RPC.
+	RepositoryServiceCancelPinsProcedure = "/tidemark.v1.RepositoryService/CancelPins"
 	// RepositoryServiceListHoldsProcedure is the fully-qualified name of the RepositoryService's
 	// ListHolds RPC.
 	RepositoryServiceListHoldsProcedure = "/tidemark.v1.RepositoryService/ListHolds"
@@ -152,6 +155,7 @@ type RepositoryServiceClient interface {
 	Pin(context.Context, *PinRequest) (*PinResponse, error)
 	GetHold(context.Context, *GetHoldRequest) (*GetHoldResponse, error)
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
+	CancelPins(context.Context, *CancelPinsRequest) (*CancelPinsResponse, error)
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
 	TakeTicket(context.Context, *TakeTicketRequest) (*TakeTicketResponse, error)
 	AnswerRollCall(context.Context, *AnswerRollCallRequest) (*AnswerRollCallResponse, error)
@@ -228,6 +232,12 @@ func NewRepositoryServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			httpClient,
 			baseURL+RepositoryServiceReleaseProcedure,
 			connect.WithSchema(repositoryServiceMethods.ByName("Release")),
+			connect.WithClientOptions(opts...),
+		),
+		cancelPins: connect.NewClient[CancelPinsRequest, CancelPinsResponse](
+			httpClient,
+			baseURL+RepositoryServiceCancelPinsProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("CancelPins")),
 			connect.WithClientOptions(opts...),
 		),
 		listHolds: connect.NewClient[ListHoldsRequest, ListHoldsResponse](
@@ -345,6 +355,7 @@ type repositoryServiceClient struct {
 	pin              *connect.Client[PinRequest, PinResponse]
 	getHold          *connect.Client[GetHoldRequest, GetHoldResponse]
 	release          *connect.Client[ReleaseRequest, ReleaseResponse]
+	cancelPins       *connect.Client[CancelPinsRequest, CancelPinsResponse]
 	listHolds        *connect.Client[ListHoldsRequest, ListHoldsResponse]
 	takeTicket       *connect.Client[TakeTicketRequest, TakeTicketResponse]
 	answerRollCall   *connect.Client[AnswerRollCallRequest, AnswerRollCallResponse]
@@ -430,6 +441,15 @@ func (c *repositoryServiceClient) GetHold(ctx context.Context, req *GetHoldReque
 // Release calls tidemark.v1.RepositoryService.Release.
 func (c *repositoryServiceClient) Release(ctx context.Context, req *ReleaseRequest) (*ReleaseResponse, error) {
 	response, err := c.release.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CancelPins calls tidemark.v1.RepositoryService.CancelPins.
+func (c *repositoryServiceClient) CancelPins(ctx context.Context, req *CancelPinsRequest) (*CancelPinsResponse, error) {
+	response, err := c.cancelPins.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -599,6 +619,7 @@ type RepositoryServiceHandler interface {
 	Pin(context.Context, *PinRequest) (*PinResponse, error)
 	GetHold(context.Context, *GetHoldRequest) (*GetHoldResponse, error)
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
+	CancelPins(context.Context, *CancelPinsRequest) (*CancelPinsResponse, error)
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
 	TakeTicket(context.Context, *TakeTicketRequest) (*TakeTicketResponse, error)
 	AnswerRollCall(context.Context, *AnswerRollCallRequest) (*AnswerRollCallResponse, error)
@@ -671,6 +692,12 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 		RepositoryServiceReleaseProcedure,
 		svc.Release,
 		connect.WithSchema(repositoryServiceMethods.ByName("Release")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repositoryServiceCancelPinsHandler := connect.NewUnaryHandlerSimple(
+		RepositoryServiceCancelPinsProcedure,
+		svc.CancelPins,
+		connect.WithSchema(repositoryServiceMethods.ByName("CancelPins")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repositoryServiceListHoldsHandler := connect.NewUnaryHandlerSimple(
@@ -793,6 +820,8 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 			repositoryServiceGetHoldHandler.ServeHTTP(w, r)
 		case RepositoryServiceReleaseProcedure:
 			repositoryServiceReleaseHandler.ServeHTTP(w, r)
+		case RepositoryServiceCancelPinsProcedure:
+			repositoryServiceCancelPinsHandler.ServeHTTP(w, r)
 		case RepositoryServiceListHoldsProcedure:
 			repositoryServiceListHoldsHandler.ServeHTTP(w, r)
 		case RepositoryServiceTakeTicketProcedure:
@@ -866,6 +895,10 @@ func (UnimplementedRepositoryServiceHandler) GetHold(context.Context, *GetHoldRe
 
 func (UnimplementedRepositoryServiceHandler) Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.Release is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) CancelPins(context.Context, *CancelPinsRequest) (*CancelPinsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.CancelPins is not implemented"))
 }
 
 func (UnimplementedRepositoryServiceHandler) ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error) {

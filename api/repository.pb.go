@@ -2698,6 +2698,113 @@ func (x *ReleaseResponse) GetSettlement() *Settlement {
 	return nil
 }
 
+// Decides many pins that their caller has given up, which is cheaper than repeating each. A token that has no outcome yet
+// is used up, so a late copy of its pin gets `token_mismatch`. Repeat a pin instead if you have its receipt, or it opens a sandbox.
+type CancelPinsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`  // of the pins' snapshots or layers
+	Tokens        []string               `protobuf:"bytes,3,rep,name=tokens,proto3" json:"tokens,omitempty"` // 1 to 32
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelPinsRequest) Reset() {
+	*x = CancelPinsRequest{}
+	mi := &file_repository_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelPinsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelPinsRequest) ProtoMessage() {}
+
+func (x *CancelPinsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelPinsRequest.ProtoReflect.Descriptor instead.
+func (*CancelPinsRequest) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *CancelPinsRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *CancelPinsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *CancelPinsRequest) GetTokens() []string {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+type CancelPinsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each token's live hold, which you must release, or "" if it has none. Repeat the request of a token that is missing here.
+	Holds         map[string]string `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelPinsResponse) Reset() {
+	*x = CancelPinsResponse{}
+	mi := &file_repository_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelPinsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelPinsResponse) ProtoMessage() {}
+
+func (x *CancelPinsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelPinsResponse.ProtoReflect.Descriptor instead.
+func (*CancelPinsResponse) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *CancelPinsResponse) GetHolds() map[string]string {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
 type ListHoldsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
@@ -2709,7 +2816,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2828,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2841,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{29}
+	return file_repository_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListHoldsRequest) GetHolder() string {
@@ -2768,7 +2875,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2887,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2900,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{30}
+	return file_repository_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -2844,7 +2951,7 @@ type AddLayersRequest struct {
 
 func (x *AddLayersRequest) Reset() {
 	*x = AddLayersRequest{}
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2963,7 @@ func (x *AddLayersRequest) String() string {
 func (*AddLayersRequest) ProtoMessage() {}
 
 func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2976,7 @@ func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersRequest.ProtoReflect.Descriptor instead.
 func (*AddLayersRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{31}
+	return file_repository_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddLayersRequest) GetToken() string {
@@ -3001,7 +3108,7 @@ type AddLayersResponse struct {
 
 func (x *AddLayersResponse) Reset() {
 	*x = AddLayersResponse{}
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3120,7 @@ func (x *AddLayersResponse) String() string {
 func (*AddLayersResponse) ProtoMessage() {}
 
 func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3133,7 @@ func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersResponse.ProtoReflect.Descriptor instead.
 func (*AddLayersResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{32}
+	return file_repository_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AddLayersResponse) GetHold() *Hold {
@@ -3059,7 +3166,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3178,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3084,7 +3191,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{33}
+	return file_repository_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SealRequest) GetLayer() string {
@@ -3123,7 +3230,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +3242,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3255,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{34}
+	return file_repository_proto_rawDescGZIP(), []int{36}
 }
 
 type GetLayerRequest struct {
@@ -3161,7 +3268,7 @@ type GetLayerRequest struct {
 
 func (x *GetLayerRequest) Reset() {
 	*x = GetLayerRequest{}
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3280,7 @@ func (x *GetLayerRequest) String() string {
 func (*GetLayerRequest) ProtoMessage() {}
 
 func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3293,7 @@ func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerRequest.ProtoReflect.Descriptor instead.
 func (*GetLayerRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{35}
+	return file_repository_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetLayerRequest) GetLayer() string {
@@ -3212,7 +3319,7 @@ type GetLayerResponse struct {
 
 func (x *GetLayerResponse) Reset() {
 	*x = GetLayerResponse{}
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3331,7 @@ func (x *GetLayerResponse) String() string {
 func (*GetLayerResponse) ProtoMessage() {}
 
 func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3344,7 @@ func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerResponse.ProtoReflect.Descriptor instead.
 func (*GetLayerResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{36}
+	return file_repository_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetLayerResponse) GetLayer() *Layer {
@@ -3293,7 +3400,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3412,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3425,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{37}
+	return file_repository_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PublishRequest) GetToken() string {
@@ -3471,7 +3578,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3590,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3603,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{38}
+	return file_repository_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PublishResponse) GetSnapshot() *Snapshot {
@@ -3529,7 +3636,7 @@ type SandboxCheckpoint struct {
 
 func (x *SandboxCheckpoint) Reset() {
 	*x = SandboxCheckpoint{}
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3648,7 @@ func (x *SandboxCheckpoint) String() string {
 func (*SandboxCheckpoint) ProtoMessage() {}
 
 func (x *SandboxCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3661,7 @@ func (x *SandboxCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SandboxCheckpoint.ProtoReflect.Descriptor instead.
 func (*SandboxCheckpoint) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{39}
+	return file_repository_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SandboxCheckpoint) GetSandbox() string {
@@ -3619,7 +3726,7 @@ type OpenedSandbox struct {
 
 func (x *OpenedSandbox) Reset() {
 	*x = OpenedSandbox{}
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3738,7 @@ func (x *OpenedSandbox) String() string {
 func (*OpenedSandbox) ProtoMessage() {}
 
 func (x *OpenedSandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3751,7 @@ func (x *OpenedSandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedSandbox.ProtoReflect.Descriptor instead.
 func (*OpenedSandbox) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{40}
+	return file_repository_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OpenedSandbox) GetId() string {
@@ -3742,7 +3849,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3861,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +3874,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{41}
+	return file_repository_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DeleteSnapshotRequest) GetSnapshot() string {
@@ -3845,7 +3952,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +3964,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +3977,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{42}
+	return file_repository_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DeleteSnapshotResponse) GetReplacedBy() string {
@@ -3918,7 +4025,7 @@ type UndeleteSnapshotRequest struct {
 
 func (x *UndeleteSnapshotRequest) Reset() {
 	*x = UndeleteSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3930,7 +4037,7 @@ func (x *UndeleteSnapshotRequest) String() string {
 func (*UndeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3943,7 +4050,7 @@ func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{43}
+	return file_repository_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *UndeleteSnapshotRequest) GetSnapshot() string {
@@ -3976,7 +4083,7 @@ type UndeleteSnapshotResponse struct {
 
 func (x *UndeleteSnapshotResponse) Reset() {
 	*x = UndeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3988,7 +4095,7 @@ func (x *UndeleteSnapshotResponse) String() string {
 func (*UndeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *UndeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4001,7 +4108,7 @@ func (x *UndeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*UndeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{44}
+	return file_repository_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *UndeleteSnapshotResponse) GetSnapshot() *Snapshot {
@@ -4029,7 +4136,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4148,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4161,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{45}
+	return file_repository_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetSnapshotRequest) GetSnapshot() string {
@@ -4104,7 +4211,7 @@ type GetSnapshotResponse struct {
 
 func (x *GetSnapshotResponse) Reset() {
 	*x = GetSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4116,7 +4223,7 @@ func (x *GetSnapshotResponse) String() string {
 func (*GetSnapshotResponse) ProtoMessage() {}
 
 func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4129,7 +4236,7 @@ func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{46}
+	return file_repository_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetSnapshotResponse) GetSnapshot() *Snapshot {
@@ -4183,7 +4290,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +4302,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +4315,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{47}
+	return file_repository_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -4291,7 +4398,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4303,7 +4410,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4316,7 +4423,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{48}
+	return file_repository_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -4345,7 +4452,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4357,7 +4464,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4370,7 +4477,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{49}
+	return file_repository_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Name) GetName() string {
@@ -4402,7 +4509,7 @@ type SetNameRequest struct {
 
 func (x *SetNameRequest) Reset() {
 	*x = SetNameRequest{}
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4521,7 @@ func (x *SetNameRequest) String() string {
 func (*SetNameRequest) ProtoMessage() {}
 
 func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4534,7 @@ func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameRequest.ProtoReflect.Descriptor instead.
 func (*SetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{50}
+	return file_repository_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SetNameRequest) GetToken() string {
@@ -4474,7 +4581,7 @@ type SetNameResponse struct {
 
 func (x *SetNameResponse) Reset() {
 	*x = SetNameResponse{}
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4486,7 +4593,7 @@ func (x *SetNameResponse) String() string {
 func (*SetNameResponse) ProtoMessage() {}
 
 func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4499,7 +4606,7 @@ func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameResponse.ProtoReflect.Descriptor instead.
 func (*SetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{51}
+	return file_repository_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetNameResponse) GetPrevious() string {
@@ -4521,7 +4628,7 @@ type GetNameRequest struct {
 
 func (x *GetNameRequest) Reset() {
 	*x = GetNameRequest{}
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4640,7 @@ func (x *GetNameRequest) String() string {
 func (*GetNameRequest) ProtoMessage() {}
 
 func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4653,7 @@ func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameRequest.ProtoReflect.Descriptor instead.
 func (*GetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{52}
+	return file_repository_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetNameRequest) GetName() string {
@@ -4572,7 +4679,7 @@ type GetNameResponse struct {
 
 func (x *GetNameResponse) Reset() {
 	*x = GetNameResponse{}
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4584,7 +4691,7 @@ func (x *GetNameResponse) String() string {
 func (*GetNameResponse) ProtoMessage() {}
 
 func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4597,7 +4704,7 @@ func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameResponse.ProtoReflect.Descriptor instead.
 func (*GetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{53}
+	return file_repository_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetNameResponse) GetSnapshot() string {
@@ -4619,7 +4726,7 @@ type ListNamesRequest struct {
 
 func (x *ListNamesRequest) Reset() {
 	*x = ListNamesRequest{}
-	mi := &file_repository_proto_msgTypes[54]
+	mi := &file_repository_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4738,7 @@ func (x *ListNamesRequest) String() string {
 func (*ListNamesRequest) ProtoMessage() {}
 
 func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[54]
+	mi := &file_repository_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4751,7 @@ func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamesRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{54}
+	return file_repository_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListNamesRequest) GetPrefix() string {
@@ -4687,7 +4794,7 @@ type ListNamesResponse struct {
 
 func (x *ListNamesResponse) Reset() {
 	*x = ListNamesResponse{}
-	mi := &file_repository_proto_msgTypes[55]
+	mi := &file_repository_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4699,7 +4806,7 @@ func (x *ListNamesResponse) String() string {
 func (*ListNamesResponse) ProtoMessage() {}
 
 func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[55]
+	mi := &file_repository_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4712,7 +4819,7 @@ func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamesResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{55}
+	return file_repository_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListNamesResponse) GetNames() []*Name {
@@ -4751,7 +4858,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_repository_proto_msgTypes[56]
+	mi := &file_repository_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4870,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[56]
+	mi := &file_repository_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4776,7 +4883,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{56}
+	return file_repository_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetTopologyRequest) GetBrief() bool {
@@ -4816,7 +4923,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_repository_proto_msgTypes[57]
+	mi := &file_repository_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4828,7 +4935,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[57]
+	mi := &file_repository_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4841,7 +4948,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{57}
+	return file_repository_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetTopologyResponse) GetRepository() string {
@@ -4911,7 +5018,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_repository_proto_msgTypes[58]
+	mi := &file_repository_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4923,7 +5030,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[58]
+	mi := &file_repository_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4936,7 +5043,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{58}
+	return file_repository_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -5199,7 +5306,17 @@ const file_repository_proto_rawDesc = "" +
 	"\x0fReleaseResponse\x127\n" +
 	"\n" +
 	"settlement\x18F \x01(\v2\x17.tidemark.v1.SettlementR\n" +
-	"settlement\"f\n" +
+	"settlement\"Y\n" +
+	"\x11CancelPinsRequest\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06tokens\x18\x03 \x03(\tR\x06tokens\"\x90\x01\n" +
+	"\x12CancelPinsResponse\x12@\n" +
+	"\x05holds\x18\x01 \x03(\v2*.tidemark.v1.CancelPinsResponse.HoldsEntryR\x05holds\x1a8\n" +
+	"\n" +
+	"HoldsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"f\n" +
 	"\x10ListHoldsRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
@@ -5416,7 +5533,7 @@ const file_repository_proto_rawDesc = "" +
 	"\tTrashMode\x12\x1a\n" +
 	"\x16TRASH_MODE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15TRASH_MODE_WHILE_ROOM\x10\x01\x12\x14\n" +
-	"\x10TRASH_MODE_PURGE\x10\x022\xaf\x0f\n" +
+	"\x10TRASH_MODE_PURGE\x10\x022\xfe\x0f\n" +
 	"\x11RepositoryService\x12S\n" +
 	"\fRegisterHost\x12 .tidemark.v1.RegisterHostRequest\x1a!.tidemark.v1.RegisterHostResponse\x12P\n" +
 	"\vListHolders\x12\x1f.tidemark.v1.ListHoldersRequest\x1a .tidemark.v1.ListHoldersResponse\x12J\n" +
@@ -5426,7 +5543,9 @@ const file_repository_proto_rawDesc = "" +
 	"FenceHosts\x12\x1e.tidemark.v1.FenceHostsRequest\x1a\x1f.tidemark.v1.FenceHostsResponse\x128\n" +
 	"\x03Pin\x12\x17.tidemark.v1.PinRequest\x1a\x18.tidemark.v1.PinResponse\x12D\n" +
 	"\aGetHold\x12\x1b.tidemark.v1.GetHoldRequest\x1a\x1c.tidemark.v1.GetHoldResponse\x12D\n" +
-	"\aRelease\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12J\n" +
+	"\aRelease\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12M\n" +
+	"\n" +
+	"CancelPins\x12\x1e.tidemark.v1.CancelPinsRequest\x1a\x1f.tidemark.v1.CancelPinsResponse\x12J\n" +
 	"\tListHolds\x12\x1d.tidemark.v1.ListHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12M\n" +
 	"\n" +
 	"TakeTicket\x12\x1e.tidemark.v1.TakeTicketRequest\x1a\x1f.tidemark.v1.TakeTicketResponse\x12Y\n" +
@@ -5459,7 +5578,7 @@ func file_repository_proto_rawDescGZIP() []byte {
 }
 
 var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_repository_proto_goTypes = []any{
 	(LayerState)(0),                  // 0: tidemark.v1.LayerState
 	(TrashMode)(0),                   // 1: tidemark.v1.TrashMode
@@ -5492,71 +5611,74 @@ var file_repository_proto_goTypes = []any{
 	(*PackedChain)(nil),              // 28: tidemark.v1.PackedChain
 	(*ReleaseRequest)(nil),           // 29: tidemark.v1.ReleaseRequest
 	(*ReleaseResponse)(nil),          // 30: tidemark.v1.ReleaseResponse
-	(*ListHoldsRequest)(nil),         // 31: tidemark.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),        // 32: tidemark.v1.ListHoldsResponse
-	(*AddLayersRequest)(nil),         // 33: tidemark.v1.AddLayersRequest
-	(*AddLayersResponse)(nil),        // 34: tidemark.v1.AddLayersResponse
-	(*SealRequest)(nil),              // 35: tidemark.v1.SealRequest
-	(*SealResponse)(nil),             // 36: tidemark.v1.SealResponse
-	(*GetLayerRequest)(nil),          // 37: tidemark.v1.GetLayerRequest
-	(*GetLayerResponse)(nil),         // 38: tidemark.v1.GetLayerResponse
-	(*PublishRequest)(nil),           // 39: tidemark.v1.PublishRequest
-	(*PublishResponse)(nil),          // 40: tidemark.v1.PublishResponse
-	(*SandboxCheckpoint)(nil),        // 41: tidemark.v1.SandboxCheckpoint
-	(*OpenedSandbox)(nil),            // 42: tidemark.v1.OpenedSandbox
-	(*DeleteSnapshotRequest)(nil),    // 43: tidemark.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),   // 44: tidemark.v1.DeleteSnapshotResponse
-	(*UndeleteSnapshotRequest)(nil),  // 45: tidemark.v1.UndeleteSnapshotRequest
-	(*UndeleteSnapshotResponse)(nil), // 46: tidemark.v1.UndeleteSnapshotResponse
-	(*GetSnapshotRequest)(nil),       // 47: tidemark.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),      // 48: tidemark.v1.GetSnapshotResponse
-	(*ListSnapshotsRequest)(nil),     // 49: tidemark.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 50: tidemark.v1.ListSnapshotsResponse
-	(*Name)(nil),                     // 51: tidemark.v1.Name
-	(*SetNameRequest)(nil),           // 52: tidemark.v1.SetNameRequest
-	(*SetNameResponse)(nil),          // 53: tidemark.v1.SetNameResponse
-	(*GetNameRequest)(nil),           // 54: tidemark.v1.GetNameRequest
-	(*GetNameResponse)(nil),          // 55: tidemark.v1.GetNameResponse
-	(*ListNamesRequest)(nil),         // 56: tidemark.v1.ListNamesRequest
-	(*ListNamesResponse)(nil),        // 57: tidemark.v1.ListNamesResponse
-	(*GetTopologyRequest)(nil),       // 58: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),      // 59: tidemark.v1.GetTopologyResponse
-	(*ErrorDetail)(nil),              // 60: tidemark.v1.ErrorDetail
-	nil,                              // 61: tidemark.v1.Transfer.HeadersEntry
-	nil,                              // 62: tidemark.v1.Snapshot.LabelsEntry
-	nil,                              // 63: tidemark.v1.Terms.LabelsEntry
-	nil,                              // 64: tidemark.v1.PublishRequest.LabelsEntry
-	nil,                              // 65: tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	nil,                              // 66: tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	(*Settlement)(nil),               // 67: tidemark.v1.Settlement
-	(*TakeTicketRequest)(nil),        // 68: tidemark.v1.TakeTicketRequest
-	(*AnswerRollCallRequest)(nil),    // 69: tidemark.v1.AnswerRollCallRequest
-	(*ReturnTicketRequest)(nil),      // 70: tidemark.v1.ReturnTicketRequest
-	(*ConfirmGroupRequest)(nil),      // 71: tidemark.v1.ConfirmGroupRequest
-	(*TakeTicketResponse)(nil),       // 72: tidemark.v1.TakeTicketResponse
-	(*AnswerRollCallResponse)(nil),   // 73: tidemark.v1.AnswerRollCallResponse
-	(*ReturnTicketResponse)(nil),     // 74: tidemark.v1.ReturnTicketResponse
-	(*ConfirmGroupResponse)(nil),     // 75: tidemark.v1.ConfirmGroupResponse
+	(*CancelPinsRequest)(nil),        // 31: tidemark.v1.CancelPinsRequest
+	(*CancelPinsResponse)(nil),       // 32: tidemark.v1.CancelPinsResponse
+	(*ListHoldsRequest)(nil),         // 33: tidemark.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),        // 34: tidemark.v1.ListHoldsResponse
+	(*AddLayersRequest)(nil),         // 35: tidemark.v1.AddLayersRequest
+	(*AddLayersResponse)(nil),        // 36: tidemark.v1.AddLayersResponse
+	(*SealRequest)(nil),              // 37: tidemark.v1.SealRequest
+	(*SealResponse)(nil),             // 38: tidemark.v1.SealResponse
+	(*GetLayerRequest)(nil),          // 39: tidemark.v1.GetLayerRequest
+	(*GetLayerResponse)(nil),         // 40: tidemark.v1.GetLayerResponse
+	(*PublishRequest)(nil),           // 41: tidemark.v1.PublishRequest
+	(*PublishResponse)(nil),          // 42: tidemark.v1.PublishResponse
+	(*SandboxCheckpoint)(nil),        // 43: tidemark.v1.SandboxCheckpoint
+	(*OpenedSandbox)(nil),            // 44: tidemark.v1.OpenedSandbox
+	(*DeleteSnapshotRequest)(nil),    // 45: tidemark.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),   // 46: tidemark.v1.DeleteSnapshotResponse
+	(*UndeleteSnapshotRequest)(nil),  // 47: tidemark.v1.UndeleteSnapshotRequest
+	(*UndeleteSnapshotResponse)(nil), // 48: tidemark.v1.UndeleteSnapshotResponse
+	(*GetSnapshotRequest)(nil),       // 49: tidemark.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),      // 50: tidemark.v1.GetSnapshotResponse
+	(*ListSnapshotsRequest)(nil),     // 51: tidemark.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 52: tidemark.v1.ListSnapshotsResponse
+	(*Name)(nil),                     // 53: tidemark.v1.Name
+	(*SetNameRequest)(nil),           // 54: tidemark.v1.SetNameRequest
+	(*SetNameResponse)(nil),          // 55: tidemark.v1.SetNameResponse
+	(*GetNameRequest)(nil),           // 56: tidemark.v1.GetNameRequest
+	(*GetNameResponse)(nil),          // 57: tidemark.v1.GetNameResponse
+	(*ListNamesRequest)(nil),         // 58: tidemark.v1.ListNamesRequest
+	(*ListNamesResponse)(nil),        // 59: tidemark.v1.ListNamesResponse
+	(*GetTopologyRequest)(nil),       // 60: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),      // 61: tidemark.v1.GetTopologyResponse
+	(*ErrorDetail)(nil),              // 62: tidemark.v1.ErrorDetail
+	nil,                              // 63: tidemark.v1.Transfer.HeadersEntry
+	nil,                              // 64: tidemark.v1.Snapshot.LabelsEntry
+	nil,                              // 65: tidemark.v1.Terms.LabelsEntry
+	nil,                              // 66: tidemark.v1.CancelPinsResponse.HoldsEntry
+	nil,                              // 67: tidemark.v1.PublishRequest.LabelsEntry
+	nil,                              // 68: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	nil,                              // 69: tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	(*Settlement)(nil),               // 70: tidemark.v1.Settlement
+	(*TakeTicketRequest)(nil),        // 71: tidemark.v1.TakeTicketRequest
+	(*AnswerRollCallRequest)(nil),    // 72: tidemark.v1.AnswerRollCallRequest
+	(*ReturnTicketRequest)(nil),      // 73: tidemark.v1.ReturnTicketRequest
+	(*ConfirmGroupRequest)(nil),      // 74: tidemark.v1.ConfirmGroupRequest
+	(*TakeTicketResponse)(nil),       // 75: tidemark.v1.TakeTicketResponse
+	(*AnswerRollCallResponse)(nil),   // 76: tidemark.v1.AnswerRollCallResponse
+	(*ReturnTicketResponse)(nil),     // 77: tidemark.v1.ReturnTicketResponse
+	(*ConfirmGroupResponse)(nil),     // 78: tidemark.v1.ConfirmGroupResponse
 }
 var file_repository_proto_depIdxs = []int32{
 	2,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
 	4,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
-	61, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
+	63, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
 	4,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
 	10, // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
 	9,  // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
-	67, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
-	62, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	70, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
+	64, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
 	10, // 9: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
 	8,  // 10: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
-	63, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
+	65, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
 	5,  // 12: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
 	11, // 13: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
 	11, // 14: tidemark.v1.FenceHostsRequest.caller:type_name -> tidemark.v1.Caller
 	11, // 15: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
 	6,  // 16: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
-	42, // 17: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	44, // 17: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
 	8,  // 18: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
 	3,  // 19: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
 	24, // 20: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
@@ -5566,85 +5688,88 @@ var file_repository_proto_depIdxs = []int32{
 	6,  // 24: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
 	3,  // 25: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
 	24, // 26: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	67, // 27: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
-	6,  // 28: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	2,  // 29: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
-	11, // 30: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 31: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
-	3,  // 32: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	11, // 33: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
-	3,  // 34: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	64, // 35: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	8,  // 36: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
-	41, // 37: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
-	11, // 38: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
-	7,  // 39: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	42, // 40: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	67, // 41: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
-	11, // 42: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
-	1,  // 43: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
-	7,  // 44: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	7,  // 45: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	3,  // 46: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	65, // 47: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	7,  // 48: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	51, // 49: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	66, // 50: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	12, // 51: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	14, // 52: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	16, // 53: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	18, // 54: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	20, // 55: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
-	22, // 56: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	26, // 57: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	29, // 58: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	31, // 59: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	68, // 60: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
-	69, // 61: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
-	70, // 62: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
-	71, // 63: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
-	33, // 64: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	35, // 65: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	37, // 66: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	39, // 67: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	43, // 68: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	45, // 69: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
-	47, // 70: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	49, // 71: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	52, // 72: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	54, // 73: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	56, // 74: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	58, // 75: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	13, // 76: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	15, // 77: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	17, // 78: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	19, // 79: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	21, // 80: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
-	23, // 81: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	27, // 82: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	30, // 83: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	32, // 84: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	72, // 85: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
-	73, // 86: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
-	74, // 87: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
-	75, // 88: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
-	34, // 89: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	36, // 90: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	38, // 91: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	40, // 92: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	44, // 93: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	46, // 94: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
-	48, // 95: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	50, // 96: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	53, // 97: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	55, // 98: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	57, // 99: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	59, // 100: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	76, // [76:101] is the sub-list for method output_type
-	51, // [51:76] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	70, // 27: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
+	66, // 28: tidemark.v1.CancelPinsResponse.holds:type_name -> tidemark.v1.CancelPinsResponse.HoldsEntry
+	6,  // 29: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	2,  // 30: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
+	11, // 31: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 32: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
+	3,  // 33: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
+	11, // 34: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
+	3,  // 35: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	67, // 36: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	8,  // 37: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
+	43, // 38: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
+	11, // 39: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
+	7,  // 40: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	44, // 41: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	70, // 42: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
+	11, // 43: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
+	1,  // 44: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
+	7,  // 45: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	7,  // 46: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	3,  // 47: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	68, // 48: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	7,  // 49: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	53, // 50: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	69, // 51: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	12, // 52: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	14, // 53: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	16, // 54: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	18, // 55: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	20, // 56: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
+	22, // 57: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	26, // 58: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	29, // 59: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	31, // 60: tidemark.v1.RepositoryService.CancelPins:input_type -> tidemark.v1.CancelPinsRequest
+	33, // 61: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	71, // 62: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
+	72, // 63: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
+	73, // 64: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
+	74, // 65: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
+	35, // 66: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	37, // 67: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	39, // 68: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	41, // 69: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	45, // 70: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	47, // 71: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
+	49, // 72: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	51, // 73: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	54, // 74: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	56, // 75: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	58, // 76: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	60, // 77: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	13, // 78: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	15, // 79: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	17, // 80: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	19, // 81: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	21, // 82: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
+	23, // 83: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	27, // 84: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	30, // 85: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	32, // 86: tidemark.v1.RepositoryService.CancelPins:output_type -> tidemark.v1.CancelPinsResponse
+	34, // 87: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	75, // 88: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
+	76, // 89: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
+	77, // 90: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
+	78, // 91: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
+	36, // 92: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	38, // 93: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	40, // 94: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	42, // 95: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	46, // 96: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	48, // 97: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
+	50, // 98: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	52, // 99: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	55, // 100: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	57, // 101: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	59, // 102: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	61, // 103: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	78, // [78:104] is the sub-list for method output_type
+	52, // [52:78] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -5658,15 +5783,15 @@ func file_repository_proto_init() {
 		(*PinRequest_Layer)(nil),
 		(*PinRequest_Sandbox)(nil),
 	}
-	file_repository_proto_msgTypes[41].OneofWrappers = []any{}
-	file_repository_proto_msgTypes[50].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[43].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   65,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -71,7 +71,7 @@ func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
 	req.Presign = true
 	req.PackUrls = true
 	n := h.note(req.Token)
-	resp, err := grant(ctx, h.c, n, h.c.ledgerOf(n).pin, req)
+	resp, err := grant(ctx, h.c, n, h.c.ledgerOf(n).pinOrCancel, req)
 	if err != nil {
 		return nil, err
 	}

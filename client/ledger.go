@@ -16,6 +16,8 @@ import (
 //
 // Each Journal has one, and the Client has one in memory for its other Hosts. It stays empty if the cluster issues no tickets.
 type ledger struct {
+	unwanted unwantedPins
+
 	c          *Client
 	file       *kvfile.File // nil for the Client's own
 	name       string       // tells an operator whose tickets these are

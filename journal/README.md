@@ -48,6 +48,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Keeping one outage from becoming another](outages.md)
 - [Pacing the calls that need the store](pacing-calls-to-the-store.md)
 - [Overload](overload.md)
+- [Cancelling abandoned pins](cancelling-pins.md)
 - [Calls in batches](batched-calls.md)
 - [Fewer packets and wake-ups](fewer-packets.md)
 

@@ -55,7 +55,7 @@ But the backlog keeps the nodes full until its deadline of 5 s, and the p99 is 3
 
 ## What was not built
 
-- **A call that cancels tokens in batches.** A pin that timed out at a node is still repeated and released, one at a time for each shard. Those are about 1% of an overload's pins.
+- **A call that cancels tokens in batches.** A pin that timed out at a node is still repeated and released, one at a time for each shard. Those are about 1% of an overload's pins. With a failed node they are far more, so it was [built later](cancelling-pins.md).
 - **Serving the newest retry first.** It would waste fewer pins at their deadline, but a call with no deadline could wait for ever.
 - **A budget for other failures.** A failover needs every waiting call to be repeated at once, and a node holds a call for 3 s while its shard has no leader.
 

@@ -175,6 +175,7 @@ var mayCall = map[protoreflect.Name]string{
 	"Pin":            "admin host",
 	"GetHold":        "admin host",
 	"Release":        "admin host",
+	"CancelPins":     "admin host",
 	"ListHolds":      "admin host",
 	"AddLayers":      "admin host",
 	"Publish":        "admin host",

@@ -26,6 +26,7 @@ const (
 	renewals        // they are answered even while the other calls wait for their shard
 	nameReads       // so are these, from the copies on other shards
 	releases        // the other calls may be refused until one of these has arrived
+	cancels         // they wait for the bucket, and end the backlog of the next lane
 
 	// Nobody waits for the calls in these two; see Abandoned.
 	abandoned

@@ -91,6 +91,10 @@ func (c calls) Release(ctx context.Context, req *api.ReleaseRequest) (*api.Relea
 	return via((*Local).Release, (*peer).Release).routed(ctx, c, req)
 }
 
+func (c calls) CancelPins(ctx context.Context, req *api.CancelPinsRequest) (*api.CancelPinsResponse, error) {
+	return via((*Local).CancelPins, (*peer).CancelPins).on(ctx, c, req.Shard, req)
+}
+
 func (c calls) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {
 	return via((*Local).Seal, (*peer).Seal).routed(ctx, c, req)
 }

@@ -168,6 +168,7 @@ func FuzzRequests(f *testing.F) {
 		try(t, data, s.BeginChange)
 		try(t, data, s.SetName)
 		try(t, data, s.Release)
+		try(t, data, s.CancelPins)
 		try(t, data, s.DeleteSnapshot)
 		try(t, data, s.RegisterHost)
 		try(t, data, s.FenceHost)

@@ -129,6 +129,8 @@ func replyCost(call string) int {
 		return chainCost
 	case listingPlaces(call) > 0:
 		return listingCost
+	case call == api.RepositoryServiceCancelPinsProcedure: // So a host records no more tokens a second than its pins could.
+		return api.MaxCancelled / 2
 	}
 	return 0
 }

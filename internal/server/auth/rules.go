@@ -47,6 +47,7 @@ var holderRules = map[string]rule{
 	api.RepositoryServicePinProcedure:            ruleFor((*Guard).pinsAsOwnHolder),
 	api.RepositoryServiceAddLayersProcedure:      ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServicePublishProcedure:        ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceCancelPinsProcedure:     ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServiceListHoldsProcedure:      ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServiceHeartbeatProcedure:      ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServiceTakeTicketProcedure:     ruleFor((*Guard).asOwnHolder),
