@@ -204,6 +204,21 @@ export interface Caller {
   signsGrants: boolean;
 }
 
+/** Decides many pins that their caller has given up, which is cheaper than repeating each. A token that has no outcome yet
+ * is used up, so a late copy of its pin gets `token_mismatch`. Repeat a pin instead if you have its receipt, or it opens a sandbox. */
+export interface CancelPinsRequest {
+  holder: string;
+  /** of the pins' snapshots or layers */
+  shard: number;
+  /** 1 to 32 */
+  tokens: string[];
+}
+
+export interface CancelPinsResponse {
+  /** Each token's live hold, which you must release, or "" if it has none. Repeat the request of a token that is missing here. */
+  holds: Record<string, string>;
+}
+
 /** Publishes a volume's files as they are at one instant during the call. The reply comes when the
  * snapshot is durable. After a failure nothing is lost: the next checkpoint has the same changes. */
 export interface CheckpointVolumeRequest {

@@ -132,6 +132,10 @@ export class RepositoryService {
     return decode(schema, "ReleaseResponse", await this.transport.call("/tidemark.v1.RepositoryService/Release", request, options));
   }
 
+  async cancelPins(request: Init<messages.CancelPinsRequest>, options?: CallOptions): Promise<messages.CancelPinsResponse> {
+    return decode(schema, "CancelPinsResponse", await this.transport.call("/tidemark.v1.RepositoryService/CancelPins", request, options));
+  }
+
   async listHolds(request: Init<messages.ListHoldsRequest>, options?: CallOptions): Promise<messages.ListHoldsResponse> {
     return decode(schema, "ListHoldsResponse", await this.transport.call("/tidemark.v1.RepositoryService/ListHolds", request, options));
   }
@@ -386,6 +390,14 @@ const schema: Schema = {
     read: { type: "string", shape: "list" },
     write: { type: "string", shape: "list" },
     signsGrants: { type: "boolean" },
+  },
+  CancelPinsRequest: {
+    holder: { type: "string" },
+    shard: { type: "number" },
+    tokens: { type: "string", shape: "list" },
+  },
+  CancelPinsResponse: {
+    holds: { type: "string", shape: "map" },
   },
   CheckpointVolumeRequest: {
     name: { type: "string" },

@@ -192,6 +192,23 @@ class Caller:
 
 
 @dataclass(frozen=True, kw_only=True)
+class CancelPinsRequest:
+    """Decides many pins that their caller has given up, which is cheaper than repeating each. A token that has no outcome yet
+    is used up, so a late copy of its pin gets `token_mismatch`. Repeat a pin instead if you have its receipt, or it opens a sandbox."""
+    holder: str = ""
+    shard: int = 0
+    """of the pins' snapshots or layers"""
+    tokens: list[str] = field(default_factory=list)
+    """1 to 32"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class CancelPinsResponse:
+    holds: dict[str, str] = field(default_factory=dict)
+    """Each token's live hold, which you must release, or "" if it has none. Repeat the request of a token that is missing here."""
+
+
+@dataclass(frozen=True, kw_only=True)
 class CheckpointVolumeRequest:
     """Publishes a volume's files as they are at one instant during the call. The reply comes when the
     snapshot is durable. After a failure nothing is lost: the next checkpoint has the same changes."""

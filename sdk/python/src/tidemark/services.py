@@ -106,6 +106,9 @@ class RepositoryService:
     def release(self, request: messages.ReleaseRequest, *, timeout: float | None = None) -> messages.ReleaseResponse:
         return self._transport.call("/tidemark.v1.RepositoryService/Release", request, messages.ReleaseResponse, timeout)
 
+    def cancel_pins(self, request: messages.CancelPinsRequest, *, timeout: float | None = None) -> messages.CancelPinsResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/CancelPins", request, messages.CancelPinsResponse, timeout)
+
     def list_holds(self, request: messages.ListHoldsRequest, *, timeout: float | None = None) -> messages.ListHoldsResponse:
         return self._transport.call("/tidemark.v1.RepositoryService/ListHolds", request, messages.ListHoldsResponse, timeout)
 
