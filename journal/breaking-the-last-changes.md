@@ -52,7 +52,6 @@ Again no fault test and no load was run. It found no loss of data, and nothing t
 |---|---|---|
 | **The ration of witnesses nearly stopped seals while the only other zone was down,** or only one peer lived. Each poll must then ask every peer, and a node got 20 further questions a second. Ownership records share that ration. | `TestTheRationStopsNoSealsWhileNoCommitteeIsAlive`: with 6 of 12 nodes, 100 seals took 22 s of virtual time | There is no ration while the peers that gossip hears cannot make a committee |
 | **A test in a `synctest` bubble could crash the race detector.** | One crash of `internal/store` | See [tests that failed by chance](tests-that-failed-by-chance.md#a-crash-of-the-race-detector) |
-| The fake node in the test of cancelled pins could grant a token that it had cancelled. | Reading | Its author was told before it was merged |
 
 For the ration, I rejected lifting it whenever the other zones' witnesses are late or fail. A store that stalls causes just that, and does not silence gossip.
 
@@ -62,6 +61,7 @@ For the ration, I rejected lifting it whenever the other zones' witnesses are la
 | `namespace delete --now` purges a sandbox that was undeleted after it was listed | An undeletion changes the generation |
 | A copy calls a layer of over 32 parts corrupt | Nodes accept so many only of the largest size, which the copy keeps |
 | A deletion with no tombstone is told as a publish | Every deletion goes through `DeleteSnapshotRow` |
+| The fake node in the test of cancelled pins grants again once some holds are released | It keeps released holds, so its count never falls |
 
 These were left as they are, and rest on reading alone:
 

@@ -75,4 +75,5 @@ A founder that loses the lead uses a lineage up, so we infer that three did. The
 
 `internal/store` once died under `-race` with a dump of registers. In a `synctest` bubble, Go 1.26.8 runs a timer that is already due on its caller's thread, with the one race context that all the bubble's timers share.
 A test with only eight goroutines that call `time.AfterFunc(-1, …)` died in one run of three, with the same constants in its registers. So we infer that this was the cause.
-`gather` and `clock.Sleep` now set no such timer. To look for others, we ran the tests that use bubbles with a runtime that prints each one.
+`gather` and `clock.Sleep` now set no such timer. We then ran the tests that use bubbles with a runtime that prints each timer that fires as it is set, and there was none.
+That does not show a channel's timer that is due when it is first read, which may do the same harm.
