@@ -81,6 +81,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [The arbiter never waits for the disk](cold-rows.md)
 - [The size of a commit](size-of-a-commit.md)
 - [A new leader's cold cache, and Pebble without cgo](cache-without-cgo.md)
+- [Every run against the targets](runs/against-the-targets.md)
 - [The benchmarks of earlier commits](earlier-benchmarks.md), and [the full records of later runs](runs/), with [their raw results](runs/results/)
 - [What a reference costs, and how to make that a tenth](ten-times.md)
 - [Two billion layers on many machines](run-at-scale.md)

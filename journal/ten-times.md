@@ -188,7 +188,7 @@ The last 40 µs need a new profile. Five owners can work at once, after they hav
 
 ## What it has come to
 
-Each comparison ran in turn, three times, on a 32-core machine of its own, with 2,000 connections. "Waited" is how long that machine's cores waited for their host. The commands are in [the benchmarks](../docs/evidence/benchmarks.md).
+Each comparison ran in turn, three times, on a 32-core machine of its own, with 2,000 connections. "Waited" is how long that machine's cores waited for their host. The search was `bench --fleet --large-bucket=false --working-set 20000 --shards 6 --node-cores 0-7 --find-capacity --duration 50s`. [Later runs](runs/against-the-targets.md) have the other commands, and the present figures.
 
 | Capacity, nodes on eight cores | References a second | µs each | Waited, s |
 |---|--:|--:|--:|

@@ -108,3 +108,24 @@ The uploads are those of ten other generations, counted at commit 2bf23ba on a s
 | `crowd` | Resumes 20 sandboxes at once that have no layer in common, and takes the median VM of each round. The rounds use the same 20 snapshots, and the floor's disks get a qcow2 overlay. At the end all 20 change 100 MiB and are checkpointed at once, for the agent's memory. |
 | `age` | Takes `-checkpoints` checkpoints and keeps only the newest, moving to a new host after each hundred. It then compares cold resumes of the last snapshot and the first. |
 | `others` | Saves and restores each generation's files with `push`, with restic, and as one `tar` archive compressed by zstd, all through the same proxy. |
+
+## A long-running VM, when tracking was new
+
+The guest has written 2 GiB before these checkpoints. Each cell has one figure for each run, and the two versions ran in turn on a shared machine. A third run of 1eaaa134 did not finish in time.
+
+| | 1eaaa134 | f3658851 | Must |
+|---|--:|--:|--:|
+| 10 MiB: the pause, ms | 327; 212 | 13; 14; 10 | 20 |
+| Until durable, s | 3.4; 2.5 | 0.26; 0.30; 0.22 | 0.3 |
+| The agent's CPU, s | 6.0; 4.5 | 0.30; **0.32**; 0.25 | 0.3 |
+| A turn with git and Python: the pause, ms | 534; 216 | 13; 18; 12 | |
+| Until durable, s | 4.0; 2.5 | 0.21; 0.31; 0.17 | |
+| 1 GiB: the pause, ms | 539; 245 | 12; 15; 9 | 30 |
+| Until durable, s | 9.3; 5.8 | **3.7**; **4.2**; 2.8 | 3 |
+| The guest's time to change that GiB, s | 0.30; 0.27 | 0.67; 1.11; 0.57 | |
+
+The last row is the price of tracking: the first write to a page after a checkpoint takes a fault.
+
+```sh
+make build guest && go run ./lab/benchvm -rounds 3 long    # -other PROGRAM times another version
+```
