@@ -1,5 +1,6 @@
 """Says which answers the loss of a catalog's disks may undo. docs/reference/guarantees.md allows these, and no others."""
 
+import itertools
 from typing import Any
 
 Event = dict[str, Any]
@@ -8,6 +9,10 @@ EARLY = ("Pin", "AddLayers", "Release", "GetHold", "ListHolds")
 
 def overlap(a: Event, b: Event) -> bool:
     return bool(a["t0"] < b["t1"] and b["t0"] < a["t1"])
+
+
+def group_of(pin: Event) -> int:
+    return max([int(p.get("group", 0)) for p in pin["ok"]["hold"].get("settlement", {}).get("progress", [])], default=0)
 
 
 def as_unanswered(e: Event) -> Event:
@@ -44,6 +49,18 @@ class Losses:
     def is_from_deposed(self, e: Event) -> bool:
         """A majority that cannot reach the bucket, and that a mistaken `recover` has deposed, gives stale reads."""
         return any(overlap(deposed, e) and e.get("node") in deposed["nodes"] for deposed in self.depositions)
+
+    def discarded_pins(self, tries: dict[str, list[Event]]) -> dict[str, str]:
+        """A holder that knows a later group discards a deposed one's grant, and repeats its token. This maps that hold to the next."""
+        found = {}
+        for token, events in tries.items():
+            granted = [e for e in events if e["op"] == "Pin" and "ok" in e]
+            for first, later in itertools.combinations(granted, 2):
+                hold = first["ok"]["hold"]["id"]
+                was_used = self.settled.get(token, {}).get("hold") == hold
+                if self.is_from_deposed(first) and group_of(first) < group_of(later) and not was_used:
+                    found[hold] = later["ok"]["hold"]["id"]
+        return found
 
     def sums_up_undone_reads(self, e: Event) -> bool:
         if e["op"] == "Listing" and e["of"] == "holds" and self.at_risk(e):
