@@ -44,7 +44,8 @@ class Losses:
         if e["op"].startswith(("Get", "List")) and self.is_from_deposed(e):
             return True
         is_early = e["op"] in EARLY and "ok" in e and not e["req"].get("durable")
-        return self.has_others and is_early and self.at_risk(e)
+        lacks_receipt = self.has_others or e["op"] == "Pin" and "unheard" in e  # its holder never saw the reply
+        return lacks_receipt and is_early and self.at_risk(e)
 
     def is_from_deposed(self, e: Event) -> bool:
         """A majority that cannot reach the bucket, and that a mistaken `recover` has deposed, gives stale reads."""
