@@ -41,7 +41,7 @@ class Configuration(ABC):
 
 
 class Check(Configuration):
-    kind, seconds, cores = "check", 300, 1.2
+    kind, seconds, cores = "check", 300, 1.3
 
     def needs(self) -> list[str]:
         """The first is the program that the nodes run."""
