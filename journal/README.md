@@ -186,6 +186,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Simulating the log in the bucket](simulating-the-log.md)
 - [Testing upgrades](testing-upgrades.md)
 - [A review of the tests that the log and sandboxes replaced](replaced-tests.md)
+- [Planted bugs that went stale](planted-bugs-that-went-stale.md)
 - [The promise check up to 1eaaa134](runs-of-the-promise-check.md)
 - [Reviews of the promise check](reviews-of-the-promise-check.md)
 - [The promise check on the log in the bucket](checking-the-log-in-the-bucket.md)

@@ -174,3 +174,33 @@ These are weaker because the product is. The first two are among [the limits of 
 - **A minority of a large cluster can vouch for itself,** if it spans two zones. [The committee's entry](witness-committee.md) has the reason and the odds.
 - **`TestAGrantThatWaitsForTheDiskHoldsUpNoOther` has gone.** A decision that reads a cold tombstone holds up its shard, and only a pin's old token is read ahead.
 - **A running replica does not read its checkpoint back,** where the digests used to read all its files. It replaces that file within six hours, and a start finds the damage.
+
+## After shards began to sleep, and releases to ride
+
+Another model, which wrote none of these changes, read every change to an existing test and to the fault tests' checkers from 3b6c8c98 to 19ba0b08. The verdicts rest on reading.
+It did not read the promise check's new loads and faults. Its own changes, here and for [the planted bugs](planted-bugs-that-went-stale.md), have had no second reader.
+
+| What was weaker | What is strict again |
+|---|---|
+| For MinIO's sake, a second PUT asked before it sent its body. But the test also checks that a refused body harms no layer on Ceph. | Only MinIO is asked. That was not run on either store. |
+
+| Change | Verdict |
+|---|---|
+| Ceph's common cases also run on MinIO, and state the size of their parts. | As strict. The sizes are the former ones, and each store has its exact status. |
+| The promise check's gateway accepts in 64 threads. | As strict for every ordered fault. No test now has a store that is slow to accept, under which nodes piled up connections. |
+| One runner starts all fault tests. | The 31 older configurations keep their options, seeds and lengths. It is stricter about a run's exit code. |
+| A try that was turned away excuses nothing, and more racks are fenced. | Stricter |
+| A deposed group's grant is needed only as long as the hold that replaced it (7320ff04). | Right. It takes a later group's answer to the same token, and does not cover a grant that was settled. |
+| A disaster may undo a pin whose reply the load threw away (6e9bf10e). | Right. Only that try is excused, and only if it was early and at risk. |
+| The benchmark dates a replayed publish by its token (b857cb26). | Right, since the window is promised by the token's age. |
+| The test of the bucket's log reads each lineage after the founding. | As strict. Its faults begin later, and any new lineage still fails it. |
+| `TestOnlyAnOldTokenIsReadAheadAndNotInABatch` has gone. | So has its mechanism. The tests of detours cover every cold read, which closes the gap above. |
+| `push --diff` of a volume's file must be refused. | Right, and in the changelog |
+| A sleeping follower stands 150 ms after a late pulse. | Exact as before, for a slower product |
+| The test of faults during sleep waits until a node has rejoined. | Right. Otherwise it takes all three copies at once. |
+| The kinds' sizes, the overlay's pages, the words of `prune`, TypeScript's last close, and output without its notices of waits | As strict, or their mechanism is gone |
+
+The promise check sets `GOMAXPROCS`, so its nodes never change their number of threads. Torture's do.
+
+The same model read the new tests for ways to fail by chance, and the older ones that parse a command's output or intercept PUTs. It mended three, of which none had been seen to fail.
+The test of colours and the SDKs' `asAdmin` took a notice of a wait for output. `TestTheRepeatOfAnAbandonedPinGivesWay` took a late second try for the repeat.
