@@ -3817,7 +3817,7 @@ func (x *OpenedSandbox) GetDeposed() bool {
 	return false
 }
 
-// Idempotent, also once the snapshot is forgotten. It succeeds while the chain is held, and
+// Idempotent, also once the snapshot is forgotten (when a credential that is confined to namespaces gets not_found). It succeeds while the chain is held, and
 // those holds stay in force. It is refused while the snapshot has a name.
 type DeleteSnapshotRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`

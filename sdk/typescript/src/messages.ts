@@ -416,7 +416,7 @@ export interface DeleteSandboxRequest {
   caller?: Caller;
 }
 
-/** Idempotent, also once the snapshot is forgotten. It succeeds while the chain is held, and
+/** Idempotent, also once the snapshot is forgotten (when a credential that is confined to namespaces gets not_found). It succeeds while the chain is held, and
  * those holds stay in force. It is refused while the snapshot has a name. */
 export interface DeleteSnapshotRequest {
   snapshot: string;

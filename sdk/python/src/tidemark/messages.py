@@ -425,7 +425,7 @@ class DeleteSandboxRequest:
 
 @dataclass(frozen=True, kw_only=True)
 class DeleteSnapshotRequest:
-    """Idempotent, also once the snapshot is forgotten. It succeeds while the chain is held, and
+    """Idempotent, also once the snapshot is forgotten (when a credential that is confined to namespaces gets not_found). It succeeds while the chain is held, and
     those holds stay in force. It is refused while the snapshot has a name."""
     snapshot: str = ""
     replaced_by: str = ""
