@@ -3,11 +3,13 @@ package collector
 import (
 	"context"
 	"errors"
+	"io"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A losingOwner belongs to a history that has lost the bucket, and does not know yet.
@@ -59,5 +61,27 @@ func TestFsckOnALosingHistoryReportsNoLoss(t *testing.T) {
 	c.Owner = losingOwner{c.Owner}
 	if report, err := c.Check(t.Context()); !errors.Is(err, schema.ErrForeign) {
 		t.Fatalf("the losing history has reported %v, %v", report, err)
+	}
+}
+
+// A deadBucket answers nothing.
+type deadBucket struct{ strewn }
+
+func (*deadBucket) ReadTails(context.Context, []schema.Layer) (catalog.Verdicts, error) {
+	return nil, io.EOF
+}
+
+func (*deadBucket) Responds(context.Context, ids.Layer) error { return io.EOF }
+
+func TestASampleBlamesNoLayerForAnOutage(t *testing.T) {
+	c := withGarbage(t, nil)
+	layers, _ := c.Arbiter.Committed().Layers(0, 1)
+	layers[0].Synthetic = false
+	must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.PutLayer(layers[0]) }))
+	c.Store = &deadBucket{}
+	report := &api.CheckResponse{}
+	err := (&Scrubber{Collector: c, Reader: c.Store}).Sample(t.Context(), &api.CheckRequest{SampleAll: true}, report)
+	if api.ReasonOf(err) != api.Unavailable || len(report.Problems) > 0 {
+		t.Errorf("the sample gave %v, with the problems %q", err, report.Problems)
 	}
 }

@@ -142,11 +142,27 @@ func (s *Scrubber) Sample(ctx context.Context, req *api.CheckRequest, report *ap
 	return s.confirm(ctx, report)
 }
 
+// ruleOutOutage fails unless the store responds both before and after a layer's last try. A check must not blame a layer for an outage.
+func (s *Scrubber) ruleOutOutage(ctx context.Context, probes []*probe) error {
+	for _, p := range probes {
+		if p.intact || p.unanswered < maxUnanswered-1 {
+			continue
+		}
+		if err := s.Store.Responds(ctx, p.layer.ID); err != nil {
+			return api.Errorf(api.Unavailable, "the store stopped answering during the check: %v", err)
+		}
+	}
+	return nil
+}
+
 func (s *Scrubber) readBatch(ctx context.Context, read readFunc, batch []*probe, report *api.CheckResponse) error {
 	for left := slices.Clone(batch); len(left) > 0; left = slices.DeleteFunc(left, (*probe).done) {
 		try(ctx, read, left)
 		if ctx.Err() != nil {
 			return ctx.Err()
+		}
+		if err := s.ruleOutOutage(ctx, left); err != nil {
+			return err
 		}
 	}
 	for _, p := range batch {

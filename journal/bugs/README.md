@@ -20,6 +20,7 @@ Where a second engineer broke a fix and mended it, that is told in the same jour
 
 | ID | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
+|  | `fsck` reported unreadable layers when the store died during its sample. | Fixed | `TestASampleBlamesNoLayerForAnOutage` in `internal/collector` | None. | [Journal](../../journal/bugs/fsck-blamed-layers-for-an-outage.md) |
 |  | A close by name and ID left a volume whose record a power cut had emptied. | Fixed | `TestACloseFindsAVolumeThatHasLostItsName` in `internal/agent` | None. | [Journal](../../journal/bugs/a-close-missed-a-damaged-volume.md) |
 |  | Just after a recovery, a request that cited a lost hold was refused for good. | Fixed | `TestNoHoldHasCertainlyEndedBeforeItsShardServes` in `internal/catalog` | None. | [Journal](../../journal/bugs/a-cited-hold-was-denied-before-the-doubt.md) |
 |  | On a store that repeats checksums unchecked, a layer with wrong bytes was sealed. | Fixed | `TestAChecksumThatTheStoreHasNotCheckedSealsNothing` in `test` | One PUT for each node, each half hour. | [Journal](../../journal/real-stores.md) |
