@@ -127,9 +127,7 @@ func TestAScheduleAndACordonOutlastTheAgent(t *testing.T) {
 	h.volume("schedule", "vm", "--every", "1s")
 	w.eventually("it has been saved", func() bool { return w.sandbox(name).Sequence > 0 })
 	w.wantSnapshot(w.sandbox(name).Head, content)
-	if isFailing(h.Status()) {
-		t.Errorf("the failure still shows: %v", h.Status())
-	}
+	h.Await("the failure to go", func(s *api.GetAgentStatusResponse) bool { return !isFailing(s) })
 
 	w.run("agent", "cordon", "--agent", h.Socket())
 	h.KillServer()
