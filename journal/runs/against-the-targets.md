@@ -9,7 +9,7 @@ bench="bin/tidemark-lab bench --fleet --large-bucket=false --working-set 20000 -
 eight="taskset -c 8-31 $bench --shards 6 --node-cores 0-7 --warmup 15s --duration 8s"
 ```
 
-The benchmark reports the nodes' CPU for its first rate only. For the others we sampled `/proc`, which agreed with it on the first to within 1 µs.
+The benchmark reports the nodes' CPU for its first rate only. For the others we sampled `/proc`, which agreed with it on the first to within 2 µs.
 
 ## Capacity on eight cores
 
@@ -35,6 +35,7 @@ A cell has the p99 of pins and of adds in ms, and then the nodes' µs for a refe
 | 3 | 16, 20; 294 | **135, 141; 252** | 22, 27; 240 | 26, 32; 226 | **43, 56; 224** | 0.7 |
 
 **That is 4.4 times in the first pair, and at most about 3.8 in the others,** where the old version held the last rate that it was offered. The must is 5.
+A later run of 1eaaa134 began at 7,200, to find its limit. It held none of 7,200 (36, 52; 980), 8,300 (39, 59; 882) and 9,600 (96, 135; 798), and waited 0.6 s.
 [The earlier figure](../ten-times.md#what-it-has-come-to) of 5,025 was too low for it. The stall at 20,000 is not explained.
 
 Reclamation's p99 was 2.0 to 2.5 s in all steps. A publish's median was 19 to 37 ms before, and is now 60 to 97, since it waits for the bucket's log.
@@ -68,6 +69,34 @@ The run with one snapshot makes no garbage, so its verdict was "no reclamation w
 **The run with grants counted four violations.** The two whose text was kept were replays of a deletion, which got `not_found`.
 A credential that is confined to namespaces gets that answer for a snapshot that has been forgotten, whereas other callers succeed. The run kept deletions for 15 s, and replayed 7.5 s after an answer that could itself be late.
 That fits, but their ages were not recorded.
+
+## Ten minutes, and second runs
+
+The host had spoiled the runs of the whole machine, of grants and of the distant store, so each ran once more. These are single runs of 327975e9, with no violation.
+
+| Command | Rate | Served | p99 of pins, adds | The nodes' cores; µs | Waited, s |
+|---|--:|--:|--:|--:|--:|
+| `$bench --layers 2000000 --shards 12 --warmup 12s --duration 8s --rate 35000 --then 41000,47000,53000` | 35,000 | All | 32, 42 | 11.7; 335 | 61 |
+| | 41,000 | All | **87, 96** | 12.9; 314 | |
+| | 47,000 | All | 38, 48 | 13.5; 289 | |
+| | 53,000 | All | **56, 62** | 14.2; 267 | |
+| `$bench --layers 60000000 --shards 12 --warmup 45s --duration 10m --rate 42000` | 42,000 | All | 32, 37 | 12.4; 296 | 40 |
+| `$eight --grants --rate 12000 --then 15000,18000` | 12,000 | All | 16, 20 | 5.23; 436 | 0.9 |
+| | 15,000 | 14,243 | **2,671, 2,703** | 6.78; 476 | |
+| | 18,000 | 13,792 | **Over 5,000** | 7.80; 566 | |
+| `$bench --rate 8000 --warmup 10s --duration 12s --store-delay 20ms`; a publish's median was 116 ms | 8,000 | All | 11.9, 16.4 | 4.16; 519 | 0.5 |
+| The same with the nodes of 1eaaa134; 80 ms | 8,000 | All | 12.1, 18.6 | 10.9; 1,359 | 0.6 |
+
+The rule for the long run's rate was fixed beforehand: nine tenths of the highest that the climb held. We expected 100 million layers to come too near the disk's size.
+It had no miss in 63.6 million requests, and made 168 full marks. Its slowest pin took 229 ms, and reclamation's p99 was 8.2 s. A node took 7.9 GiB, and 197 bytes of disk for a layer.
+These are the p99s of its pins in each 10 s. Whether the peaks are checkpoints of the tables was not recorded.
+
+```
+27 23 24 20 25 26 28 23 28 38 31 22 31 24 27 25 26 35 27 50 45 36 22 22 35 33 24 26 51 38
+46 23 22 20 29 24 37 21 27 21 20 22 23 22 23 26 27 22 31 44 41 28 25 21 37 32 23 47 68 25
+```
+
+**Grants have a cliff, also on a quiet machine.** At 12,000 they cost only 15% more CPU than the SDK without them. At 15,000 the p99 is seconds, and a reference costs more as the rate rises, where otherwise it costs less. That was not profiled.
 
 ## Overload
 
