@@ -131,3 +131,20 @@ With 1.5 packets each way, and the 30 µs that one costs here, the [roofline](te
 The gap is spread over everything. Decoding one small request takes 5 µs in a node, which suggests that nearly every step waits for memory, though these machines have no counters that could show it.
 A reference allocated 33 KB, in hundreds of places. The next step would be calls that allocate nothing, with their own codecs.
 Relays and forwards still take a goroutine each. They were under 2% with three nodes, and were not measured with more than ten, where relays matter.
+
+## Two of them timed alone
+
+Each pair of commits ran in turn, three times, on a 32-core machine of its own. Every run served all of 30,000 references a second, with no miss or violation.
+
+| | The nodes' µs for a reference | A pin's median, ms | Its p99, ms | Waited for the host, s |
+|---|--:|--:|--:|--:|
+| Before riding releases, 374769be | 415; 404; 394 | 6.7; 6.0; 6.5 | 18; 15; 15 | 5; 2; 36 |
+| With them, 05f06aa2 | 373; 368; 374 | 6.1; 5.9; 6.2 | 15; 15; 19 | 4; 1; 65 |
+| Before the longer beat, d11e615d | 358; 331; 296 | 5.9; 5.5; 5.4 | 14; 12; 11 | 9; 1; 0 |
+| With it, 71b0f73c | 250; 247; 225 | 11.9; 11.1; 11.3 | 19; 18; 18 | 1; 1; 0 |
+
+So riding saves about 8% of the nodes' CPU. The beat saves 25%, and doubles a pin's median at that rate.
+
+```sh
+bin/tidemark-lab bench --fleet --large-bucket=false --working-set 20000 --keep-holders --warmup 10s --duration 8s --shards 6 --rate 30000
+```

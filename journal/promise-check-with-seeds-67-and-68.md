@@ -113,3 +113,9 @@ For lack of cores:
 - The audit, but for 40 s of `audit-tenants`.
 
 Each seed takes about 400 core-minutes for the promise check, and 400 or more for torture. Some runs with disasters last 13 to 17 minutes, so the runner's `--minutes` can be overrun.
+
+## After the last fixes
+
+At 4cc21d42, `syncs`, `squashes` and `wakes` ran again with seed 67, and `upgrade` with seed 68. Each had been fixed in the product or in the check. All four held, with 245 faults in 190,000 calls.
+
+`make power-cut` passed at 71b0f73c, and `make ceph` at dc2b44df. At f6773c8c, `make demo` and `make test` passed from a clean clone on two cores of a busy machine, the latter in 22 minutes.
