@@ -77,3 +77,9 @@ A founder that loses the lead uses a lineage up, so we infer that three did. The
 A test with only eight goroutines that call `time.AfterFunc(-1, …)` died in one run of three, with the same constants in its registers. So we infer that this was the cause.
 `gather` and `clock.Sleep` now set no such timer. We then ran the tests that use bubbles with a runtime that prints each timer that fires as it is set, and there was none.
 That does not show a channel's timer that is due when it is first read, which may do the same harm.
+
+## A hasty caller's "no room"
+
+`TestTrash/ItYieldsToAQuota` got `quota_exceeded` once in CI, although its trash had yielded. Just before, it makes a request with a deadline of 200 ms.
+If that deadline passes while the shards are asked for room, the silence counts as a no, which the shard remembers for a second. Shard 0 may also fail to note that room is coming. We inferred that by reading.
+The question now has its own time limit, and outlives its caller. The test is unchanged.

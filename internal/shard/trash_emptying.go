@@ -93,8 +93,9 @@ func (s *Shard) askForRoom(ctx context.Context, namespace string) (mayCome bool)
 }
 
 // askShardForRoom takes silence for a no, because a refusal must not depend on every shard.
+// The answer is remembered for other requests, so one caller's short deadline must not make it a no.
 func (s *Shard) askShardForRoom(ctx context.Context, req *api.MakeRoomRequest) (mayCome bool) {
-	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookUpTimeout)
 	defer cancel()
 	reply, _ := s.Peers.MakeRoom(ctx, req)
 	return reply.GetRoomMayCome()
