@@ -1057,6 +1057,7 @@ type JoinShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	AfterHolder   uint32                 `protobuf:"varint,2,opt,name=after_holder,json=afterHolder,proto3" json:"after_holder,omitempty"`
+	PoliciesAfter uint64                 `protobuf:"varint,300,opt,name=policies_after,json=policiesAfter,proto3" json:"policies_after,omitempty"` // as in UsageReport
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,6 +1106,13 @@ func (x *JoinShardRequest) GetAfterHolder() uint32 {
 	return 0
 }
 
+func (x *JoinShardRequest) GetPoliciesAfter() uint64 {
+	if x != nil {
+		return x.PoliciesAfter
+	}
+	return 0
+}
+
 type JoinShardResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Secret         []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
@@ -1114,6 +1122,7 @@ type JoinShardResponse struct {
 	HorizonTrailMs int64                  `protobuf:"varint,7,opt,name=horizon_trail_ms,json=horizonTrailMs,proto3" json:"horizon_trail_ms,omitempty"` // how far the horizon is behind the time that shard 0 has reached, or 0 if that is not known
 	OperatorsPause string                 `protobuf:"bytes,8,opt,name=operators_pause,json=operatorsPause,proto3" json:"operators_pause,omitempty"`    // the reason for which an operator has paused shard 0, if one has
 	Restored       bool                   `protobuf:"varint,9,opt,name=restored,proto3" json:"restored,omitempty"`                                     // the catalog was salvaged, and no operator has resumed shard 0 since
+	Policies       []*AccountPolicy       `protobuf:"bytes,300,rep,name=policies,proto3" json:"policies,omitempty"`                                    // empty on the last page
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1195,6 +1204,13 @@ func (x *JoinShardResponse) GetRestored() bool {
 		return x.Restored
 	}
 	return false
+}
+
+func (x *JoinShardResponse) GetPolicies() []*AccountPolicy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
 }
 
 // Shard 0 sends copies of names to a shard that keeps them. A name with no snapshot withdraws its copies up to this version.
@@ -3699,7 +3715,7 @@ type ReadRetentionResponse struct {
 	Shards        []uint32               `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`                   // the shards that have reported snapshots of the namespace
 	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // the time, as derived from shard 0's horizon
 	Paused        string                 `protobuf:"bytes,6,opt,name=paused,proto3" json:"paused,omitempty"`                           // why shard 0's rules and names must not be acted on
-	ToTrash       bool                   `protobuf:"varint,100,opt,name=to_trash,json=toTrash,proto3" json:"to_trash,omitempty"`       // the rule is new, so what it deletes goes to the trash
+	ToTrash       bool                   `protobuf:"varint,100,opt,name=to_trash,json=toTrash,proto3" json:"to_trash,omitempty"`       // the rule has a trial, so its first deletions on each shard go to the trash
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5485,10 +5501,11 @@ const file_peer_proto_rawDesc = "" +
 	"\abacklog\x18\x03 \x01(\x01R\abacklog\"\\\n" +
 	"\x14CompareLoadsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12,\n" +
-	"\x05loads\x18\x02 \x03(\v2\x16.tidemark.v1.ShardLoadR\x05loads\"K\n" +
+	"\x05loads\x18\x02 \x03(\v2\x16.tidemark.v1.ShardLoadR\x05loads\"s\n" +
 	"\x10JoinShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
-	"\fafter_holder\x18\x02 \x01(\rR\vafterHolder\"\xf8\x01\n" +
+	"\fafter_holder\x18\x02 \x01(\rR\vafterHolder\x12&\n" +
+	"\x0epolicies_after\x18\xac\x02 \x01(\x04R\rpoliciesAfter\"\xb1\x02\n" +
 	"\x11JoinShardResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12&\n" +
@@ -5496,7 +5513,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x06fenced\x18\x04 \x03(\rR\x06fenced\x12(\n" +
 	"\x10horizon_trail_ms\x18\a \x01(\x03R\x0ehorizonTrailMs\x12'\n" +
 	"\x0foperators_pause\x18\b \x01(\tR\x0eoperatorsPause\x12\x1a\n" +
-	"\brestored\x18\t \x01(\bR\brestoredJ\x04\b\x05\x10\x06\"k\n" +
+	"\brestored\x18\t \x01(\bR\brestored\x127\n" +
+	"\bpolicies\x18\xac\x02 \x03(\v2\x1a.tidemark.v1.AccountPolicyR\bpoliciesJ\x04\b\x05\x10\x06\"k\n" +
 	"\x10CopyNamesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -6010,162 +6028,163 @@ var file_peer_proto_depIdxs = []int32{
 	96,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	16,  // 3: tidemark.v1.ShardLoad.others:type_name -> tidemark.v1.SleepingLoad
 	15,  // 4: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	97,  // 5: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
-	98,  // 6: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
-	43,  // 7: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	99,  // 8: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	100, // 9: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	94,  // 10: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	0,   // 11: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	101, // 12: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
-	57,  // 13: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	58,  // 14: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	60,  // 15: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	62,  // 16: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	61,  // 17: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	62,  // 18: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	102, // 19: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	103, // 20: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	78,  // 21: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	104, // 22: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	78,  // 23: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	49,  // 24: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	105, // 25: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	106, // 26: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
-	107, // 27: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
-	104, // 28: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
-	108, // 29: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
-	86,  // 30: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
-	86,  // 31: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
-	109, // 32: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
-	86,  // 33: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
-	110, // 34: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	111, // 35: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	93,  // 36: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
-	112, // 37: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	1,   // 38: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	6,   // 39: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 40: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 41: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	113, // 42: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	114, // 43: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	115, // 44: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	116, // 45: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	117, // 46: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	118, // 47: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	119, // 48: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 49: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 50: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	18,  // 51: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	24,  // 52: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	20,  // 53: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
-	22,  // 54: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
-	26,  // 55: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	51,  // 56: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	120, // 57: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	121, // 58: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 59: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 60: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	28,  // 61: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
-	30,  // 62: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	32,  // 63: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	34,  // 64: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	37,  // 65: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	39,  // 66: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	36,  // 67: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	41,  // 68: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	44,  // 69: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	46,  // 70: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	48,  // 71: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 72: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 73: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 74: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	49,  // 75: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	49,  // 76: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	101, // 77: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	53,  // 78: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	122, // 79: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	54,  // 80: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	56,  // 81: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	63,  // 82: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	65,  // 83: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	67,  // 84: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	69,  // 85: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	75,  // 86: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	71,  // 87: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	73,  // 88: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	77,  // 89: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	80,  // 90: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	82,  // 91: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	92,  // 92: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	91,  // 93: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	89,  // 94: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
-	83,  // 95: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
-	88,  // 96: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
-	123, // 97: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 98: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	124, // 99: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	125, // 100: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 101: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	126, // 102: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	126, // 103: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	127, // 104: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	128, // 105: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	129, // 106: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	124, // 107: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 108: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	17,  // 109: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	19,  // 110: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	25,  // 111: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21,  // 112: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
-	23,  // 113: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
-	27,  // 114: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	52,  // 115: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	130, // 116: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	131, // 117: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	132, // 118: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 119: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	29,  // 120: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	31,  // 121: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	33,  // 122: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	35,  // 123: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	38,  // 124: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	40,  // 125: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	133, // 126: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	42,  // 127: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	45,  // 128: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	47,  // 129: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	134, // 130: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	104, // 131: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	104, // 132: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 133: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	50,  // 134: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	50,  // 135: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	135, // 136: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	135, // 137: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	136, // 138: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	55,  // 139: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	59,  // 140: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	64,  // 141: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	66,  // 142: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	68,  // 143: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	70,  // 144: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	76,  // 145: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	72,  // 146: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	74,  // 147: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	79,  // 148: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	81,  // 149: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	137, // 150: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	138, // 151: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	139, // 152: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	90,  // 153: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
-	84,  // 154: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
-	86,  // 155: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
-	97,  // [97:156] is the sub-list for method output_type
-	38,  // [38:97] is the sub-list for method input_type
-	38,  // [38:38] is the sub-list for extension type_name
-	38,  // [38:38] is the sub-list for extension extendee
-	0,   // [0:38] is the sub-list for field type_name
+	62,  // 5: tidemark.v1.JoinShardResponse.policies:type_name -> tidemark.v1.AccountPolicy
+	97,  // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
+	98,  // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	43,  // 8: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	99,  // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	100, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	94,  // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	0,   // 12: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
+	101, // 13: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	57,  // 14: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	58,  // 15: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	60,  // 16: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	62,  // 17: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	61,  // 18: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	62,  // 19: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	102, // 20: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	103, // 21: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	78,  // 22: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	104, // 23: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	78,  // 24: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	49,  // 25: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	105, // 26: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	106, // 27: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
+	107, // 28: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
+	104, // 29: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
+	108, // 30: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
+	86,  // 31: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
+	86,  // 32: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
+	109, // 33: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
+	86,  // 34: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
+	110, // 35: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	111, // 36: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	93,  // 37: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	112, // 38: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	1,   // 39: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	6,   // 40: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 41: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 42: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	113, // 43: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	114, // 44: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	115, // 45: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	116, // 46: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	117, // 47: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	118, // 48: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	119, // 49: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 50: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 51: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	18,  // 52: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	24,  // 53: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	20,  // 54: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
+	22,  // 55: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
+	26,  // 56: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	51,  // 57: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	120, // 58: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	121, // 59: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 60: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 61: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	28,  // 62: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	30,  // 63: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	32,  // 64: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	34,  // 65: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	37,  // 66: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	39,  // 67: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	36,  // 68: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	41,  // 69: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	44,  // 70: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	46,  // 71: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	48,  // 72: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 73: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 74: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 75: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	49,  // 76: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	49,  // 77: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	101, // 78: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	53,  // 79: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	122, // 80: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	54,  // 81: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	56,  // 82: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	63,  // 83: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	65,  // 84: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	67,  // 85: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	69,  // 86: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	75,  // 87: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	71,  // 88: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	73,  // 89: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	77,  // 90: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	80,  // 91: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	82,  // 92: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	92,  // 93: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	91,  // 94: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	89,  // 95: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
+	83,  // 96: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
+	88,  // 97: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
+	123, // 98: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 99: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	124, // 100: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	125, // 101: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 102: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	126, // 103: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	126, // 104: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	127, // 105: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	128, // 106: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	129, // 107: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	124, // 108: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 109: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	17,  // 110: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	19,  // 111: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	25,  // 112: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21,  // 113: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	23,  // 114: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	27,  // 115: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	52,  // 116: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	130, // 117: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	131, // 118: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	132, // 119: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 120: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	29,  // 121: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	31,  // 122: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	33,  // 123: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	35,  // 124: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	38,  // 125: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	40,  // 126: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	133, // 127: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	42,  // 128: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	45,  // 129: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	47,  // 130: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	134, // 131: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	104, // 132: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	104, // 133: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 134: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	50,  // 135: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	50,  // 136: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	135, // 137: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	135, // 138: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	136, // 139: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	55,  // 140: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	59,  // 141: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	64,  // 142: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	66,  // 143: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	68,  // 144: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	70,  // 145: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	76,  // 146: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	72,  // 147: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	74,  // 148: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	79,  // 149: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	81,  // 150: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	137, // 151: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	138, // 152: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	139, // 153: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	90,  // 154: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
+	84,  // 155: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
+	86,  // 156: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
+	98,  // [98:157] is the sub-list for method output_type
+	39,  // [39:98] is the sub-list for method input_type
+	39,  // [39:39] is the sub-list for extension type_name
+	39,  // [39:39] is the sub-list for extension extendee
+	0,   // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -656,17 +656,22 @@ type Snapshot struct {
 	PublishedBy       *Actor  `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
 	Marks             []*Mark `protobuf:"bytes,60,rep,name=marks,proto3" json:"marks,omitempty"` // its own, and then those of up to eight other writers from which it descends, nearest first
 	// It is a push that later pushes can displace. Only in a listing with `find_pushes`.
-	FinishedPush       bool     `protobuf:"varint,100,opt,name=finished_push,json=finishedPush,proto3" json:"finished_push,omitempty"`
-	ReleasedUnixMs     int64    `protobuf:"varint,102,opt,name=released_unix_ms,json=releasedUnixMs,proto3" json:"released_unix_ms,omitempty"`              // with `finished_push`: if set, only pushes that began after this time displace it
-	SandboxHead        bool     `protobuf:"varint,101,opt,name=sandbox_head,json=sandboxHead,proto3" json:"sandbox_head,omitempty"`                         // it is the head of its sandbox, so no rule deletes it; only in a listing
-	Sandbox            string   `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                                      // the ID of the sandbox of which it is a checkpoint, if any
-	Sequence           uint64   `protobuf:"varint,62,opt,name=sequence,proto3" json:"sequence,omitempty"`                                                   // its number among that sandbox's checkpoints
-	TrashedUntilUnixMs int64    `protobuf:"varint,63,opt,name=trashed_until_unix_ms,json=trashedUntilUnixMs,proto3" json:"trashed_until_unix_ms,omitempty"` // if it is in the trash: the time until which its deletion can be undone
-	DeletedUnixMs      int64    `protobuf:"varint,64,opt,name=deleted_unix_ms,json=deletedUnixMs,proto3" json:"deleted_unix_ms,omitempty"`                  // if it is in the trash: when it was deleted
-	FormerNames        []string `protobuf:"bytes,65,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`                           // if it is in the trash: the names that were removed with it
-	Undeletions        uint64   `protobuf:"varint,66,opt,name=undeletions,proto3" json:"undeletions,omitempty"`                                             // how often it has come back from the trash
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	FinishedPush   bool   `protobuf:"varint,100,opt,name=finished_push,json=finishedPush,proto3" json:"finished_push,omitempty"`
+	ReleasedUnixMs int64  `protobuf:"varint,102,opt,name=released_unix_ms,json=releasedUnixMs,proto3" json:"released_unix_ms,omitempty"` // with `finished_push`: if set, only pushes that began after this time displace it
+	SandboxHead    bool   `protobuf:"varint,101,opt,name=sandbox_head,json=sandboxHead,proto3" json:"sandbox_head,omitempty"`            // it is the head of its sandbox, so no rule deletes it; only in a listing
+	Sandbox        string `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                         // the ID of the sandbox of which it is a checkpoint, if any
+	Sequence       uint64 `protobuf:"varint,62,opt,name=sequence,proto3" json:"sequence,omitempty"`                                      // its number among that sandbox's checkpoints
+	// A checkpoint goes with its sandbox. This is that sandbox's expiry. It and the next three are only in a listing, and from GetSnapshot.
+	SandboxExpiresUnixMs int64    `protobuf:"varint,300,opt,name=sandbox_expires_unix_ms,json=sandboxExpiresUnixMs,proto3" json:"sandbox_expires_unix_ms,omitempty"`
+	SandboxDeleted       bool     `protobuf:"varint,301,opt,name=sandbox_deleted,json=sandboxDeleted,proto3" json:"sandbox_deleted,omitempty"`                // its sandbox is deleted, and takes it along on leaving the trash
+	Spared               bool     `protobuf:"varint,302,opt,name=spared,proto3" json:"spared,omitempty"`                                                      // no rule, prune or expiry deletes it now: it is a head, its sandbox is deleted, or it was just undeleted
+	UndeletedUnixMs      int64    `protobuf:"varint,303,opt,name=undeleted_unix_ms,json=undeletedUnixMs,proto3" json:"undeleted_unix_ms,omitempty"`           // when it last came back from the trash, alone or with its sandbox
+	TrashedUntilUnixMs   int64    `protobuf:"varint,63,opt,name=trashed_until_unix_ms,json=trashedUntilUnixMs,proto3" json:"trashed_until_unix_ms,omitempty"` // if it is in the trash: the time until which its deletion can be undone
+	DeletedUnixMs        int64    `protobuf:"varint,64,opt,name=deleted_unix_ms,json=deletedUnixMs,proto3" json:"deleted_unix_ms,omitempty"`                  // if it is in the trash: when it was deleted
+	FormerNames          []string `protobuf:"bytes,65,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`                           // if it is in the trash: the names that were removed with it
+	Undeletions          uint64   `protobuf:"varint,66,opt,name=undeletions,proto3" json:"undeletions,omitempty"`                                             // how often it has come back from the trash
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -849,6 +854,34 @@ func (x *Snapshot) GetSandbox() string {
 func (x *Snapshot) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Snapshot) GetSandboxExpiresUnixMs() int64 {
+	if x != nil {
+		return x.SandboxExpiresUnixMs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetSandboxDeleted() bool {
+	if x != nil {
+		return x.SandboxDeleted
+	}
+	return false
+}
+
+func (x *Snapshot) GetSpared() bool {
+	if x != nil {
+		return x.Spared
+	}
+	return false
+}
+
+func (x *Snapshot) GetUndeletedUnixMs() int64 {
+	if x != nil {
+		return x.UndeletedUnixMs
 	}
 	return 0
 }
@@ -1807,6 +1840,9 @@ type PinRequest struct {
 	// of that hold's layer where the cited holds do not. A hold that a host gets in that way is only for reading.
 	LostHold  string `protobuf:"bytes,23,opt,name=lost_hold,json=lostHold,proto3" json:"lost_hold,omitempty"`
 	LostProof []byte `protobuf:"bytes,24,opt,name=lost_proof,json=lostProof,proto3" json:"lost_proof,omitempty"`
+	// The ID of a sandbox whose `base_layer` is `layer`. Whoever may read that sandbox then needs no cited hold
+	// and no key. The pin opens nothing. It is not compared when the token is retried.
+	CitedSandbox string `protobuf:"bytes,300,opt,name=cited_sandbox,json=citedSandbox,proto3" json:"cited_sandbox,omitempty"`
 	// The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
 	// as its head. It is not compared when the token is retried.
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
@@ -1973,6 +2009,13 @@ func (x *PinRequest) GetLostProof() []byte {
 		return x.LostProof
 	}
 	return nil
+}
+
+func (x *PinRequest) GetCitedSandbox() string {
+	if x != nil {
+		return x.CitedSandbox
+	}
+	return ""
 }
 
 func (x *PinRequest) GetEncryptionKey() []byte {
@@ -3368,7 +3411,10 @@ type PublishRequest struct {
 	// The ID of a snapshot that has the same content, namespace and labels. The new one keeps
 	// its age. If it has been deleted, the request is refused with snapshot_deleted.
 	CopyOf string `protobuf:"bytes,7,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
-	TtlMs  int64  `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original.
+	// For a snapshot from another repository: the earlier time at which it was published there. It is dated then, so it displaces
+	// nothing newer, and rules count its age from then. It is still dated after its ancestors. Not for a copy or a checkpoint.
+	CreatedUnixMs int64 `protobuf:"varint,300,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	TtlMs         int64 `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original.
 	// When the snapshot's writer began; see `began_confirmed` for the clock. A writer is one push, or a volume from its
 	// opening to its closing. Take the time before you choose the parent or read any data. A push displaces
 	// the pushes that were published before then.
@@ -3475,6 +3521,13 @@ func (x *PublishRequest) GetCopyOf() string {
 		return x.CopyOf
 	}
 	return ""
+}
+
+func (x *PublishRequest) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
 }
 
 func (x *PublishRequest) GetTtlMs() int64 {
@@ -3827,7 +3880,8 @@ type DeleteSnapshotRequest struct {
 	// It is answered with `unavailable` while the copy is being replaced itself.
 	ReplacedBy string `protobuf:"bytes,2,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	// The IDs of up to 1,000 snapshots that you keep in its place. It is spared unless they are all still there, in its
-	// namespace, and expire no sooner than it. Ask the store about them first, with `only_if_intact` of GetSnapshot.
+	// namespace, and expire no sooner than it, by themselves or with their sandboxes. A checkpoint of a deleted sandbox is not there.
+	// Ask the store about them first, with `only_if_intact` of GetSnapshot.
 	InFavourOf []string `protobuf:"bytes,3,rep,name=in_favour_of,json=inFavourOf,proto3" json:"in_favour_of,omitempty"`
 	// Set this if you chose it as a rule would. A sandbox's checkpoint is then spared unless as many
 	// later checkpoints exist as `in_favour_of` names.
@@ -4123,7 +4177,7 @@ type GetSnapshotRequest struct {
 	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Set this before you delete others in its favour. The node reads the chain, and checks its checksums. It refuses
 	// the request if a layer is lost or damaged or the key does not open, and answers `unavailable` while it cannot tell.
-	// It needs the right to delete in the snapshot's namespace.
+	// A checkpoint of a deleted sandbox gets `snapshot_deleted`. It needs the right to delete in the snapshot's namespace.
 	OnlyIfIntact bool `protobuf:"varint,2,opt,name=only_if_intact,json=onlyIfIntact,proto3" json:"only_if_intact,omitempty"`
 	// With `only_if_intact`, up to 1,000 snapshots that you mean to delete in its favour. If it descends from them all,
 	// the node may read only the end of each object that they all have, since damage there would be theirs too.
@@ -5112,7 +5166,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x127\n" +
 	"\n" +
 	"settlement\x18F \x01(\v2\x17.tidemark.v1.SettlementR\n" +
-	"settlement\"\xd4\a\n" +
+	"settlement\"\xfc\b\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -5135,7 +5189,11 @@ const file_repository_proto_rawDesc = "" +
 	"\x10released_unix_ms\x18f \x01(\x03R\x0ereleasedUnixMs\x12!\n" +
 	"\fsandbox_head\x18e \x01(\bR\vsandboxHead\x12\x18\n" +
 	"\asandbox\x18= \x01(\tR\asandbox\x12\x1a\n" +
-	"\bsequence\x18> \x01(\x04R\bsequence\x121\n" +
+	"\bsequence\x18> \x01(\x04R\bsequence\x126\n" +
+	"\x17sandbox_expires_unix_ms\x18\xac\x02 \x01(\x03R\x14sandboxExpiresUnixMs\x12(\n" +
+	"\x0fsandbox_deleted\x18\xad\x02 \x01(\bR\x0esandboxDeleted\x12\x17\n" +
+	"\x06spared\x18\xae\x02 \x01(\bR\x06spared\x12+\n" +
+	"\x11undeleted_unix_ms\x18\xaf\x02 \x01(\x03R\x0fundeletedUnixMs\x121\n" +
 	"\x15trashed_until_unix_ms\x18? \x01(\x03R\x12trashedUntilUnixMs\x12&\n" +
 	"\x0fdeleted_unix_ms\x18@ \x01(\x03R\rdeletedUnixMs\x12!\n" +
 	"\fformer_names\x18A \x03(\tR\vformerNames\x12 \n" +
@@ -5213,7 +5271,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\"\n" +
 	"\reven_if_alive\x18\x03 \x01(\bR\vevenIfAlive\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x14\n" +
-	"\x12FenceHostsResponse\"\xd6\x04\n" +
+	"\x12FenceHostsResponse\"\xfc\x04\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
@@ -5233,7 +5291,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12\x1b\n" +
 	"\tlost_hold\x18\x17 \x01(\tR\blostHold\x12\x1d\n" +
 	"\n" +
-	"lost_proof\x18\x18 \x01(\fR\tlostProof\x12%\n" +
+	"lost_proof\x18\x18 \x01(\fR\tlostProof\x12$\n" +
+	"\rcited_sandbox\x18\xac\x02 \x01(\tR\fcitedSandbox\x12%\n" +
 	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\x12\x18\n" +
 	"\adurable\x18F \x01(\bR\adurable\x12\x16\n" +
 	"\x06ticket\x18G \x01(\fR\x06ticket\x12\x1b\n" +
@@ -5359,7 +5418,7 @@ const file_repository_proto_rawDesc = "" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\"<\n" +
 	"\x10GetLayerResponse\x12(\n" +
-	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xe0\x05\n" +
+	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\x89\x06\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
@@ -5367,7 +5426,8 @@ const file_repository_proto_rawDesc = "" +
 	"\tnamespace\x18\x04 \x01(\tR\tnamespace\x12?\n" +
 	"\x06labels\x18\x05 \x03(\v2'.tidemark.v1.PublishRequest.LabelsEntryR\x06labels\x12\x18\n" +
 	"\afollows\x18\x06 \x01(\tR\afollows\x12\x17\n" +
-	"\acopy_of\x18\a \x01(\tR\x06copyOf\x12\x15\n" +
+	"\acopy_of\x18\a \x01(\tR\x06copyOf\x12'\n" +
+	"\x0fcreated_unix_ms\x18\xac\x02 \x01(\x03R\rcreatedUnixMs\x12\x15\n" +
 	"\x06ttl_ms\x18( \x01(\x03R\x05ttlMs\x12\"\n" +
 	"\rbegan_unix_ms\x18* \x01(\x03R\vbeganUnixMs\x12\x16\n" +
 	"\x06writer\x18+ \x01(\tR\x06writer\x12\x12\n" +

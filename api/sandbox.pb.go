@@ -44,7 +44,8 @@ type Sandbox struct {
 	// The snapshot that an open starts from. Until the first checkpoint, it is the one from which the sandbox
 	// was created. That snapshot may be deleted, since the sandbox keeps its layers.
 	Head               string `protobuf:"bytes,6,opt,name=head,proto3" json:"head,omitempty"`
-	Writer             string `protobuf:"bytes,7,opt,name=writer,proto3" json:"writer,omitempty"` // the holder that has it open; empty if there is none, or that one is fenced
+	BaseLayer          string `protobuf:"bytes,300,opt,name=base_layer,json=baseLayer,proto3" json:"base_layer,omitempty"` // until the first checkpoint: the top layer of `head`, for a pin with `cited_sandbox`
+	Writer             string `protobuf:"bytes,7,opt,name=writer,proto3" json:"writer,omitempty"`                          // the holder that has it open; empty if there is none, or that one is fenced
 	WriterHost         string `protobuf:"bytes,8,opt,name=writer_host,json=writerHost,proto3" json:"writer_host,omitempty"`
 	CreatedUnixMs      int64  `protobuf:"varint,9,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	ExpiresUnixMs      int64  `protobuf:"varint,10,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // it is deleted after this time, once it has no writer; 0 is never
@@ -124,6 +125,13 @@ func (x *Sandbox) GetSequence() uint64 {
 func (x *Sandbox) GetHead() string {
 	if x != nil {
 		return x.Head
+	}
+	return ""
+}
+
+func (x *Sandbox) GetBaseLayer() string {
+	if x != nil {
+		return x.BaseLayer
 	}
 	return ""
 }
@@ -1139,7 +1147,7 @@ var File_sandbox_proto protoreflect.FileDescriptor
 
 const file_sandbox_proto_rawDesc = "" +
 	"\n" +
-	"\rsandbox.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\fticket.proto\"\xc1\x03\n" +
+	"\rsandbox.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\fticket.proto\"\xe1\x03\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1148,7 +1156,9 @@ const file_sandbox_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04head\x18\x06 \x01(\tR\x04head\x12\x16\n" +
+	"\x04head\x18\x06 \x01(\tR\x04head\x12\x1e\n" +
+	"\n" +
+	"base_layer\x18\xac\x02 \x01(\tR\tbaseLayer\x12\x16\n" +
 	"\x06writer\x18\a \x01(\tR\x06writer\x12\x1f\n" +
 	"\vwriter_host\x18\b \x01(\tR\n" +
 	"writerHost\x12&\n" +

@@ -425,7 +425,8 @@ export interface DeleteSnapshotRequest {
    * It is answered with `unavailable` while the copy is being replaced itself. */
   replacedBy: string;
   /** The IDs of up to 1,000 snapshots that you keep in its place. It is spared unless they are all still there, in its
-   * namespace, and expire no sooner than it. Ask the store about them first, with `only_if_intact` of GetSnapshot. */
+   * namespace, and expire no sooner than it, by themselves or with their sandboxes. A checkpoint of a deleted sandbox is not there.
+   * Ask the store about them first, with `only_if_intact` of GetSnapshot. */
   inFavourOf: string[];
   /** Set this if you chose it as a rule would. A sandbox's checkpoint is then spared unless as many
    * later checkpoints exist as `in_favour_of` names. */
@@ -673,7 +674,7 @@ export interface GetSnapshotRequest {
   snapshot: string;
   /** Set this before you delete others in its favour. The node reads the chain, and checks its checksums. It refuses
    * the request if a layer is lost or damaged or the key does not open, and answers `unavailable` while it cannot tell.
-   * It needs the right to delete in the snapshot's namespace. */
+   * A checkpoint of a deleted sandbox gets `snapshot_deleted`. It needs the right to delete in the snapshot's namespace. */
   onlyIfIntact: boolean;
   /** With `only_if_intact`, up to 1,000 snapshots that you mean to delete in its favour. If it descends from them all,
    * the node may read only the end of each object that they all have, since damage there would be theirs too. */
@@ -1206,6 +1207,9 @@ export interface PinRequest {
    * of that hold's layer where the cited holds do not. A hold that a host gets in that way is only for reading. */
   lostHold: string;
   lostProof: Uint8Array;
+  /** The ID of a sandbox whose `base_layer` is `layer`. Whoever may read that sandbox then needs no cited hold
+   * and no key. The pin opens nothing. It is not compared when the token is retried. */
+  citedSandbox: string;
   /** The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
    * as its head. It is not compared when the token is retried. */
   encryptionKey: Uint8Array;
@@ -1380,6 +1384,9 @@ export interface PublishRequest {
   /** The ID of a snapshot that has the same content, namespace and labels. The new one keeps
    * its age. If it has been deleted, the request is refused with snapshot_deleted. */
   copyOf: string;
+  /** For a snapshot from another repository: the earlier time at which it was published there. It is dated then, so it displaces
+   * nothing newer, and rules count its age from then. It is still dated after its ancestors. Not for a copy or a checkpoint. */
+  createdUnixMs: number;
   /** the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original. */
   ttlMs: number;
   /** When the snapshot's writer began; see `began_confirmed` for the clock. A writer is one push, or a volume from its
@@ -1566,6 +1573,8 @@ export interface Sandbox {
   /** The snapshot that an open starts from. Until the first checkpoint, it is the one from which the sandbox
    * was created. That snapshot may be deleted, since the sandbox keeps its layers. */
   head: string;
+  /** until the first checkpoint: the top layer of `head`, for a pin with `cited_sandbox` */
+  baseLayer: string;
   /** the holder that has it open; empty if there is none, or that one is fenced */
   writer: string;
   writerHost: string;
@@ -1782,6 +1791,14 @@ export interface Snapshot {
   sandbox: string;
   /** its number among that sandbox's checkpoints */
   sequence: bigint;
+  /** A checkpoint goes with its sandbox. This is that sandbox's expiry. It and the next three are only in a listing, and from GetSnapshot. */
+  sandboxExpiresUnixMs: number;
+  /** its sandbox is deleted, and takes it along on leaving the trash */
+  sandboxDeleted: boolean;
+  /** no rule, prune or expiry deletes it now: it is a head, its sandbox is deleted, or it was just undeleted */
+  spared: boolean;
+  /** when it last came back from the trash, alone or with its sandbox */
+  undeletedUnixMs: number;
   /** if it is in the trash: the time until which its deletion can be undone */
   trashedUntilUnixMs: number;
   /** if it is in the trash: when it was deleted */

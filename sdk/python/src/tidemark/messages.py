@@ -434,7 +434,8 @@ class DeleteSnapshotRequest:
     It is answered with `unavailable` while the copy is being replaced itself."""
     in_favour_of: list[str] = field(default_factory=list)
     """The IDs of up to 1,000 snapshots that you keep in its place. It is spared unless they are all still there, in its
-    namespace, and expire no sooner than it. Ask the store about them first, with `only_if_intact` of GetSnapshot."""
+    namespace, and expire no sooner than it, by themselves or with their sandboxes. A checkpoint of a deleted sandbox is not there.
+    Ask the store about them first, with `only_if_intact` of GetSnapshot."""
     pruning: bool = False
     """Set this if you chose it as a rule would. A sandbox's checkpoint is then spared unless as many
     later checkpoints exist as `in_favour_of` names."""
@@ -711,7 +712,7 @@ class GetSnapshotRequest:
     only_if_intact: bool = False
     """Set this before you delete others in its favour. The node reads the chain, and checks its checksums. It refuses
     the request if a layer is lost or damaged or the key does not open, and answers `unavailable` while it cannot tell.
-    It needs the right to delete in the snapshot's namespace."""
+    A checkpoint of a deleted sandbox gets `snapshot_deleted`. It needs the right to delete in the snapshot's namespace."""
     instead_of: list[str] = field(default_factory=list)
     """With `only_if_intact`, up to 1,000 snapshots that you mean to delete in its favour. If it descends from them all,
     the node may read only the end of each object that they all have, since damage there would be theirs too."""
@@ -1291,6 +1292,9 @@ class PinRequest:
     """A hold of the caller's that GetHold has called lost, and its proof. Until deletion resumes, they allow a pin
     of that hold's layer where the cited holds do not. A hold that a host gets in that way is only for reading."""
     lost_proof: builtins.bytes = b""
+    cited_sandbox: str = ""
+    """The ID of a sandbox whose `base_layer` is `layer`. Whoever may read that sandbox then needs no cited hold
+    and no key. The pin opens nothing. It is not compared when the token is retried."""
     encryption_key: builtins.bytes = b""
     """The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
     as its head. It is not compared when the token is retried."""
@@ -1478,6 +1482,9 @@ class PublishRequest:
     copy_of: str = ""
     """The ID of a snapshot that has the same content, namespace and labels. The new one keeps
     its age. If it has been deleted, the request is refused with snapshot_deleted."""
+    created_unix_ms: int = 0
+    """For a snapshot from another repository: the earlier time at which it was published there. It is dated then, so it displaces
+    nothing newer, and rules count its age from then. It is still dated after its ancestors. Not for a copy or a checkpoint."""
     ttl_ms: int = 0
     """the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original."""
     began_unix_ms: int = 0
@@ -1682,6 +1689,8 @@ class Sandbox:
     head: str = ""
     """The snapshot that an open starts from. Until the first checkpoint, it is the one from which the sandbox
     was created. That snapshot may be deleted, since the sandbox keeps its layers."""
+    base_layer: str = ""
+    """until the first checkpoint: the top layer of `head`, for a pin with `cited_sandbox`"""
     writer: str = ""
     """the holder that has it open; empty if there is none, or that one is fenced"""
     writer_host: str = ""
@@ -1924,6 +1933,14 @@ class Snapshot:
     """the ID of the sandbox of which it is a checkpoint, if any"""
     sequence: int = 0
     """its number among that sandbox's checkpoints"""
+    sandbox_expires_unix_ms: int = 0
+    """A checkpoint goes with its sandbox. This is that sandbox's expiry. It and the next three are only in a listing, and from GetSnapshot."""
+    sandbox_deleted: bool = False
+    """its sandbox is deleted, and takes it along on leaving the trash"""
+    spared: bool = False
+    """no rule, prune or expiry deletes it now: it is a head, its sandbox is deleted, or it was just undeleted"""
+    undeleted_unix_ms: int = 0
+    """when it last came back from the trash, alone or with its sandbox"""
     trashed_until_unix_ms: int = 0
     """if it is in the trash: the time until which its deletion can be undone"""
     deleted_unix_ms: int = 0
