@@ -274,7 +274,7 @@ func TestTheBucketAlwaysHasEveryAcknowledgedDecision(t *testing.T) {
 // A large shard's first base takes minutes. Here it takes until the test lets the store have it.
 func TestAnUpgradeDoesNotWaitForTheFirstBases(t *testing.T) {
 	t.Parallel()
-	previous := localtest.LastRelease(t)
+	previous := localtest.FirstRelease(t)
 	for _, engine := range []string{config.EngineRaft, config.EnginePostgres} {
 		t.Run(engine, func(t *testing.T) {
 			t.Parallel()

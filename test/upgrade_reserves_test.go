@@ -17,7 +17,7 @@ import (
 // The last release keeps a squashed snapshot's layer for its backup. That layer must stay until the other shard has a base too.
 func TestAnUpgradeEndsReservesOnceEveryShardHasABase(t *testing.T) {
 	t.Parallel()
-	previous := localtest.LastRelease(t)
+	previous := localtest.FirstRelease(t)
 	var baseless atomic.Pointer[string]
 	serve := func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
 		if log := baseless.Load(); log != nil && strings.Contains(req.URL.Path, *log) && strings.Contains(req.URL.Path, ".part") {

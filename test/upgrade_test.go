@@ -60,7 +60,7 @@ func quickPasses(_ int, c *config.Node) {
 	c.Collector.ReconcileRest = time.Second
 }
 
-func buildPrevious(t *testing.T) string { return localtest.LastRelease(t) }
+func buildPrevious(t *testing.T) string { return localtest.FirstRelease(t) }
 
 var saveWithoutDefaults = testbed.SaveWithoutDefaults
 

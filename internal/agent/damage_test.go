@@ -60,7 +60,7 @@ func TestUnsavedWritesOutliveAnUpgrade(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.newHost()
 	present := h.Command[0]
-	previous := localtest.LastRelease(t)
+	previous := localtest.FirstRelease(t)
 	content := noise(mib)
 	snapshot := w.pushWith(previous, files{"disk": content})
 	path := h.Path("vm", "disk")

@@ -14,7 +14,7 @@ import (
 )
 
 func TestTheLastReleaseIsUpgradedUnderARunningVM(t *testing.T) {
-	previous := localtest.LastRelease(t)
+	previous := localtest.FirstRelease(t)
 	w := newWorld(t, 1)
 	h := w.newHost()
 	present := h.Command[0]

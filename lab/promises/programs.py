@@ -22,7 +22,7 @@ def go(*args: str, cwd: str = ".") -> None:
 
 def build_previous(program: Path) -> None:
     """Builds the version from which TestUpgrade upgrades too."""
-    commit = Path("internal/local/localtest/last-release").read_text().strip()
+    commit = Path("internal/local/localtest/first-release").read_text().strip()
     archive = subprocess.run(["git", "archive", commit], capture_output=True)
     if archive.returncode:
         raise ValueError(f"git does not find commit {commit} here; use a clone with the whole history")

@@ -26,8 +26,9 @@ func (s State) Migrating() bool { return s.Migration.From != 0 }
 func (s State) AwaitsBases() bool { return s.Migrating() && !s.Migration.HasBases }
 
 // raiseFormat gives the state the present format. The commit that stores this also stores that the rows have yet to follow.
+// The rows of format 11 need no step, and a migration that its leaders had begun goes on.
 func (s *State) raiseFormat() {
-	if s.Version != 0 && s.Version < FormatVersion {
+	if s.Version != 0 && s.Version < FirstShippedFormat {
 		s.Migration = Migration{From: s.Version}
 		// Those formats did not record what the bucket lacked, and none of their callers had a ticket.
 		s.Shipping.Watermark = s.Serials.Next

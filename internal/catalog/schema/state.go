@@ -37,8 +37,11 @@ func (tx *Tx) AgeRecent(life int64) {
 
 // FormatVersion must be raised with every change to how rows are stored, and with every rule that
 // an older leader would break. That includes a new table which protects something, since an older
-// leader would ignore it. The rows of format 9 are read like those of format 10.
-const FormatVersion = 11
+// leader would ignore it. The rows of format 9 are read like those of format 10, and those of 11 like those of 12.
+const FormatVersion = 12
+
+// FirstShippedFormat is the first format whose shards keep a log in the bucket.
+const FirstShippedFormat = 11
 
 // oldestFormat is the oldest format that is read. Those before it were never released.
 const oldestFormat = 8
@@ -102,7 +105,7 @@ func (s *State) fields(c *codec) {
 	number(c, &s.Version)
 	c.flags(&s.Ready)
 	var earlier earlierState
-	isEarlier := s.Version < 11
+	isEarlier := s.Version < FirstShippedFormat
 	if isEarlier {
 		s.earlierFields(c, &earlier)
 	}

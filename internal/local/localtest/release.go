@@ -11,10 +11,19 @@ import (
 	"github.com/tidemark/tidemark/internal/base/testreport"
 )
 
-// lastRelease is the commit from which a cluster must be able to upgrade node by node. The promise check reads the same file.
-//
-//go:embed last-release
-var lastRelease string
+// A cluster must be able to upgrade node by node from each of these commits. The promise check reads the same files.
+var (
+	//go:embed first-release
+	firstRelease string
+	//go:embed last-release
+	lastRelease string
+)
+
+// FirstRelease is BinaryAt for the first release, which kept no log in the bucket.
+func FirstRelease(t testing.TB) string {
+	t.Helper()
+	return BinaryAt(t, strings.TrimSpace(firstRelease))
+}
 
 // LastRelease is BinaryAt for the last release.
 func LastRelease(t testing.TB) string {
