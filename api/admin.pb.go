@@ -320,7 +320,9 @@ func (x *PauseCollectorRequest) GetReason() string {
 }
 
 type PauseCollectorResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From shard 0: how many shards had joined when its pause began. Pause each of those too. Later ones inherit the pause.
+	Shards        uint32 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,12 +357,19 @@ func (*PauseCollectorResponse) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *PauseCollectorResponse) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
 type ResumeCollectorRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Must be set after a salvage. It confirms that the layers which only lost holds and snapshots kept may now be deleted.
 	Restored bool `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`
-	// Must be set if both an alarm and an operator have paused the collector. `restored` implies it.
+	// Must be set if an alarm has paused the collector.
 	Alarm bool `protobuf:"varint,50,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// Confirms that no caller without a ticket still needs a hold that an unclean stop has lost. It ends no other pause or alarm.
 	UncleanStop bool `protobuf:"varint,51,opt,name=unclean_stop,json=uncleanStop,proto3" json:"unclean_stop,omitempty"`
@@ -552,6 +561,7 @@ type GetCollectorResponse struct {
 	Mode             ShardMode     `protobuf:"varint,120,opt,name=mode,proto3,enum=tidemark.v1.ShardMode" json:"mode,omitempty"`
 	PauseReasons     []PauseReason `protobuf:"varint,121,rep,packed,name=pause_reasons,json=pauseReasons,proto3,enum=tidemark.v1.PauseReason" json:"pause_reasons,omitempty"` // what `paused` says in words
 	PauseVersion     uint64        `protobuf:"varint,181,opt,name=pause_version,json=pauseVersion,proto3" json:"pause_version,omitempty"`                                     // changes with each pause, alarm and unclean stop
+	PauseAgeMs       int64         `protobuf:"varint,182,opt,name=pause_age_ms,json=pauseAgeMs,proto3" json:"pause_age_ms,omitempty"`                                         // how long ago `pause_version` changed; 0 if that is not known
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -750,6 +760,13 @@ func (x *GetCollectorResponse) GetPauseReasons() []PauseReason {
 func (x *GetCollectorResponse) GetPauseVersion() uint64 {
 	if x != nil {
 		return x.PauseVersion
+	}
+	return 0
+}
+
+func (x *GetCollectorResponse) GetPauseAgeMs() int64 {
+	if x != nil {
+		return x.PauseAgeMs
 	}
 	return 0
 }
@@ -2214,8 +2231,9 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\vtidemark.v1\x1a\rinsight.proto\"E\n" +
 	"\x15PauseCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x18\n" +
-	"\x16PauseCollectorResponse\"\xd2\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"0\n" +
+	"\x16PauseCollectorResponse\x12\x16\n" +
+	"\x06shards\x18\x01 \x01(\rR\x06shards\"\xd2\x01\n" +
 	"\x16ResumeCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12\x14\n" +
@@ -2225,7 +2243,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rpause_version\x18\xb5\x01 \x01(\x04R\fpauseVersion\"\x19\n" +
 	"\x17ResumeCollectorResponse\"+\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x98\a\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xbb\a\n" +
 	"\x14GetCollectorResponse\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\tR\x06paused\x12\x1a\n" +
 	"\bproposed\x18\x02 \x01(\x03R\bproposed\x12\x1c\n" +
@@ -2253,7 +2271,9 @@ const file_admin_proto_rawDesc = "" +
 	"\funclean_stop\x18) \x01(\bR\vuncleanStop\x12*\n" +
 	"\x04mode\x18x \x01(\x0e2\x16.tidemark.v1.ShardModeR\x04mode\x12=\n" +
 	"\rpause_reasons\x18y \x03(\x0e2\x18.tidemark.v1.PauseReasonR\fpauseReasons\x12$\n" +
-	"\rpause_version\x18\xb5\x01 \x01(\x04R\fpauseVersionJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"\xd0\x01\n" +
+	"\rpause_version\x18\xb5\x01 \x01(\x04R\fpauseVersion\x12!\n" +
+	"\fpause_age_ms\x18\xb6\x01 \x01(\x03R\n" +
+	"pauseAgeMsJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"\xd0\x01\n" +
 	"\tOwnership\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.tidemark.v1.OwnershipStateR\x05state\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\tR\arecords\x12\x16\n" +

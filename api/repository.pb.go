@@ -413,6 +413,7 @@ type Holder struct {
 	SuspectSinceUnixMs int64                  `protobuf:"varint,10,opt,name=suspect_since_unix_ms,json=suspectSinceUnixMs,proto3" json:"suspect_since_unix_ms,omitempty"`
 	NotFencedBecause   string                 `protobuf:"bytes,11,opt,name=not_fenced_because,json=notFencedBecause,proto3" json:"not_fenced_because,omitempty"` // the outcome of the fence agent's last attempt
 	NotYetHeard        bool                   `protobuf:"varint,12,opt,name=not_yet_heard,json=notYetHeard,proto3" json:"not_yet_heard,omitempty"`               // the present leader of shard 0 has had no heartbeat from it, so a small unheard_ms is no sign of life
+	Beat               uint64                 `protobuf:"varint,13,opt,name=beat,proto3" json:"beat,omitempty"`                                                  // the highest that its heartbeats are known to have carried
 	FencedBy           *Actor                 `protobuf:"bytes,20,opt,name=fenced_by,json=fencedBy,proto3" json:"fenced_by,omitempty"`                           // absent if the fence agent did it, or the cluster has no credentials
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -530,6 +531,13 @@ func (x *Holder) GetNotYetHeard() bool {
 		return x.NotYetHeard
 	}
 	return false
+}
+
+func (x *Holder) GetBeat() uint64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
 }
 
 func (x *Holder) GetFencedBy() *Actor {
@@ -1244,9 +1252,11 @@ func (x *Caller) GetSignsGrants() bool {
 // A holder is one boot of one host. The same host and boot_id give the same holder, so an agent
 // that restarts keeps its holds. A new boot_id gives a new holder and fences nobody.
 type RegisterHostRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
-	BootId        string                 `protobuf:"bytes,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Host   string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	BootId string                 `protobuf:"bytes,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// A new holder is refused with `quota_exceeded` once its machine has used half of its quota of holders.
+	LeaveRoom     bool `protobuf:"varint,3,opt,name=leave_room,json=leaveRoom,proto3" json:"leave_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1295,9 +1305,17 @@ func (x *RegisterHostRequest) GetBootId() string {
 	return ""
 }
 
+func (x *RegisterHostRequest) GetLeaveRoom() bool {
+	if x != nil {
+		return x.LeaveRoom
+	}
+	return false
+}
+
 type RegisterHostResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Fenced        bool                   `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"` // the holder is refused for good, so register with another `boot_id`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1337,6 +1355,13 @@ func (x *RegisterHostResponse) GetHolder() string {
 		return x.Holder
 	}
 	return ""
+}
+
+func (x *RegisterHostResponse) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
 }
 
 // Lists holders. A rebooted host uses this to find the holders of its earlier boots.
@@ -1459,10 +1484,13 @@ type HeartbeatRequest struct {
 	Holder   string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	Problems []string               `protobuf:"bytes,50,rep,name=problems,proto3" json:"problems,omitempty"` // the kinds of the present problems of the host's agent, such as "agent_disk_low"
 	// The sender is an agent that takes no ticket. After a salvage, deletion waits until its holder has taken one, or is fenced.
-	Agent         bool   `protobuf:"varint,51,opt,name=agent,proto3" json:"agent,omitempty"`
-	RollCall      uint64 `protobuf:"varint,52,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"` // ignored
-	Sender        uint64 `protobuf:"varint,2,opt,name=sender,proto3" json:"sender,omitempty"`                      // ignored
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`                  // ignored
+	Agent    bool   `protobuf:"varint,51,opt,name=agent,proto3" json:"agent,omitempty"`
+	RollCall uint64 `protobuf:"varint,52,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"` // ignored
+	Sender   uint64 `protobuf:"varint,2,opt,name=sender,proto3" json:"sender,omitempty"`                      // ignored
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`                  // ignored
+	// A rising number, which the sender has synced to its state directory. A directory with a lower one is a copy.
+	Beat          uint64               `protobuf:"varint,53,opt,name=beat,proto3" json:"beat,omitempty"`
+	Credential    *HeartbeatCredential `protobuf:"bytes,54,opt,name=credential,proto3" json:"credential,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1539,6 +1567,81 @@ func (x *HeartbeatRequest) GetSequence() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetBeat() uint64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetCredential() *HeartbeatCredential {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
+// The credential with which a holder sends heartbeats. Once nodes refuse it, the holder's silence says nothing about its host.
+type HeartbeatCredential struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Root          string                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"` // of an API key, the root key that signed it
+	ExpiresUnixMs int64                  `protobuf:"varint,3,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeartbeatCredential) Reset() {
+	*x = HeartbeatCredential{}
+	mi := &file_repository_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeartbeatCredential) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeartbeatCredential) ProtoMessage() {}
+
+func (x *HeartbeatCredential) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeartbeatCredential.ProtoReflect.Descriptor instead.
+func (*HeartbeatCredential) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *HeartbeatCredential) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *HeartbeatCredential) GetRoot() string {
+	if x != nil {
+		return x.Root
+	}
+	return ""
+}
+
+func (x *HeartbeatCredential) GetExpiresUnixMs() int64 {
+	if x != nil {
+		return x.ExpiresUnixMs
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IntervalMs    int64                  `protobuf:"varint,1,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // when to send the next
@@ -1548,7 +1651,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_repository_proto_msgTypes[15]
+	mi := &file_repository_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1663,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[15]
+	mi := &file_repository_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1676,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{15}
+	return file_repository_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeartbeatResponse) GetIntervalMs() int64 {
@@ -1602,7 +1705,7 @@ type FenceHostRequest struct {
 
 func (x *FenceHostRequest) Reset() {
 	*x = FenceHostRequest{}
-	mi := &file_repository_proto_msgTypes[16]
+	mi := &file_repository_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1717,7 @@ func (x *FenceHostRequest) String() string {
 func (*FenceHostRequest) ProtoMessage() {}
 
 func (x *FenceHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[16]
+	mi := &file_repository_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1730,7 @@ func (x *FenceHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceHostRequest.ProtoReflect.Descriptor instead.
 func (*FenceHostRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{16}
+	return file_repository_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FenceHostRequest) GetHolder() string {
@@ -1673,7 +1776,7 @@ type FenceHostResponse struct {
 
 func (x *FenceHostResponse) Reset() {
 	*x = FenceHostResponse{}
-	mi := &file_repository_proto_msgTypes[17]
+	mi := &file_repository_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1788,7 @@ func (x *FenceHostResponse) String() string {
 func (*FenceHostResponse) ProtoMessage() {}
 
 func (x *FenceHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[17]
+	mi := &file_repository_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1801,7 @@ func (x *FenceHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceHostResponse.ProtoReflect.Descriptor instead.
 func (*FenceHostResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{17}
+	return file_repository_proto_rawDescGZIP(), []int{18}
 }
 
 // This is FenceHost for many holders, such as those of a rack. It needs an admin, or a key that has those hosts. If one
@@ -1716,7 +1819,7 @@ type FenceHostsRequest struct {
 
 func (x *FenceHostsRequest) Reset() {
 	*x = FenceHostsRequest{}
-	mi := &file_repository_proto_msgTypes[18]
+	mi := &file_repository_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1831,7 @@ func (x *FenceHostsRequest) String() string {
 func (*FenceHostsRequest) ProtoMessage() {}
 
 func (x *FenceHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[18]
+	mi := &file_repository_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1844,7 @@ func (x *FenceHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceHostsRequest.ProtoReflect.Descriptor instead.
 func (*FenceHostsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{18}
+	return file_repository_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FenceHostsRequest) GetHolders() []string {
@@ -1780,7 +1883,7 @@ type FenceHostsResponse struct {
 
 func (x *FenceHostsResponse) Reset() {
 	*x = FenceHostsResponse{}
-	mi := &file_repository_proto_msgTypes[19]
+	mi := &file_repository_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1895,7 @@ func (x *FenceHostsResponse) String() string {
 func (*FenceHostsResponse) ProtoMessage() {}
 
 func (x *FenceHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[19]
+	mi := &file_repository_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1908,7 @@ func (x *FenceHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceHostsResponse.ProtoReflect.Descriptor instead.
 func (*FenceHostsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{19}
+	return file_repository_proto_rawDescGZIP(), []int{20}
 }
 
 // Pin is a low-level call. Its caller must release the hold, and replace it if a salvage loses it, as "After a
@@ -1858,7 +1961,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_repository_proto_msgTypes[20]
+	mi := &file_repository_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1973,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[20]
+	mi := &file_repository_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1986,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{20}
+	return file_repository_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PinRequest) GetToken() string {
@@ -2086,7 +2189,7 @@ type PinResponse struct {
 
 func (x *PinResponse) Reset() {
 	*x = PinResponse{}
-	mi := &file_repository_proto_msgTypes[21]
+	mi := &file_repository_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2201,7 @@ func (x *PinResponse) String() string {
 func (*PinResponse) ProtoMessage() {}
 
 func (x *PinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[21]
+	mi := &file_repository_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2214,7 @@ func (x *PinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinResponse.ProtoReflect.Descriptor instead.
 func (*PinResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{21}
+	return file_repository_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PinResponse) GetHold() *Hold {
@@ -2181,7 +2284,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_repository_proto_msgTypes[22]
+	mi := &file_repository_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2296,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[22]
+	mi := &file_repository_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2309,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{22}
+	return file_repository_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Renewal) GetAfterMs() int64 {
@@ -2237,7 +2340,7 @@ type PackedURLs struct {
 
 func (x *PackedURLs) Reset() {
 	*x = PackedURLs{}
-	mi := &file_repository_proto_msgTypes[23]
+	mi := &file_repository_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2352,7 @@ func (x *PackedURLs) String() string {
 func (*PackedURLs) ProtoMessage() {}
 
 func (x *PackedURLs) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[23]
+	mi := &file_repository_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2365,7 @@ func (x *PackedURLs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedURLs.ProtoReflect.Descriptor instead.
 func (*PackedURLs) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{23}
+	return file_repository_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PackedURLs) GetPrefixes() []string {
@@ -2310,7 +2413,7 @@ type GetHoldRequest struct {
 
 func (x *GetHoldRequest) Reset() {
 	*x = GetHoldRequest{}
-	mi := &file_repository_proto_msgTypes[24]
+	mi := &file_repository_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2425,7 @@ func (x *GetHoldRequest) String() string {
 func (*GetHoldRequest) ProtoMessage() {}
 
 func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[24]
+	mi := &file_repository_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2438,7 @@ func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{24}
+	return file_repository_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetHoldRequest) GetHold() string {
@@ -2411,7 +2514,7 @@ type GetHoldResponse struct {
 
 func (x *GetHoldResponse) Reset() {
 	*x = GetHoldResponse{}
-	mi := &file_repository_proto_msgTypes[25]
+	mi := &file_repository_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2526,7 @@ func (x *GetHoldResponse) String() string {
 func (*GetHoldResponse) ProtoMessage() {}
 
 func (x *GetHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[25]
+	mi := &file_repository_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2539,7 @@ func (x *GetHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{25}
+	return file_repository_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetHoldResponse) GetHold() *Hold {
@@ -2520,7 +2623,7 @@ type PackedChain struct {
 
 func (x *PackedChain) Reset() {
 	*x = PackedChain{}
-	mi := &file_repository_proto_msgTypes[26]
+	mi := &file_repository_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2635,7 @@ func (x *PackedChain) String() string {
 func (*PackedChain) ProtoMessage() {}
 
 func (x *PackedChain) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[26]
+	mi := &file_repository_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2648,7 @@ func (x *PackedChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedChain.ProtoReflect.Descriptor instead.
 func (*PackedChain) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{26}
+	return file_repository_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PackedChain) GetRepository() string {
@@ -2617,7 +2720,7 @@ type ReleaseRequest struct {
 	Hold       string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
 	ByOperator bool                   `protobuf:"varint,2,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"` // it is accepted, and has no effect; see `for_another`
 	Durable    bool                   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`                        // as in PinRequest
-	// Set this if the hold is not your own. The request is then checked as FenceHost is, unless shard 0 does not answer.
+	// Set this if the hold is not your own. The request is then checked as FenceHost is, and so needs shard 0.
 	ForAnother    bool   `protobuf:"varint,63,opt,name=for_another,json=forAnother,proto3" json:"for_another,omitempty"`
 	Ticket        []byte `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"`   // as in PinRequest
 	Receipt       []byte `protobuf:"bytes,72,opt,name=receipt,proto3" json:"receipt,omitempty"` // of the hold, unless it is settled; if the hold was lost, this ends whatever its token has made since
@@ -2627,7 +2730,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_repository_proto_msgTypes[27]
+	mi := &file_repository_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2742,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[27]
+	mi := &file_repository_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2755,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{27}
+	return file_repository_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReleaseRequest) GetHold() string {
@@ -2706,7 +2809,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_repository_proto_msgTypes[28]
+	mi := &file_repository_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2821,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[28]
+	mi := &file_repository_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2834,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{28}
+	return file_repository_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReleaseResponse) GetSettlement() *Settlement {
@@ -2754,7 +2857,7 @@ type CancelPinsRequest struct {
 
 func (x *CancelPinsRequest) Reset() {
 	*x = CancelPinsRequest{}
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2869,7 @@ func (x *CancelPinsRequest) String() string {
 func (*CancelPinsRequest) ProtoMessage() {}
 
 func (x *CancelPinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2882,7 @@ func (x *CancelPinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPinsRequest.ProtoReflect.Descriptor instead.
 func (*CancelPinsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{29}
+	return file_repository_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CancelPinsRequest) GetHolder() string {
@@ -2813,7 +2916,7 @@ type CancelPinsResponse struct {
 
 func (x *CancelPinsResponse) Reset() {
 	*x = CancelPinsResponse{}
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2928,7 @@ func (x *CancelPinsResponse) String() string {
 func (*CancelPinsResponse) ProtoMessage() {}
 
 func (x *CancelPinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2941,7 @@ func (x *CancelPinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPinsResponse.ProtoReflect.Descriptor instead.
 func (*CancelPinsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{30}
+	return file_repository_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CancelPinsResponse) GetHolds() map[string]string {
@@ -2859,7 +2962,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2974,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2987,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{31}
+	return file_repository_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListHoldsRequest) GetHolder() string {
@@ -2918,7 +3021,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3033,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3046,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{32}
+	return file_repository_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -2994,7 +3097,7 @@ type AddLayersRequest struct {
 
 func (x *AddLayersRequest) Reset() {
 	*x = AddLayersRequest{}
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3109,7 @@ func (x *AddLayersRequest) String() string {
 func (*AddLayersRequest) ProtoMessage() {}
 
 func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3122,7 @@ func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersRequest.ProtoReflect.Descriptor instead.
 func (*AddLayersRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{33}
+	return file_repository_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AddLayersRequest) GetToken() string {
@@ -3151,7 +3254,7 @@ type AddLayersResponse struct {
 
 func (x *AddLayersResponse) Reset() {
 	*x = AddLayersResponse{}
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3266,7 @@ func (x *AddLayersResponse) String() string {
 func (*AddLayersResponse) ProtoMessage() {}
 
 func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3279,7 @@ func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersResponse.ProtoReflect.Descriptor instead.
 func (*AddLayersResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{34}
+	return file_repository_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AddLayersResponse) GetHold() *Hold {
@@ -3209,7 +3312,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3221,7 +3324,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3234,7 +3337,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{35}
+	return file_repository_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SealRequest) GetLayer() string {
@@ -3273,7 +3376,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3388,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3401,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{36}
+	return file_repository_proto_rawDescGZIP(), []int{37}
 }
 
 type GetLayerRequest struct {
@@ -3311,7 +3414,7 @@ type GetLayerRequest struct {
 
 func (x *GetLayerRequest) Reset() {
 	*x = GetLayerRequest{}
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3426,7 @@ func (x *GetLayerRequest) String() string {
 func (*GetLayerRequest) ProtoMessage() {}
 
 func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3439,7 @@ func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerRequest.ProtoReflect.Descriptor instead.
 func (*GetLayerRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{37}
+	return file_repository_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetLayerRequest) GetLayer() string {
@@ -3362,7 +3465,7 @@ type GetLayerResponse struct {
 
 func (x *GetLayerResponse) Reset() {
 	*x = GetLayerResponse{}
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3477,7 @@ func (x *GetLayerResponse) String() string {
 func (*GetLayerResponse) ProtoMessage() {}
 
 func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3490,7 @@ func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerResponse.ProtoReflect.Descriptor instead.
 func (*GetLayerResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{38}
+	return file_repository_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetLayerResponse) GetLayer() *Layer {
@@ -3446,7 +3549,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3561,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3574,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{39}
+	return file_repository_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PublishRequest) GetToken() string {
@@ -3631,7 +3734,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3746,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3656,7 +3759,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{40}
+	return file_repository_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PublishResponse) GetSnapshot() *Snapshot {
@@ -3689,7 +3792,7 @@ type SandboxCheckpoint struct {
 
 func (x *SandboxCheckpoint) Reset() {
 	*x = SandboxCheckpoint{}
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3804,7 @@ func (x *SandboxCheckpoint) String() string {
 func (*SandboxCheckpoint) ProtoMessage() {}
 
 func (x *SandboxCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3817,7 @@ func (x *SandboxCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SandboxCheckpoint.ProtoReflect.Descriptor instead.
 func (*SandboxCheckpoint) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{41}
+	return file_repository_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SandboxCheckpoint) GetSandbox() string {
@@ -3779,7 +3882,7 @@ type OpenedSandbox struct {
 
 func (x *OpenedSandbox) Reset() {
 	*x = OpenedSandbox{}
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3894,7 @@ func (x *OpenedSandbox) String() string {
 func (*OpenedSandbox) ProtoMessage() {}
 
 func (x *OpenedSandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3907,7 @@ func (x *OpenedSandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedSandbox.ProtoReflect.Descriptor instead.
 func (*OpenedSandbox) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{42}
+	return file_repository_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OpenedSandbox) GetId() string {
@@ -3903,7 +4006,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4018,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4031,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{43}
+	return file_repository_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DeleteSnapshotRequest) GetSnapshot() string {
@@ -4006,7 +4109,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4121,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4134,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{44}
+	return file_repository_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DeleteSnapshotResponse) GetReplacedBy() string {
@@ -4079,7 +4182,7 @@ type UndeleteSnapshotRequest struct {
 
 func (x *UndeleteSnapshotRequest) Reset() {
 	*x = UndeleteSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4091,7 +4194,7 @@ func (x *UndeleteSnapshotRequest) String() string {
 func (*UndeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4104,7 +4207,7 @@ func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{45}
+	return file_repository_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *UndeleteSnapshotRequest) GetSnapshot() string {
@@ -4137,7 +4240,7 @@ type UndeleteSnapshotResponse struct {
 
 func (x *UndeleteSnapshotResponse) Reset() {
 	*x = UndeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4252,7 @@ func (x *UndeleteSnapshotResponse) String() string {
 func (*UndeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *UndeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4265,7 @@ func (x *UndeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*UndeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{46}
+	return file_repository_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *UndeleteSnapshotResponse) GetSnapshot() *Snapshot {
@@ -4190,7 +4293,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4202,7 +4305,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4215,7 +4318,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{47}
+	return file_repository_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetSnapshotRequest) GetSnapshot() string {
@@ -4265,7 +4368,7 @@ type GetSnapshotResponse struct {
 
 func (x *GetSnapshotResponse) Reset() {
 	*x = GetSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4380,7 @@ func (x *GetSnapshotResponse) String() string {
 func (*GetSnapshotResponse) ProtoMessage() {}
 
 func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4290,7 +4393,7 @@ func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{48}
+	return file_repository_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetSnapshotResponse) GetSnapshot() *Snapshot {
@@ -4344,7 +4447,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4459,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4472,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{49}
+	return file_repository_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -4452,7 +4555,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4464,7 +4567,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4477,7 +4580,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{50}
+	return file_repository_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -4506,7 +4609,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4518,7 +4621,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4531,7 +4634,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{51}
+	return file_repository_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Name) GetName() string {
@@ -4563,7 +4666,7 @@ type SetNameRequest struct {
 
 func (x *SetNameRequest) Reset() {
 	*x = SetNameRequest{}
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4575,7 +4678,7 @@ func (x *SetNameRequest) String() string {
 func (*SetNameRequest) ProtoMessage() {}
 
 func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4588,7 +4691,7 @@ func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameRequest.ProtoReflect.Descriptor instead.
 func (*SetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{52}
+	return file_repository_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetNameRequest) GetToken() string {
@@ -4635,7 +4738,7 @@ type SetNameResponse struct {
 
 func (x *SetNameResponse) Reset() {
 	*x = SetNameResponse{}
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +4750,7 @@ func (x *SetNameResponse) String() string {
 func (*SetNameResponse) ProtoMessage() {}
 
 func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +4763,7 @@ func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameResponse.ProtoReflect.Descriptor instead.
 func (*SetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{53}
+	return file_repository_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SetNameResponse) GetPrevious() string {
@@ -4682,7 +4785,7 @@ type GetNameRequest struct {
 
 func (x *GetNameRequest) Reset() {
 	*x = GetNameRequest{}
-	mi := &file_repository_proto_msgTypes[54]
+	mi := &file_repository_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4694,7 +4797,7 @@ func (x *GetNameRequest) String() string {
 func (*GetNameRequest) ProtoMessage() {}
 
 func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[54]
+	mi := &file_repository_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4707,7 +4810,7 @@ func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameRequest.ProtoReflect.Descriptor instead.
 func (*GetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{54}
+	return file_repository_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetNameRequest) GetName() string {
@@ -4733,7 +4836,7 @@ type GetNameResponse struct {
 
 func (x *GetNameResponse) Reset() {
 	*x = GetNameResponse{}
-	mi := &file_repository_proto_msgTypes[55]
+	mi := &file_repository_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4745,7 +4848,7 @@ func (x *GetNameResponse) String() string {
 func (*GetNameResponse) ProtoMessage() {}
 
 func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[55]
+	mi := &file_repository_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4758,7 +4861,7 @@ func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameResponse.ProtoReflect.Descriptor instead.
 func (*GetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{55}
+	return file_repository_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetNameResponse) GetSnapshot() string {
@@ -4780,7 +4883,7 @@ type ListNamesRequest struct {
 
 func (x *ListNamesRequest) Reset() {
 	*x = ListNamesRequest{}
-	mi := &file_repository_proto_msgTypes[56]
+	mi := &file_repository_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4792,7 +4895,7 @@ func (x *ListNamesRequest) String() string {
 func (*ListNamesRequest) ProtoMessage() {}
 
 func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[56]
+	mi := &file_repository_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4805,7 +4908,7 @@ func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamesRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{56}
+	return file_repository_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListNamesRequest) GetPrefix() string {
@@ -4848,7 +4951,7 @@ type ListNamesResponse struct {
 
 func (x *ListNamesResponse) Reset() {
 	*x = ListNamesResponse{}
-	mi := &file_repository_proto_msgTypes[57]
+	mi := &file_repository_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4860,7 +4963,7 @@ func (x *ListNamesResponse) String() string {
 func (*ListNamesResponse) ProtoMessage() {}
 
 func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[57]
+	mi := &file_repository_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4873,7 +4976,7 @@ func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamesResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{57}
+	return file_repository_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListNamesResponse) GetNames() []*Name {
@@ -4912,7 +5015,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_repository_proto_msgTypes[58]
+	mi := &file_repository_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4924,7 +5027,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[58]
+	mi := &file_repository_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4937,7 +5040,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{58}
+	return file_repository_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetTopologyRequest) GetBrief() bool {
@@ -4977,7 +5080,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_repository_proto_msgTypes[59]
+	mi := &file_repository_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4989,7 +5092,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[59]
+	mi := &file_repository_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5002,7 +5105,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{59}
+	return file_repository_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetTopologyResponse) GetRepository() string {
@@ -5072,7 +5175,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_repository_proto_msgTypes[60]
+	mi := &file_repository_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5084,7 +5187,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[60]
+	mi := &file_repository_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5097,7 +5200,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{60}
+	return file_repository_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -5140,7 +5243,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\v2\x15.tidemark.v1.TransferR\x05parts\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaf\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc3\x03\n" +
 	"\x06Holder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x17\n" +
@@ -5155,7 +5258,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x15suspect_since_unix_ms\x18\n" +
 	" \x01(\x03R\x12suspectSinceUnixMs\x12,\n" +
 	"\x12not_fenced_because\x18\v \x01(\tR\x10notFencedBecause\x12\"\n" +
-	"\rnot_yet_heard\x18\f \x01(\bR\vnotYetHeard\x12/\n" +
+	"\rnot_yet_heard\x18\f \x01(\bR\vnotYetHeard\x12\x12\n" +
+	"\x04beat\x18\r \x01(\x04R\x04beat\x12/\n" +
 	"\tfenced_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\bfencedBy\"\xd9\x01\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
@@ -5235,12 +5339,15 @@ const file_repository_proto_rawDesc = "" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x12\n" +
 	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x05 \x03(\tR\x05write\x12!\n" +
-	"\fsigns_grants\x18\x06 \x01(\bR\vsignsGrants\"B\n" +
+	"\fsigns_grants\x18\x06 \x01(\bR\vsignsGrants\"a\n" +
 	"\x13RegisterHostRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\tR\x06bootId\".\n" +
+	"\aboot_id\x18\x02 \x01(\tR\x06bootId\x12\x1d\n" +
+	"\n" +
+	"leave_room\x18\x03 \x01(\bR\tleaveRoom\"F\n" +
 	"\x14RegisterHostResponse\x12\x16\n" +
-	"\x06holder\x18\x01 \x01(\tR\x06holder\"d\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
+	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"d\n" +
 	"\x12ListHoldersRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
@@ -5248,14 +5355,22 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"l\n" +
 	"\x13ListHoldersResponse\x12-\n" +
 	"\aholders\x18\x01 \x03(\v2\x13.tidemark.v1.HolderR\aholders\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xad\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x83\x02\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1a\n" +
 	"\bproblems\x182 \x03(\tR\bproblems\x12\x14\n" +
 	"\x05agent\x183 \x01(\bR\x05agent\x12\x1b\n" +
 	"\troll_call\x184 \x01(\x04R\brollCall\x12\x16\n" +
 	"\x06sender\x18\x02 \x01(\x04R\x06sender\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\":\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04beat\x185 \x01(\x04R\x04beat\x12@\n" +
+	"\n" +
+	"credential\x186 \x01(\v2 .tidemark.v1.HeartbeatCredentialR\n" +
+	"credential\"a\n" +
+	"\x13HeartbeatCredential\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\tR\x04root\x12&\n" +
+	"\x0fexpires_unix_ms\x18\x03 \x01(\x03R\rexpiresUnixMs\":\n" +
 	"\x11HeartbeatResponse\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\x03R\n" +
 	"intervalMsJ\x04\b\x02\x10\x03\"\xaf\x01\n" +
@@ -5638,7 +5753,7 @@ func file_repository_proto_rawDescGZIP() []byte {
 }
 
 var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_repository_proto_goTypes = []any{
 	(LayerState)(0),                  // 0: tidemark.v1.LayerState
 	(TrashMode)(0),                   // 1: tidemark.v1.TrashMode
@@ -5657,179 +5772,181 @@ var file_repository_proto_goTypes = []any{
 	(*ListHoldersRequest)(nil),       // 14: tidemark.v1.ListHoldersRequest
 	(*ListHoldersResponse)(nil),      // 15: tidemark.v1.ListHoldersResponse
 	(*HeartbeatRequest)(nil),         // 16: tidemark.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),        // 17: tidemark.v1.HeartbeatResponse
-	(*FenceHostRequest)(nil),         // 18: tidemark.v1.FenceHostRequest
-	(*FenceHostResponse)(nil),        // 19: tidemark.v1.FenceHostResponse
-	(*FenceHostsRequest)(nil),        // 20: tidemark.v1.FenceHostsRequest
-	(*FenceHostsResponse)(nil),       // 21: tidemark.v1.FenceHostsResponse
-	(*PinRequest)(nil),               // 22: tidemark.v1.PinRequest
-	(*PinResponse)(nil),              // 23: tidemark.v1.PinResponse
-	(*Renewal)(nil),                  // 24: tidemark.v1.Renewal
-	(*PackedURLs)(nil),               // 25: tidemark.v1.PackedURLs
-	(*GetHoldRequest)(nil),           // 26: tidemark.v1.GetHoldRequest
-	(*GetHoldResponse)(nil),          // 27: tidemark.v1.GetHoldResponse
-	(*PackedChain)(nil),              // 28: tidemark.v1.PackedChain
-	(*ReleaseRequest)(nil),           // 29: tidemark.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),          // 30: tidemark.v1.ReleaseResponse
-	(*CancelPinsRequest)(nil),        // 31: tidemark.v1.CancelPinsRequest
-	(*CancelPinsResponse)(nil),       // 32: tidemark.v1.CancelPinsResponse
-	(*ListHoldsRequest)(nil),         // 33: tidemark.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),        // 34: tidemark.v1.ListHoldsResponse
-	(*AddLayersRequest)(nil),         // 35: tidemark.v1.AddLayersRequest
-	(*AddLayersResponse)(nil),        // 36: tidemark.v1.AddLayersResponse
-	(*SealRequest)(nil),              // 37: tidemark.v1.SealRequest
-	(*SealResponse)(nil),             // 38: tidemark.v1.SealResponse
-	(*GetLayerRequest)(nil),          // 39: tidemark.v1.GetLayerRequest
-	(*GetLayerResponse)(nil),         // 40: tidemark.v1.GetLayerResponse
-	(*PublishRequest)(nil),           // 41: tidemark.v1.PublishRequest
-	(*PublishResponse)(nil),          // 42: tidemark.v1.PublishResponse
-	(*SandboxCheckpoint)(nil),        // 43: tidemark.v1.SandboxCheckpoint
-	(*OpenedSandbox)(nil),            // 44: tidemark.v1.OpenedSandbox
-	(*DeleteSnapshotRequest)(nil),    // 45: tidemark.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),   // 46: tidemark.v1.DeleteSnapshotResponse
-	(*UndeleteSnapshotRequest)(nil),  // 47: tidemark.v1.UndeleteSnapshotRequest
-	(*UndeleteSnapshotResponse)(nil), // 48: tidemark.v1.UndeleteSnapshotResponse
-	(*GetSnapshotRequest)(nil),       // 49: tidemark.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),      // 50: tidemark.v1.GetSnapshotResponse
-	(*ListSnapshotsRequest)(nil),     // 51: tidemark.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 52: tidemark.v1.ListSnapshotsResponse
-	(*Name)(nil),                     // 53: tidemark.v1.Name
-	(*SetNameRequest)(nil),           // 54: tidemark.v1.SetNameRequest
-	(*SetNameResponse)(nil),          // 55: tidemark.v1.SetNameResponse
-	(*GetNameRequest)(nil),           // 56: tidemark.v1.GetNameRequest
-	(*GetNameResponse)(nil),          // 57: tidemark.v1.GetNameResponse
-	(*ListNamesRequest)(nil),         // 58: tidemark.v1.ListNamesRequest
-	(*ListNamesResponse)(nil),        // 59: tidemark.v1.ListNamesResponse
-	(*GetTopologyRequest)(nil),       // 60: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),      // 61: tidemark.v1.GetTopologyResponse
-	(*ErrorDetail)(nil),              // 62: tidemark.v1.ErrorDetail
-	nil,                              // 63: tidemark.v1.Transfer.HeadersEntry
-	nil,                              // 64: tidemark.v1.Snapshot.LabelsEntry
-	nil,                              // 65: tidemark.v1.Terms.LabelsEntry
-	nil,                              // 66: tidemark.v1.CancelPinsResponse.HoldsEntry
-	nil,                              // 67: tidemark.v1.PublishRequest.LabelsEntry
-	nil,                              // 68: tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	nil,                              // 69: tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	(*Settlement)(nil),               // 70: tidemark.v1.Settlement
-	(*TakeTicketRequest)(nil),        // 71: tidemark.v1.TakeTicketRequest
-	(*AnswerRollCallRequest)(nil),    // 72: tidemark.v1.AnswerRollCallRequest
-	(*ReturnTicketRequest)(nil),      // 73: tidemark.v1.ReturnTicketRequest
-	(*ConfirmGroupRequest)(nil),      // 74: tidemark.v1.ConfirmGroupRequest
-	(*TakeTicketResponse)(nil),       // 75: tidemark.v1.TakeTicketResponse
-	(*AnswerRollCallResponse)(nil),   // 76: tidemark.v1.AnswerRollCallResponse
-	(*ReturnTicketResponse)(nil),     // 77: tidemark.v1.ReturnTicketResponse
-	(*ConfirmGroupResponse)(nil),     // 78: tidemark.v1.ConfirmGroupResponse
+	(*HeartbeatCredential)(nil),      // 17: tidemark.v1.HeartbeatCredential
+	(*HeartbeatResponse)(nil),        // 18: tidemark.v1.HeartbeatResponse
+	(*FenceHostRequest)(nil),         // 19: tidemark.v1.FenceHostRequest
+	(*FenceHostResponse)(nil),        // 20: tidemark.v1.FenceHostResponse
+	(*FenceHostsRequest)(nil),        // 21: tidemark.v1.FenceHostsRequest
+	(*FenceHostsResponse)(nil),       // 22: tidemark.v1.FenceHostsResponse
+	(*PinRequest)(nil),               // 23: tidemark.v1.PinRequest
+	(*PinResponse)(nil),              // 24: tidemark.v1.PinResponse
+	(*Renewal)(nil),                  // 25: tidemark.v1.Renewal
+	(*PackedURLs)(nil),               // 26: tidemark.v1.PackedURLs
+	(*GetHoldRequest)(nil),           // 27: tidemark.v1.GetHoldRequest
+	(*GetHoldResponse)(nil),          // 28: tidemark.v1.GetHoldResponse
+	(*PackedChain)(nil),              // 29: tidemark.v1.PackedChain
+	(*ReleaseRequest)(nil),           // 30: tidemark.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),          // 31: tidemark.v1.ReleaseResponse
+	(*CancelPinsRequest)(nil),        // 32: tidemark.v1.CancelPinsRequest
+	(*CancelPinsResponse)(nil),       // 33: tidemark.v1.CancelPinsResponse
+	(*ListHoldsRequest)(nil),         // 34: tidemark.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),        // 35: tidemark.v1.ListHoldsResponse
+	(*AddLayersRequest)(nil),         // 36: tidemark.v1.AddLayersRequest
+	(*AddLayersResponse)(nil),        // 37: tidemark.v1.AddLayersResponse
+	(*SealRequest)(nil),              // 38: tidemark.v1.SealRequest
+	(*SealResponse)(nil),             // 39: tidemark.v1.SealResponse
+	(*GetLayerRequest)(nil),          // 40: tidemark.v1.GetLayerRequest
+	(*GetLayerResponse)(nil),         // 41: tidemark.v1.GetLayerResponse
+	(*PublishRequest)(nil),           // 42: tidemark.v1.PublishRequest
+	(*PublishResponse)(nil),          // 43: tidemark.v1.PublishResponse
+	(*SandboxCheckpoint)(nil),        // 44: tidemark.v1.SandboxCheckpoint
+	(*OpenedSandbox)(nil),            // 45: tidemark.v1.OpenedSandbox
+	(*DeleteSnapshotRequest)(nil),    // 46: tidemark.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),   // 47: tidemark.v1.DeleteSnapshotResponse
+	(*UndeleteSnapshotRequest)(nil),  // 48: tidemark.v1.UndeleteSnapshotRequest
+	(*UndeleteSnapshotResponse)(nil), // 49: tidemark.v1.UndeleteSnapshotResponse
+	(*GetSnapshotRequest)(nil),       // 50: tidemark.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),      // 51: tidemark.v1.GetSnapshotResponse
+	(*ListSnapshotsRequest)(nil),     // 52: tidemark.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 53: tidemark.v1.ListSnapshotsResponse
+	(*Name)(nil),                     // 54: tidemark.v1.Name
+	(*SetNameRequest)(nil),           // 55: tidemark.v1.SetNameRequest
+	(*SetNameResponse)(nil),          // 56: tidemark.v1.SetNameResponse
+	(*GetNameRequest)(nil),           // 57: tidemark.v1.GetNameRequest
+	(*GetNameResponse)(nil),          // 58: tidemark.v1.GetNameResponse
+	(*ListNamesRequest)(nil),         // 59: tidemark.v1.ListNamesRequest
+	(*ListNamesResponse)(nil),        // 60: tidemark.v1.ListNamesResponse
+	(*GetTopologyRequest)(nil),       // 61: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),      // 62: tidemark.v1.GetTopologyResponse
+	(*ErrorDetail)(nil),              // 63: tidemark.v1.ErrorDetail
+	nil,                              // 64: tidemark.v1.Transfer.HeadersEntry
+	nil,                              // 65: tidemark.v1.Snapshot.LabelsEntry
+	nil,                              // 66: tidemark.v1.Terms.LabelsEntry
+	nil,                              // 67: tidemark.v1.CancelPinsResponse.HoldsEntry
+	nil,                              // 68: tidemark.v1.PublishRequest.LabelsEntry
+	nil,                              // 69: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	nil,                              // 70: tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	(*Settlement)(nil),               // 71: tidemark.v1.Settlement
+	(*TakeTicketRequest)(nil),        // 72: tidemark.v1.TakeTicketRequest
+	(*AnswerRollCallRequest)(nil),    // 73: tidemark.v1.AnswerRollCallRequest
+	(*ReturnTicketRequest)(nil),      // 74: tidemark.v1.ReturnTicketRequest
+	(*ConfirmGroupRequest)(nil),      // 75: tidemark.v1.ConfirmGroupRequest
+	(*TakeTicketResponse)(nil),       // 76: tidemark.v1.TakeTicketResponse
+	(*AnswerRollCallResponse)(nil),   // 77: tidemark.v1.AnswerRollCallResponse
+	(*ReturnTicketResponse)(nil),     // 78: tidemark.v1.ReturnTicketResponse
+	(*ConfirmGroupResponse)(nil),     // 79: tidemark.v1.ConfirmGroupResponse
 }
 var file_repository_proto_depIdxs = []int32{
 	2,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
 	4,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
-	63, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
+	64, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
 	4,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
 	10, // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
 	9,  // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
-	70, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
-	64, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	71, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
+	65, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
 	10, // 9: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
 	8,  // 10: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
-	65, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
+	66, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
 	5,  // 12: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
-	11, // 13: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
-	11, // 14: tidemark.v1.FenceHostsRequest.caller:type_name -> tidemark.v1.Caller
-	11, // 15: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 16: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
-	44, // 17: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	8,  // 18: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
-	3,  // 19: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
-	24, // 20: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
-	25, // 21: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
-	28, // 22: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
-	11, // 23: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 24: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
-	3,  // 25: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
-	24, // 26: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	70, // 27: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
-	66, // 28: tidemark.v1.CancelPinsResponse.holds:type_name -> tidemark.v1.CancelPinsResponse.HoldsEntry
-	6,  // 29: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	2,  // 30: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
-	11, // 31: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 32: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
-	3,  // 33: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	11, // 34: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
-	3,  // 35: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	67, // 36: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	8,  // 37: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
-	43, // 38: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
-	11, // 39: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
-	7,  // 40: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	44, // 41: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	70, // 42: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
-	11, // 43: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
-	1,  // 44: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
-	7,  // 45: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	7,  // 46: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	3,  // 47: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	68, // 48: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	7,  // 49: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	53, // 50: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	69, // 51: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	12, // 52: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	14, // 53: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	16, // 54: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	18, // 55: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	20, // 56: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
-	22, // 57: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	26, // 58: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	29, // 59: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	31, // 60: tidemark.v1.RepositoryService.CancelPins:input_type -> tidemark.v1.CancelPinsRequest
-	33, // 61: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	71, // 62: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
-	72, // 63: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
-	73, // 64: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
-	74, // 65: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
-	35, // 66: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	37, // 67: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	39, // 68: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	41, // 69: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	45, // 70: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	47, // 71: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
-	49, // 72: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	51, // 73: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	54, // 74: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	56, // 75: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	58, // 76: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	60, // 77: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	13, // 78: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	15, // 79: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	17, // 80: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	19, // 81: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	21, // 82: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
-	23, // 83: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	27, // 84: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	30, // 85: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	32, // 86: tidemark.v1.RepositoryService.CancelPins:output_type -> tidemark.v1.CancelPinsResponse
-	34, // 87: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	75, // 88: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
-	76, // 89: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
-	77, // 90: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
-	78, // 91: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
-	36, // 92: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	38, // 93: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	40, // 94: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	42, // 95: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	46, // 96: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	48, // 97: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
-	50, // 98: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	52, // 99: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	55, // 100: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	57, // 101: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	59, // 102: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	61, // 103: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	78, // [78:104] is the sub-list for method output_type
-	52, // [52:78] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	17, // 13: tidemark.v1.HeartbeatRequest.credential:type_name -> tidemark.v1.HeartbeatCredential
+	11, // 14: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
+	11, // 15: tidemark.v1.FenceHostsRequest.caller:type_name -> tidemark.v1.Caller
+	11, // 16: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 17: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
+	45, // 18: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	8,  // 19: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
+	3,  // 20: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
+	25, // 21: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
+	26, // 22: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
+	29, // 23: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
+	11, // 24: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 25: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
+	3,  // 26: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
+	25, // 27: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
+	71, // 28: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
+	67, // 29: tidemark.v1.CancelPinsResponse.holds:type_name -> tidemark.v1.CancelPinsResponse.HoldsEntry
+	6,  // 30: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	2,  // 31: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
+	11, // 32: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 33: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
+	3,  // 34: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
+	11, // 35: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
+	3,  // 36: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	68, // 37: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	8,  // 38: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
+	44, // 39: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
+	11, // 40: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
+	7,  // 41: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	45, // 42: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	71, // 43: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
+	11, // 44: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
+	1,  // 45: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
+	7,  // 46: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	7,  // 47: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	3,  // 48: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	69, // 49: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	7,  // 50: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	54, // 51: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	70, // 52: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	12, // 53: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	14, // 54: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	16, // 55: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	19, // 56: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	21, // 57: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
+	23, // 58: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	27, // 59: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	30, // 60: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	32, // 61: tidemark.v1.RepositoryService.CancelPins:input_type -> tidemark.v1.CancelPinsRequest
+	34, // 62: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	72, // 63: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
+	73, // 64: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
+	74, // 65: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
+	75, // 66: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
+	36, // 67: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	38, // 68: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	40, // 69: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	42, // 70: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	46, // 71: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	48, // 72: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
+	50, // 73: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	52, // 74: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	55, // 75: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	57, // 76: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	59, // 77: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	61, // 78: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	13, // 79: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	15, // 80: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	18, // 81: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	20, // 82: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	22, // 83: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
+	24, // 84: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	28, // 85: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	31, // 86: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	33, // 87: tidemark.v1.RepositoryService.CancelPins:output_type -> tidemark.v1.CancelPinsResponse
+	35, // 88: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	76, // 89: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
+	77, // 90: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
+	78, // 91: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
+	79, // 92: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
+	37, // 93: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	39, // 94: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	41, // 95: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	43, // 96: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	47, // 97: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	49, // 98: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
+	51, // 99: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	53, // 100: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	56, // 101: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	58, // 102: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	60, // 103: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	62, // 104: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	79, // [79:105] is the sub-list for method output_type
+	53, // [53:79] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -5838,20 +5955,20 @@ func file_repository_proto_init() {
 		return
 	}
 	file_ticket_proto_init()
-	file_repository_proto_msgTypes[20].OneofWrappers = []any{
+	file_repository_proto_msgTypes[21].OneofWrappers = []any{
 		(*PinRequest_Snapshot)(nil),
 		(*PinRequest_Layer)(nil),
 		(*PinRequest_Sandbox)(nil),
 	}
-	file_repository_proto_msgTypes[43].OneofWrappers = []any{}
-	file_repository_proto_msgTypes[52].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[44].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   68,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -723,6 +723,14 @@ export interface GetTopologyResponse {
   version: string;
 }
 
+/** The credential with which a holder sends heartbeats. Once nodes refuse it, the holder's silence says nothing about its host. */
+export interface HeartbeatCredential {
+  id: string;
+  /** of an API key, the root key that signed it */
+  root: string;
+  expiresUnixMs: number;
+}
+
 /** Heartbeats are optional. A holder that has sent one is expected to keep sending them, and becomes
  * a suspect if it stops. Only a suspect is ever given to the fence agent. */
 export interface HeartbeatRequest {
@@ -737,6 +745,10 @@ export interface HeartbeatRequest {
   sender: bigint;
   /** ignored */
   sequence: bigint;
+  /** A rising number, which the sender has synced to its state directory. A directory with a lower one is a copy. */
+  beat: bigint;
+  /** set by nodes */
+  credential?: HeartbeatCredential;
 }
 
 export interface HeartbeatResponse {
@@ -776,6 +788,8 @@ export interface Holder {
   notFencedBecause: string;
   /** the present leader of shard 0 has had no heartbeat from it, so a small unheard_ms is no sign of life */
   notYetHeard: boolean;
+  /** the highest that its heartbeats are known to have carried */
+  beat: bigint;
   /** absent if the fence agent did it, or the cluster has no credentials */
   fencedBy?: Actor;
 }
@@ -1467,10 +1481,14 @@ export interface QuotaScope {
 export interface RegisterHostRequest {
   host: string;
   bootId: string;
+  /** A new holder is refused with `quota_exceeded` once its machine has used half of its quota of holders. */
+  leaveRoom: boolean;
 }
 
 export interface RegisterHostResponse {
   holder: string;
+  /** the holder is refused for good, so register with another `boot_id` */
+  fenced: boolean;
 }
 
 /** Idempotent: releasing a released or forgotten hold succeeds. */
@@ -1480,7 +1498,7 @@ export interface ReleaseRequest {
   byOperator: boolean;
   /** as in PinRequest */
   durable: boolean;
-  /** Set this if the hold is not your own. The request is then checked as FenceHost is, unless shard 0 does not answer. */
+  /** Set this if the hold is not your own. The request is then checked as FenceHost is, and so needs shard 0. */
   forAnother: boolean;
   /** as in PinRequest */
   ticket: Uint8Array;

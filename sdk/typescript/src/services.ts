@@ -668,6 +668,11 @@ const schema: Schema = {
     issuesTickets: { type: "boolean" },
     version: { type: "string" },
   },
+  HeartbeatCredential: {
+    id: { type: "string" },
+    root: { type: "string" },
+    expiresUnixMs: { type: "number" },
+  },
   HeartbeatRequest: {
     holder: { type: "string" },
     problems: { type: "string", shape: "list" },
@@ -675,6 +680,8 @@ const schema: Schema = {
     rollCall: { type: "bigint" },
     sender: { type: "bigint" },
     sequence: { type: "bigint" },
+    beat: { type: "bigint" },
+    credential: { type: "HeartbeatCredential", shape: "optional" },
   },
   HeartbeatResponse: {
     intervalMs: { type: "number" },
@@ -701,6 +708,7 @@ const schema: Schema = {
     suspectSinceUnixMs: { type: "number" },
     notFencedBecause: { type: "string" },
     notYetHeard: { type: "boolean" },
+    beat: { type: "bigint" },
     fencedBy: { type: "Actor", shape: "optional" },
   },
   ImageSource: {
@@ -1080,9 +1088,11 @@ const schema: Schema = {
   RegisterHostRequest: {
     host: { type: "string" },
     bootId: { type: "string" },
+    leaveRoom: { type: "boolean" },
   },
   RegisterHostResponse: {
     holder: { type: "string" },
+    fenced: { type: "boolean" },
   },
   ReleaseRequest: {
     hold: { type: "string" },

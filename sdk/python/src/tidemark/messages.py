@@ -764,6 +764,15 @@ class GetTopologyResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class HeartbeatCredential:
+    """The credential with which a holder sends heartbeats. Once nodes refuse it, the holder's silence says nothing about its host."""
+    id: str = ""
+    root: str = ""
+    """of an API key, the root key that signed it"""
+    expires_unix_ms: int = 0
+
+
+@dataclass(frozen=True, kw_only=True)
 class HeartbeatRequest:
     """Heartbeats are optional. A holder that has sent one is expected to keep sending them, and becomes
     a suspect if it stops. Only a suspect is ever given to the fence agent."""
@@ -778,6 +787,10 @@ class HeartbeatRequest:
     """ignored"""
     sequence: int = 0
     """ignored"""
+    beat: int = 0
+    """A rising number, which the sender has synced to its state directory. A directory with a lower one is a copy."""
+    credential: HeartbeatCredential | None = None
+    """set by nodes"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -820,6 +833,8 @@ class Holder:
     """the outcome of the fence agent's last attempt"""
     not_yet_heard: bool = False
     """the present leader of shard 0 has had no heartbeat from it, so a small unheard_ms is no sign of life"""
+    beat: int = 0
+    """the highest that its heartbeats are known to have carried"""
     fenced_by: Actor | None = None
     """absent if the fence agent did it, or the cluster has no credentials"""
 
@@ -1570,11 +1585,15 @@ class RegisterHostRequest:
     that restarts keeps its holds. A new boot_id gives a new holder and fences nobody."""
     host: str = ""
     boot_id: str = ""
+    leave_room: bool = False
+    """A new holder is refused with `quota_exceeded` once its machine has used half of its quota of holders."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class RegisterHostResponse:
     holder: str = ""
+    fenced: bool = False
+    """the holder is refused for good, so register with another `boot_id`"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1586,7 +1605,7 @@ class ReleaseRequest:
     durable: bool = False
     """as in PinRequest"""
     for_another: bool = False
-    """Set this if the hold is not your own. The request is then checked as FenceHost is, unless shard 0 does not answer."""
+    """Set this if the hold is not your own. The request is then checked as FenceHost is, and so needs shard 0."""
     ticket: builtins.bytes = b""
     """as in PinRequest"""
     receipt: builtins.bytes = b""
