@@ -21,6 +21,7 @@ func init() {
 minutes. It exits with 5 if it finds a problem, such as a sealed layer with no
 object; see gc accept-loss. Strays are late uploads of deleted layers, and are
 removed. Objects that this catalog never issued are unaccounted for, and stay.
+It counts every problem, and names about 10,000 of each shard.
 
 A listing does not prove that the bytes are there, so it also reads the end of
 each object of a random sample of layers. --sample all reads from every layer,
@@ -49,6 +50,9 @@ shard mends any damage there by itself, with a new copy of its rows.`,
 			problems += c.GetProblemCount()
 			for _, problem := range c.GetProblems() {
 				r.row(fmt.Sprintf("shard %d: %s", shard, problem))
+			}
+			if unnamed := c.GetProblemCount() - int64(len(c.GetProblems())); unnamed > 0 {
+				r.row(fmt.Sprintf("shard %d: and %d more", shard, unnamed))
 			}
 		}
 		if problems > 0 {

@@ -122,7 +122,7 @@ func TestOnlyALayerThatIsStillSealedRaisesTheAlarm(t *testing.T) {
 		if condemned {
 			must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.Condemn(view.Proposals(schema.From(0), 1)) }))
 		}
-		must(t, c.reportMissing(t.Context(), read, catalog.Verdicts{read[0].ID: false}))
+		must(t, c.reportMissing(t.Context(), c.beforeAsking(), read, catalog.Verdicts{read[0].ID: false}))
 		state := view.State()
 		if paused := state.WhyPaused() != ""; paused == condemned || paused != (state.Losses.Alarms == 1) {
 			t.Errorf("condemned is %v and paused is %v, with %+v", condemned, paused, state.Losses)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/dustin/go-humanize"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
@@ -17,8 +18,8 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// Check compares the shard's rows with each other and with the bucket.
-func (c *Collector) Check(ctx context.Context) (*api.CheckResponse, error) {
+// Check compares the shard's rows with each other and with the bucket. The further checks may record missing layers too.
+func (c *Collector) Check(ctx context.Context, further ...func(*api.CheckResponse) error) (*api.CheckResponse, error) {
 	report := &api.CheckResponse{}
 	if err := c.checkRows(ctx, report); err != nil {
 		return nil, err
@@ -27,6 +28,14 @@ func (c *Collector) Check(ctx context.Context) (*api.CheckResponse, error) {
 		return nil, err
 	}
 	if err := c.checkObjects(ctx, report); err != nil {
+		return nil, err
+	}
+	for _, check := range further {
+		if err := check(report); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.noteMissing(ctx, report); err != nil {
 		return nil, err
 	}
 	if err := c.confirm(ctx, report); err != nil {
@@ -50,24 +59,6 @@ const maxFailures = 20
 
 // checkObjects scans the whole bucket, and adds what it finds to the report.
 func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse) error {
-	// Ask about the missing layers first. One that is back in the bucket must not be reported, and
-	// its pins must no longer be refused.
-	for after := (ids.Layer{}); ; {
-		page, err := c.missingAfter(after)
-		if err != nil {
-			return err
-		}
-		if _, err := c.readBack(ctx, page.own); err != nil {
-			return err
-		}
-		if _, err := c.askAboutParents(ctx, page.links); err != nil {
-			return err
-		}
-		if page.next == (ids.Layer{}) {
-			break
-		}
-		after = page.next
-	}
 	view := c.Arbiter.Committed()
 	state := view.State()
 	if err := cmp.Or(view.Err(), state.Serving()); err != nil {
@@ -94,26 +85,41 @@ func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse)
 			Note(report, fmt.Sprintf("sealed layer %v is not listed, and the store gives only errors for it", id))
 		}
 		if page.last {
-			return c.noteMissing(report)
+			return nil
 		}
 	}
 	return ctx.Err()
 }
 
-// noteMissing reports every layer that is known to be missing, however it was found.
-func (c *Collector) noteMissing(report *api.CheckResponse) error {
-	view := c.Arbiter.Committed()
-	for missing := recovery.MissingLayers(view.View, ids.Layer{}, c.Sizes.Page); len(missing) > 0; {
-		for _, id := range missing {
-			if id.Shard == c.Shard {
+// noteMissing reports every layer that is missing, however it was found. It asks about each again
+// first. One that is back in the bucket must not be reported, and its pins must no longer be refused.
+func (c *Collector) noteMissing(ctx context.Context, report *api.CheckResponse) error {
+	for after := (ids.Layer{}); ; {
+		page, err := c.missingAfter(after)
+		if err != nil {
+			return err
+		}
+		if _, err := c.readBack(ctx, page.own); err != nil {
+			return err
+		}
+		if _, err := c.askAboutParents(ctx, page.links); err != nil {
+			return err
+		}
+		view := c.Arbiter.Committed()
+		for _, id := range page.all {
+			switch _, stillMissing := recovery.FindingOf(view.View, id); {
+			case !stillMissing:
+			case id.Shard == c.Shard:
 				Note(report, fmt.Sprintf("the object of sealed layer %v is missing or damaged", id))
-			} else {
+			default:
 				Note(report, fmt.Sprintf("layers rest on %v, whose chain is not whole on its own shard", id))
 			}
 		}
-		missing = recovery.MissingLayers(view.View, missing[len(missing)-1], c.Sizes.Page)
+		if page.next == (ids.Layer{}) || view.Err() != nil {
+			return view.Err()
+		}
+		after = page.next
 	}
-	return view.Err()
 }
 
 // checkUsage counts the tenants' usage again, and reports any difference. It does not pause the
@@ -163,10 +169,14 @@ func (c *Collector) checkRows(ctx context.Context, report *api.CheckResponse) er
 	return ctx.Err()
 }
 
+// maxProblemBytes bounds the text of a report's problems, so that the report fits in one reply.
+const maxProblemBytes = 768 << 10
+
 // Note adds a problem to a report.
 func Note(report *api.CheckResponse, problem string) {
+	isWhole := report.ProblemCount == int64(len(report.Problems))
 	report.ProblemCount++
-	if len(report.Problems) < examples {
+	if isWhole && proto.Size(report)+len(problem) <= maxProblemBytes {
 		report.Problems = append(report.Problems, problem)
 	}
 }

@@ -32,6 +32,10 @@ func (b *emptiedBucket) ReadTails(ctx context.Context, layers []schema.Layer) (c
 	return b.Present(ctx, layers)
 }
 
+func (b *emptiedBucket) ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	return b.Present(ctx, layers)
+}
+
 // The owner of the bucket may have deleted the layer rightly, after the check had listed it.
 func TestTheSampleOfALosingHistoryReportsNoLoss(t *testing.T) {
 	c := withGarbage(t, nil)
@@ -39,11 +43,10 @@ func TestTheSampleOfALosingHistoryReportsNoLoss(t *testing.T) {
 	layers[0].Synthetic = false
 	must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.PutLayer(layers[0]) }))
 	c.Owner = losingOwner{c.Owner}
-	scrubber := &Scrubber{Collector: c, Reader: &emptiedBucket{}}
-	report := &api.CheckResponse{}
-	err := scrubber.Sample(t.Context(), &api.CheckRequest{SampleAll: true}, report)
+	c.Store = &fickleBucket{denies: func(asked string) bool { return asked != "Present" }}
+	report, err := fsck(t, c)
 	if !errors.Is(err, schema.ErrForeign) {
-		t.Errorf("the sample gave %v, with the problems %q", err, report.Problems)
+		t.Errorf("the sample gave %v, with the problems %q", err, report.GetProblems())
 	}
 }
 

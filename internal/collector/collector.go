@@ -12,6 +12,7 @@ package collector
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -74,6 +75,8 @@ type Collector struct {
 	Trouble func() error
 	// Revoked reports whether a credential has been revoked. It is nil if there are no credentials.
 	Revoked func(credential string) bool
+
+	clearings atomic.Uint64 // how many decisions have cleared findings
 }
 
 const (

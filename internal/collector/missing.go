@@ -54,34 +54,17 @@ func (s *silence) count(ctx context.Context, objects Store, layers []schema.Laye
 }
 
 // reportMissing records as missing the layers whose objects the store did not find. The layers must
-// have been seen as sealed before the store was asked. One counts as missing only if it is still
-// sealed, because otherwise it may simply have been deleted.
-func (c *Collector) reportMissing(ctx context.Context, layers []schema.Layer, verdicts catalog.Verdicts) error {
+// have been seen as sealed before the store was asked.
+func (c *Collector) reportMissing(ctx context.Context, asked moment, layers []schema.Layer, verdicts catalog.Verdicts) error {
 	var denied []ids.Layer
 	for _, l := range layers {
 		if present, answered := verdicts[l.ID]; answered && !present {
 			denied = append(denied, l.ID)
 		}
 	}
-	return c.report(ctx, denied, recovery.ReportMissing, "the object of a sealed layer is missing")
-}
-
-// report records a finding for each of some layers, and logs a warning for those that are still sealed.
-func (c *Collector) report(ctx context.Context, layers []ids.Layer, record func(*catalog.Tx, ids.Layer) bool, warning string) error {
-	if len(layers) == 0 {
-		return nil
-	}
-	missing, err := arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (missing []ids.Layer, _ error) {
-		for _, id := range layers {
-			stillSealed := record(tx, id)
-			if stillSealed {
-				missing = append(missing, id)
-			}
-		}
-		return missing, nil
-	})
+	missing, err := c.reportDenied(ctx, asked, denied, recovery.ReportMissing)
 	for _, id := range missing {
-		c.Log.Warn(warning, "layer", id)
+		c.Log.Warn("the object of a sealed layer is missing", "layer", id)
 	}
 	return err
 }
@@ -171,7 +154,7 @@ func (c *Collector) readBack(ctx context.Context, layers []schema.Layer) (unansw
 	}
 	var intact []ids.Layer
 	for len(left) > 0 && ctx.Err() == nil {
-		try(ctx, c.Store.ReadAll, left)
+		c.try(ctx, c.Store.ReadAll, left)
 		left = slices.DeleteFunc(left, func(p *probe) bool {
 			if p.intact {
 				intact = append(intact, p.layer.ID)

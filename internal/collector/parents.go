@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -42,15 +41,4 @@ func (c *Collector) askAboutParents(ctx context.Context, links []catalog.LinkPin
 		}
 	}
 	return gone, cmp.Or(c.reportIntact(ctx, whole), unanswered)
-}
-
-func (c *Collector) reportIntact(ctx context.Context, layers []ids.Layer) error {
-	if len(layers) == 0 {
-		return nil
-	}
-	return c.do(ctx, func(tx *catalog.Tx) {
-		for _, id := range layers {
-			recovery.ReportIntact(tx, id)
-		}
-	})
 }

@@ -3,6 +3,7 @@ package collector
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -235,17 +236,30 @@ func (b *bucketScan) compare(ctx context.Context, layers []schema.Layer, objects
 		return found, err
 	}
 	for some := range slices.Chunk(doubtful, lookAtOnce) {
-		verdicts, err := b.confirmedVerdicts(ctx, some)
-		hopeless := b.silence.count(ctx, b.Store, some, verdicts, err)
-		if err != nil && len(verdicts)+len(hopeless) < len(some) {
-			return found, err
+		err := errOutdated
+		for errors.Is(err, errOutdated) {
+			err = b.settle(ctx, some, &found)
 		}
-		found.unanswered = append(found.unanswered, hopeless...)
-		if err := b.reportMissing(ctx, some, verdicts); err != nil {
+		if err != nil {
 			return found, err
 		}
 	}
 	return found, nil
+}
+
+// settle asks the store about some layers that were not listed, and records those that it denies.
+func (b *bucketScan) settle(ctx context.Context, layers []schema.Layer, found *findings) error {
+	asked := b.beforeAsking()
+	verdicts, err := b.confirmedVerdicts(ctx, layers)
+	hopeless := b.silence.count(ctx, b.Store, layers, verdicts, err)
+	if err != nil && len(verdicts)+len(hopeless) < len(layers) {
+		return err
+	}
+	if err := b.reportMissing(ctx, asked, layers, verdicts); err != nil {
+		return err
+	}
+	found.unanswered = append(found.unanswered, hopeless...)
+	return nil
 }
 
 // confirmedVerdicts asks the store about some layers. It asks more thoroughly about those that are

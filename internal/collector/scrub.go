@@ -51,6 +51,7 @@ const (
 // A probe is the reading of one layer, which may take several tries.
 type probe struct {
 	layer      schema.Layer
+	asked      moment // when its last try began
 	intact     bool
 	denials    int
 	unanswered int
@@ -62,10 +63,11 @@ func (p *probe) unreadable() bool { return p.unanswered >= maxUnanswered }
 func (p *probe) done() bool       { return p.intact || p.lost() || p.unreadable() }
 
 // try asks the store once about each of the layers.
-func try(ctx context.Context, read readFunc, probes []*probe) {
+func (c *Collector) try(ctx context.Context, read readFunc, probes []*probe) {
 	layers := make([]schema.Layer, len(probes))
 	for i, p := range probes {
 		layers[i] = p.layer
+		p.asked = c.beforeAsking()
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -86,14 +88,21 @@ func try(ctx context.Context, read readFunc, probes []*probe) {
 	}
 }
 
-// reportLost records that a layer's bytes are missing or damaged. It returns false, and records
-// nothing, if the layer has been condemned since it was chosen.
-func (s *Scrubber) reportLost(ctx context.Context, id ids.Layer) (bool, error) {
-	lost, err := s.ask(ctx, func(tx *catalog.Tx) bool { return recovery.ReportLost(tx, id) })
-	if lost {
-		s.Log.Error("alarm: the bytes of a sealed layer are missing or damaged", "layer", id)
+// reportLost records that a layer's bytes are missing or damaged, if its probe says so. If the last
+// denial is outdated, the probe needs another try instead.
+func (s *Scrubber) reportLost(ctx context.Context, p *probe) error {
+	if !p.lost() {
+		return nil
 	}
-	return lost, err
+	lost, err := s.reportDenied(ctx, p.asked, []ids.Layer{p.layer.ID}, recovery.ReportLost)
+	if errors.Is(err, errOutdated) {
+		p.denials = denialsForLoss - 1
+		return nil
+	}
+	if len(lost) > 0 {
+		s.Log.Error("alarm: the bytes of a sealed layer are missing or damaged", "layer", p.layer.ID)
+	}
+	return err
 }
 
 // storedLayers returns a page of the layers that should have objects, and
@@ -106,7 +115,7 @@ func (s *Scrubber) storedLayers(after uint64) ([]schema.Layer, uint64, error) {
 }
 
 // Sample reads about as many layers as a check asks for, chosen at random, and
-// adds what it finds to the report.
+// adds what it finds to the report. It only records the missing layers, which Check then reports.
 func (s *Scrubber) Sample(ctx context.Context, req *api.CheckRequest, report *api.CheckResponse) error {
 	read := readFunc(s.Reader.ReadTails)
 	if req.ReadWhole {
@@ -139,7 +148,7 @@ func (s *Scrubber) Sample(ctx context.Context, req *api.CheckRequest, report *ap
 		}
 		after = last
 	}
-	return s.confirm(ctx, report)
+	return nil
 }
 
 // ruleOutOutage fails unless the store responds both before and after a layer's last try. A check must not blame a layer for an outage.
@@ -157,12 +166,17 @@ func (s *Scrubber) ruleOutOutage(ctx context.Context, probes []*probe) error {
 
 func (s *Scrubber) readBatch(ctx context.Context, read readFunc, batch []*probe, report *api.CheckResponse) error {
 	for left := slices.Clone(batch); len(left) > 0; left = slices.DeleteFunc(left, (*probe).done) {
-		try(ctx, read, left)
+		s.try(ctx, read, left)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		if err := s.ruleOutOutage(ctx, left); err != nil {
 			return err
+		}
+		for _, p := range left {
+			if err := s.reportLost(ctx, p); err != nil {
+				return err
+			}
 		}
 	}
 	for _, p := range batch {
@@ -172,18 +186,6 @@ func (s *Scrubber) readBatch(ctx context.Context, read readFunc, batch []*probe,
 			continue
 		}
 		report.Read++
-		if p.intact {
-			continue
-		}
-		lost, err := s.reportLost(ctx, p.layer.ID)
-		if err != nil {
-			return err
-		}
-		// The comparison with the listing may have found it already.
-		problem := fmt.Sprintf("the object of sealed layer %v is missing or damaged", p.layer.ID)
-		if lost && !slices.Contains(report.Problems, problem) {
-			Note(report, problem)
-		}
 	}
 	return nil
 }
@@ -236,7 +238,7 @@ func (r *reread) step(ctx context.Context) (time.Duration, error) {
 	if !verdicts[id] {
 		return pollInterval, nil
 	}
-	return 0, r.do(ctx, func(tx *catalog.Tx) { recovery.ReportIntact(tx, id) })
+	return 0, r.reportIntact(ctx, []ids.Layer{id})
 }
 
 // A scrub reads a shard's layers one at a time, over and over. It starts at a random layer.
@@ -270,17 +272,16 @@ func (s *scrub) step(ctx context.Context) (time.Duration, error) {
 	}
 	p := s.current
 	if !p.done() {
-		try(ctx, s.read, []*probe{p})
+		s.try(ctx, s.read, []*probe{p})
+	}
+	if err := s.reportLost(ctx, p); err != nil {
+		return 0, err
 	}
 	switch {
-	case p.lost():
-		if _, err := s.reportLost(ctx, p.layer.ID); err != nil {
-			return 0, err
-		}
 	case p.unreadable():
 		s.Log.Warn("the scrub could not read a layer, and goes on without it", "layer", p.layer.ID, "error", p.err)
 		s.unreadable.add(*p, s.read)
-	case !p.intact:
+	case !p.done():
 		return denialInterval, nil
 	}
 	s.current = nil

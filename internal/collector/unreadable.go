@@ -70,12 +70,10 @@ func (s *Scrubber) retryUnreadable(ctx context.Context) (time.Duration, error) {
 	}
 	needed := err == nil && row.State == schema.Sealed
 	if needed {
-		try(ctx, l.read, []*probe{&l.probe})
+		s.try(ctx, l.read, []*probe{&l.probe})
 	}
-	if l.lost() {
-		if _, err := s.reportLost(ctx, l.layer.ID); err != nil {
-			return 0, err
-		}
+	if err := s.reportLost(ctx, &l.probe); err != nil {
+		return 0, err
 	}
 	stays := needed && !l.intact && !l.lost()
 	s.unreadable.next(l, stays)

@@ -301,15 +301,11 @@ func (l *Local) DryRunMark(ctx context.Context, req *api.DryRunMarkRequest) (*ap
 
 // Check checks the shard against itself and the bucket.
 func (l *Local) Check(ctx context.Context, req *api.CheckRequest) (*api.CheckResponse, error) {
-	report, err := l.Collector.Check(ctx)
-	if err != nil {
-		return nil, err
+	checkKeys := func(report *api.CheckResponse) error {
+		return l.CheckKeys(ctx, func(problem string) { collector.Note(report, problem) })
 	}
-	err = l.CheckKeys(ctx, func(problem string) { collector.Note(report, problem) })
-	if err != nil {
-		return nil, err
-	}
-	err = l.Scrubber.Sample(ctx, req, report)
+	sample := func(report *api.CheckResponse) error { return l.Scrubber.Sample(ctx, req, report) }
+	report, err := l.Collector.Check(ctx, checkKeys, sample)
 	// Whoever reads the report may publish on another shard at once. A shard that does not answer is told later.
 	_ = l.TellLosses(ctx)
 	if err != nil {
