@@ -1586,7 +1586,7 @@ type CheckResponse struct {
 	// orphan objects, which belong to deleted layers; the bucket scan removes them
 	Strays        int64    `protobuf:"varint,4,opt,name=strays,proto3" json:"strays,omitempty"`
 	ProblemCount  int64    `protobuf:"varint,5,opt,name=problem_count,json=problemCount,proto3" json:"problem_count,omitempty"`
-	Problems      []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`         // the first hundred
+	Problems      []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`         // as many as fit in 768 KiB
 	Unaccounted   int64    `protobuf:"varint,10,opt,name=unaccounted,proto3" json:"unaccounted,omitempty"` // layers in the bucket that this catalog never issued; they stay until AcceptLoss
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

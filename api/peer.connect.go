@@ -142,8 +142,6 @@ const (
 	// PeerServiceGiveNameBackProcedure is the fully-qualified name of the PeerService's GiveNameBack
 	// RPC.
 	PeerServiceGiveNameBackProcedure = "/tidemark.v1.PeerService/GiveNameBack"
-	// PeerServiceMakeRoomProcedure is the fully-qualified name of the PeerService's MakeRoom RPC.
-	PeerServiceMakeRoomProcedure = "/tidemark.v1.PeerService/MakeRoom"
 	// PeerServiceReportUsageProcedure is the fully-qualified name of the PeerService's ReportUsage RPC.
 	PeerServiceReportUsageProcedure = "/tidemark.v1.PeerService/ReportUsage"
 	// PeerServiceSyncUsageProcedure is the fully-qualified name of the PeerService's SyncUsage RPC.
@@ -233,7 +231,6 @@ type PeerServiceClient interface {
 	DeleteNamedSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
 	DeleteUnnamedSnapshot(context.Context, *DeleteUnnamedSnapshotRequest) (*DeleteSnapshotResponse, error)
 	GiveNameBack(context.Context, *SetNameRequest) (*SetNameResponse, error)
-	MakeRoom(context.Context, *MakeRoomRequest) (*MakeRoomResponse, error)
 	ReportUsage(context.Context, *UsageReport) (*UsageReply, error)
 	SyncUsage(context.Context, *SyncUsageRequest) (*SyncUsageResponse, error)
 	ReadRetention(context.Context, *ReadRetentionRequest) (*ReadRetentionResponse, error)
@@ -515,12 +512,6 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("GiveNameBack")),
 			connect.WithClientOptions(opts...),
 		),
-		makeRoom: connect.NewClient[MakeRoomRequest, MakeRoomResponse](
-			httpClient,
-			baseURL+PeerServiceMakeRoomProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("MakeRoom")),
-			connect.WithClientOptions(opts...),
-		),
 		reportUsage: connect.NewClient[UsageReport, UsageReply](
 			httpClient,
 			baseURL+PeerServiceReportUsageProcedure,
@@ -664,7 +655,6 @@ type peerServiceClient struct {
 	deleteNamedSnapshot   *connect.Client[DeleteSnapshotRequest, DeleteSnapshotResponse]
 	deleteUnnamedSnapshot *connect.Client[DeleteUnnamedSnapshotRequest, DeleteSnapshotResponse]
 	giveNameBack          *connect.Client[SetNameRequest, SetNameResponse]
-	makeRoom              *connect.Client[MakeRoomRequest, MakeRoomResponse]
 	reportUsage           *connect.Client[UsageReport, UsageReply]
 	syncUsage             *connect.Client[SyncUsageRequest, SyncUsageResponse]
 	readRetention         *connect.Client[ReadRetentionRequest, ReadRetentionResponse]
@@ -1061,15 +1051,6 @@ func (c *peerServiceClient) GiveNameBack(ctx context.Context, req *SetNameReques
 	return nil, err
 }
 
-// MakeRoom calls tidemark.v1.PeerService.MakeRoom.
-func (c *peerServiceClient) MakeRoom(ctx context.Context, req *MakeRoomRequest) (*MakeRoomResponse, error) {
-	response, err := c.makeRoom.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // ReportUsage calls tidemark.v1.PeerService.ReportUsage.
 func (c *peerServiceClient) ReportUsage(ctx context.Context, req *UsageReport) (*UsageReply, error) {
 	response, err := c.reportUsage.CallUnary(ctx, connect.NewRequest(req))
@@ -1258,7 +1239,6 @@ type PeerServiceHandler interface {
 	DeleteNamedSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
 	DeleteUnnamedSnapshot(context.Context, *DeleteUnnamedSnapshotRequest) (*DeleteSnapshotResponse, error)
 	GiveNameBack(context.Context, *SetNameRequest) (*SetNameResponse, error)
-	MakeRoom(context.Context, *MakeRoomRequest) (*MakeRoomResponse, error)
 	ReportUsage(context.Context, *UsageReport) (*UsageReply, error)
 	SyncUsage(context.Context, *SyncUsageRequest) (*SyncUsageResponse, error)
 	ReadRetention(context.Context, *ReadRetentionRequest) (*ReadRetentionResponse, error)
@@ -1536,12 +1516,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("GiveNameBack")),
 		connect.WithHandlerOptions(opts...),
 	)
-	peerServiceMakeRoomHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceMakeRoomProcedure,
-		svc.MakeRoom,
-		connect.WithSchema(peerServiceMethods.ByName("MakeRoom")),
-		connect.WithHandlerOptions(opts...),
-	)
 	peerServiceReportUsageHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceReportUsageProcedure,
 		svc.ReportUsage,
@@ -1724,8 +1698,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceDeleteUnnamedSnapshotHandler.ServeHTTP(w, r)
 		case PeerServiceGiveNameBackProcedure:
 			peerServiceGiveNameBackHandler.ServeHTTP(w, r)
-		case PeerServiceMakeRoomProcedure:
-			peerServiceMakeRoomHandler.ServeHTTP(w, r)
 		case PeerServiceReportUsageProcedure:
 			peerServiceReportUsageHandler.ServeHTTP(w, r)
 		case PeerServiceSyncUsageProcedure:
@@ -1933,10 +1905,6 @@ func (UnimplementedPeerServiceHandler) DeleteUnnamedSnapshot(context.Context, *D
 
 func (UnimplementedPeerServiceHandler) GiveNameBack(context.Context, *SetNameRequest) (*SetNameResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.GiveNameBack is not implemented"))
-}
-
-func (UnimplementedPeerServiceHandler) MakeRoom(context.Context, *MakeRoomRequest) (*MakeRoomResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.MakeRoom is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ReportUsage(context.Context, *UsageReport) (*UsageReply, error) {

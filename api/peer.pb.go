@@ -2982,111 +2982,6 @@ func (x *DeleteUnnamedSnapshotRequest) GetUnnaming() uint64 {
 	return 0
 }
 
-// A namespace's quota is full, so the shard empties the part of its trash that may go early.
-type MakeRoomRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Everywhere    bool                   `protobuf:"varint,3,opt,name=everywhere,proto3" json:"everywhere,omitempty"` // only for shard 0, which then asks each shard that has snapshots of the namespace
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MakeRoomRequest) Reset() {
-	*x = MakeRoomRequest{}
-	mi := &file_peer_proto_msgTypes[53]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MakeRoomRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MakeRoomRequest) ProtoMessage() {}
-
-func (x *MakeRoomRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MakeRoomRequest.ProtoReflect.Descriptor instead.
-func (*MakeRoomRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
-}
-
-func (x *MakeRoomRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *MakeRoomRequest) GetNamespace() string {
-	if x != nil {
-		return x.Namespace
-	}
-	return ""
-}
-
-func (x *MakeRoomRequest) GetEverywhere() bool {
-	if x != nil {
-		return x.Everywhere
-	}
-	return false
-}
-
-type MakeRoomResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RoomMayCome   bool                   `protobuf:"varint,1,opt,name=room_may_come,json=roomMayCome,proto3" json:"room_may_come,omitempty"` // it has emptied some so lately that the usage may not show it yet
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MakeRoomResponse) Reset() {
-	*x = MakeRoomResponse{}
-	mi := &file_peer_proto_msgTypes[54]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MakeRoomResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MakeRoomResponse) ProtoMessage() {}
-
-func (x *MakeRoomResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MakeRoomResponse.ProtoReflect.Descriptor instead.
-func (*MakeRoomResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
-}
-
-func (x *MakeRoomResponse) GetRoomMayCome() bool {
-	if x != nil {
-		return x.RoomMayCome
-	}
-	return false
-}
-
 // A shard tells shard 0 what some accounts use, and asks for room. See internal/catalog/tenants,
 // which defines the accounts and the order of the amounts.
 type UsageReport struct {
@@ -3103,7 +2998,7 @@ type UsageReport struct {
 
 func (x *UsageReport) Reset() {
 	*x = UsageReport{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3010,7 @@ func (x *UsageReport) String() string {
 func (*UsageReport) ProtoMessage() {}
 
 func (x *UsageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3023,7 @@ func (x *UsageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
 func (*UsageReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *UsageReport) GetShard() uint32 {
@@ -3184,7 +3079,7 @@ type AccountReport struct {
 
 func (x *AccountReport) Reset() {
 	*x = AccountReport{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3091,7 @@ func (x *AccountReport) String() string {
 func (*AccountReport) ProtoMessage() {}
 
 func (x *AccountReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3104,7 @@ func (x *AccountReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReport.ProtoReflect.Descriptor instead.
 func (*AccountReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AccountReport) GetAccount() string {
@@ -3243,7 +3138,7 @@ type UsageWant struct {
 
 func (x *UsageWant) Reset() {
 	*x = UsageWant{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3255,7 +3150,7 @@ func (x *UsageWant) String() string {
 func (*UsageWant) ProtoMessage() {}
 
 func (x *UsageWant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3163,7 @@ func (x *UsageWant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageWant.ProtoReflect.Descriptor instead.
 func (*UsageWant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UsageWant) GetAmounts() []int64 {
@@ -3300,7 +3195,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3207,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3220,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UsageReply) GetColdStart() uint64 {
@@ -3381,7 +3276,7 @@ type AccountReply struct {
 
 func (x *AccountReply) Reset() {
 	*x = AccountReply{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3288,7 @@ func (x *AccountReply) String() string {
 func (*AccountReply) ProtoMessage() {}
 
 func (x *AccountReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3301,7 @@ func (x *AccountReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
 func (*AccountReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AccountReply) GetCounted() []int64 {
@@ -3441,7 +3336,7 @@ type WantAnswer struct {
 
 func (x *WantAnswer) Reset() {
 	*x = WantAnswer{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3348,7 @@ func (x *WantAnswer) String() string {
 func (*WantAnswer) ProtoMessage() {}
 
 func (x *WantAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3361,7 @@ func (x *WantAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantAnswer.ProtoReflect.Descriptor instead.
 func (*WantAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WantAnswer) GetGranted() bool {
@@ -3504,7 +3399,7 @@ type AccountPolicy struct {
 
 func (x *AccountPolicy) Reset() {
 	*x = AccountPolicy{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3411,7 @@ func (x *AccountPolicy) String() string {
 func (*AccountPolicy) ProtoMessage() {}
 
 func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3424,7 @@ func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPolicy.ProtoReflect.Descriptor instead.
 func (*AccountPolicy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AccountPolicy) GetAccount() string {
@@ -3584,7 +3479,7 @@ type SyncUsageRequest struct {
 
 func (x *SyncUsageRequest) Reset() {
 	*x = SyncUsageRequest{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3491,7 @@ func (x *SyncUsageRequest) String() string {
 func (*SyncUsageRequest) ProtoMessage() {}
 
 func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3504,7 @@ func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageRequest.ProtoReflect.Descriptor instead.
 func (*SyncUsageRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SyncUsageRequest) GetShard() uint32 {
@@ -3627,7 +3522,7 @@ type SyncUsageResponse struct {
 
 func (x *SyncUsageResponse) Reset() {
 	*x = SyncUsageResponse{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3534,7 @@ func (x *SyncUsageResponse) String() string {
 func (*SyncUsageResponse) ProtoMessage() {}
 
 func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3547,7 @@ func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageResponse.ProtoReflect.Descriptor instead.
 func (*SyncUsageResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 type ReadRetentionRequest struct {
@@ -3665,7 +3560,7 @@ type ReadRetentionRequest struct {
 
 func (x *ReadRetentionRequest) Reset() {
 	*x = ReadRetentionRequest{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +3572,7 @@ func (x *ReadRetentionRequest) String() string {
 func (*ReadRetentionRequest) ProtoMessage() {}
 
 func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +3585,7 @@ func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ReadRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReadRetentionRequest) GetNamespace() string {
@@ -3722,7 +3617,7 @@ type ReadRetentionResponse struct {
 
 func (x *ReadRetentionResponse) Reset() {
 	*x = ReadRetentionResponse{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +3629,7 @@ func (x *ReadRetentionResponse) String() string {
 func (*ReadRetentionResponse) ProtoMessage() {}
 
 func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +3642,7 @@ func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ReadRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReadRetentionResponse) GetNamespace() string {
@@ -3808,7 +3703,7 @@ type ReadClockRequest struct {
 
 func (x *ReadClockRequest) Reset() {
 	*x = ReadClockRequest{}
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +3715,7 @@ func (x *ReadClockRequest) String() string {
 func (*ReadClockRequest) ProtoMessage() {}
 
 func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +3728,7 @@ func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
 func (*ReadClockRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{66}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 type ReadClockResponse struct {
@@ -3845,7 +3740,7 @@ type ReadClockResponse struct {
 
 func (x *ReadClockResponse) Reset() {
 	*x = ReadClockResponse{}
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +3752,7 @@ func (x *ReadClockResponse) String() string {
 func (*ReadClockResponse) ProtoMessage() {}
 
 func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +3765,7 @@ func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockResponse.ProtoReflect.Descriptor instead.
 func (*ReadClockResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{67}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReadClockResponse) GetNowUnixMs() int64 {
@@ -3896,7 +3791,7 @@ type CheckKeptRequest struct {
 
 func (x *CheckKeptRequest) Reset() {
 	*x = CheckKeptRequest{}
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3908,7 +3803,7 @@ func (x *CheckKeptRequest) String() string {
 func (*CheckKeptRequest) ProtoMessage() {}
 
 func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3921,7 +3816,7 @@ func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{68}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *CheckKeptRequest) GetShard() uint32 {
@@ -3963,7 +3858,7 @@ type CheckKeptResponse struct {
 
 func (x *CheckKeptResponse) Reset() {
 	*x = CheckKeptResponse{}
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3975,7 +3870,7 @@ func (x *CheckKeptResponse) String() string {
 func (*CheckKeptResponse) ProtoMessage() {}
 
 func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3988,7 +3883,7 @@ func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptResponse.ProtoReflect.Descriptor instead.
 func (*CheckKeptResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{69}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *CheckKeptResponse) GetKept() []string {
@@ -4024,7 +3919,7 @@ type ReportLossesRequest struct {
 
 func (x *ReportLossesRequest) Reset() {
 	*x = ReportLossesRequest{}
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4036,7 +3931,7 @@ func (x *ReportLossesRequest) String() string {
 func (*ReportLossesRequest) ProtoMessage() {}
 
 func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4049,7 +3944,7 @@ func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesRequest.ProtoReflect.Descriptor instead.
 func (*ReportLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{70}
+	return file_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReportLossesRequest) GetShard() uint32 {
@@ -4081,7 +3976,7 @@ type ReportLossesResponse struct {
 
 func (x *ReportLossesResponse) Reset() {
 	*x = ReportLossesResponse{}
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4093,7 +3988,7 @@ func (x *ReportLossesResponse) String() string {
 func (*ReportLossesResponse) ProtoMessage() {}
 
 func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4106,7 +4001,7 @@ func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesResponse.ProtoReflect.Descriptor instead.
 func (*ReportLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{71}
+	return file_peer_proto_rawDescGZIP(), []int{69}
 }
 
 // Asks which of a shard's own layers are still missing or damaged.
@@ -4120,7 +4015,7 @@ type ConfirmLossesRequest struct {
 
 func (x *ConfirmLossesRequest) Reset() {
 	*x = ConfirmLossesRequest{}
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4132,7 +4027,7 @@ func (x *ConfirmLossesRequest) String() string {
 func (*ConfirmLossesRequest) ProtoMessage() {}
 
 func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4145,7 +4040,7 @@ func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{72}
+	return file_peer_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ConfirmLossesRequest) GetShard() uint32 {
@@ -4171,7 +4066,7 @@ type ConfirmLossesResponse struct {
 
 func (x *ConfirmLossesResponse) Reset() {
 	*x = ConfirmLossesResponse{}
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4078,7 @@ func (x *ConfirmLossesResponse) String() string {
 func (*ConfirmLossesResponse) ProtoMessage() {}
 
 func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4091,7 @@ func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{73}
+	return file_peer_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ConfirmLossesResponse) GetLayers() []string {
@@ -4217,7 +4112,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4229,7 +4124,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4242,7 +4137,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{74}
+	return file_peer_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -4269,7 +4164,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4281,7 +4176,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4294,7 +4189,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{75}
+	return file_peer_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -4327,7 +4222,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4339,7 +4234,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4352,7 +4247,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{76}
+	return file_peer_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -4415,7 +4310,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4427,7 +4322,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4440,7 +4335,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{77}
+	return file_peer_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -4466,7 +4361,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4478,7 +4373,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4491,7 +4386,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{78}
+	return file_peer_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4510,7 +4405,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[79]
+	mi := &file_peer_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4522,7 +4417,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[79]
+	mi := &file_peer_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4535,7 +4430,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{79}
+	return file_peer_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -4555,7 +4450,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4567,7 +4462,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4580,7 +4475,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{80}
+	return file_peer_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -4608,7 +4503,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4620,7 +4515,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4633,7 +4528,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{81}
+	return file_peer_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -4663,7 +4558,7 @@ type PlanShardDeletionRequest struct {
 
 func (x *PlanShardDeletionRequest) Reset() {
 	*x = PlanShardDeletionRequest{}
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4675,7 +4570,7 @@ func (x *PlanShardDeletionRequest) String() string {
 func (*PlanShardDeletionRequest) ProtoMessage() {}
 
 func (x *PlanShardDeletionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4688,7 +4583,7 @@ func (x *PlanShardDeletionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanShardDeletionRequest.ProtoReflect.Descriptor instead.
 func (*PlanShardDeletionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{82}
+	return file_peer_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *PlanShardDeletionRequest) GetShard() uint32 {
@@ -4729,7 +4624,7 @@ type PlanShardDeletionResponse struct {
 
 func (x *PlanShardDeletionResponse) Reset() {
 	*x = PlanShardDeletionResponse{}
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4741,7 +4636,7 @@ func (x *PlanShardDeletionResponse) String() string {
 func (*PlanShardDeletionResponse) ProtoMessage() {}
 
 func (x *PlanShardDeletionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4754,7 +4649,7 @@ func (x *PlanShardDeletionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanShardDeletionResponse.ProtoReflect.Descriptor instead.
 func (*PlanShardDeletionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{83}
+	return file_peer_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *PlanShardDeletionResponse) GetPlan() *PlanDeletionResponse {
@@ -4786,7 +4681,7 @@ type NamespaceDeletionPage struct {
 
 func (x *NamespaceDeletionPage) Reset() {
 	*x = NamespaceDeletionPage{}
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +4693,7 @@ func (x *NamespaceDeletionPage) String() string {
 func (*NamespaceDeletionPage) ProtoMessage() {}
 
 func (x *NamespaceDeletionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +4706,7 @@ func (x *NamespaceDeletionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceDeletionPage.ProtoReflect.Descriptor instead.
 func (*NamespaceDeletionPage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{84}
+	return file_peer_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *NamespaceDeletionPage) GetNamespace() string {
@@ -4873,7 +4768,7 @@ type EventPlace struct {
 
 func (x *EventPlace) Reset() {
 	*x = EventPlace{}
-	mi := &file_peer_proto_msgTypes[85]
+	mi := &file_peer_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4885,7 +4780,7 @@ func (x *EventPlace) String() string {
 func (*EventPlace) ProtoMessage() {}
 
 func (x *EventPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[85]
+	mi := &file_peer_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4898,7 +4793,7 @@ func (x *EventPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventPlace.ProtoReflect.Descriptor instead.
 func (*EventPlace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{85}
+	return file_peer_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *EventPlace) GetLineage() uint64 {
@@ -4968,7 +4863,7 @@ type EventCursor struct {
 
 func (x *EventCursor) Reset() {
 	*x = EventCursor{}
-	mi := &file_peer_proto_msgTypes[86]
+	mi := &file_peer_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4980,7 +4875,7 @@ func (x *EventCursor) String() string {
 func (*EventCursor) ProtoMessage() {}
 
 func (x *EventCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[86]
+	mi := &file_peer_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4993,7 +4888,7 @@ func (x *EventCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCursor.ProtoReflect.Descriptor instead.
 func (*EventCursor) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{86}
+	return file_peer_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *EventCursor) GetPlaces() []*EventPlace {
@@ -5021,7 +4916,7 @@ type FindEventPlaceRequest struct {
 
 func (x *FindEventPlaceRequest) Reset() {
 	*x = FindEventPlaceRequest{}
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5033,7 +4928,7 @@ func (x *FindEventPlaceRequest) String() string {
 func (*FindEventPlaceRequest) ProtoMessage() {}
 
 func (x *FindEventPlaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5046,7 +4941,7 @@ func (x *FindEventPlaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindEventPlaceRequest.ProtoReflect.Descriptor instead.
 func (*FindEventPlaceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{87}
+	return file_peer_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *FindEventPlaceRequest) GetShard() uint32 {
@@ -5086,7 +4981,7 @@ type ListShardEventsRequest struct {
 
 func (x *ListShardEventsRequest) Reset() {
 	*x = ListShardEventsRequest{}
-	mi := &file_peer_proto_msgTypes[88]
+	mi := &file_peer_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5098,7 +4993,7 @@ func (x *ListShardEventsRequest) String() string {
 func (*ListShardEventsRequest) ProtoMessage() {}
 
 func (x *ListShardEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[88]
+	mi := &file_peer_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5111,7 +5006,7 @@ func (x *ListShardEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardEventsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{88}
+	return file_peer_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListShardEventsRequest) GetShard() uint32 {
@@ -5181,7 +5076,7 @@ type ListShardEventsResponse struct {
 
 func (x *ListShardEventsResponse) Reset() {
 	*x = ListShardEventsResponse{}
-	mi := &file_peer_proto_msgTypes[89]
+	mi := &file_peer_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5193,7 +5088,7 @@ func (x *ListShardEventsResponse) String() string {
 func (*ListShardEventsResponse) ProtoMessage() {}
 
 func (x *ListShardEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[89]
+	mi := &file_peer_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5206,7 +5101,7 @@ func (x *ListShardEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardEventsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{89}
+	return file_peer_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListShardEventsResponse) GetEvents() []*Event {
@@ -5241,7 +5136,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[90]
+	mi := &file_peer_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5253,7 +5148,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[90]
+	mi := &file_peer_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5266,7 +5161,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{90}
+	return file_peer_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -5304,7 +5199,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[91]
+	mi := &file_peer_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5316,7 +5211,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[91]
+	mi := &file_peer_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5329,7 +5224,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{91}
+	return file_peer_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -5373,7 +5268,7 @@ type SnapshotChoice struct {
 
 func (x *SnapshotChoice) Reset() {
 	*x = SnapshotChoice{}
-	mi := &file_peer_proto_msgTypes[92]
+	mi := &file_peer_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5385,7 +5280,7 @@ func (x *SnapshotChoice) String() string {
 func (*SnapshotChoice) ProtoMessage() {}
 
 func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[92]
+	mi := &file_peer_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5398,7 +5293,7 @@ func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChoice.ProtoReflect.Descriptor instead.
 func (*SnapshotChoice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{92}
+	return file_peer_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *SnapshotChoice) GetLabel() string {
@@ -5619,15 +5514,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bliveness\x18\x01 \x01(\x0e2\x15.tidemark.v1.LivenessR\bliveness\"x\n" +
 	"\x1cDeleteUnnamedSnapshotRequest\x12<\n" +
 	"\arequest\x18\x01 \x01(\v2\".tidemark.v1.DeleteSnapshotRequestR\arequest\x12\x1a\n" +
-	"\bunnaming\x18\x02 \x01(\x04R\bunnaming\"e\n" +
-	"\x0fMakeRoomRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x1e\n" +
-	"\n" +
-	"everywhere\x18\x03 \x01(\bR\n" +
-	"everywhere\"6\n" +
-	"\x10MakeRoomResponse\x12\"\n" +
-	"\rroom_may_come\x18\x01 \x01(\bR\vroomMayCome\"\xf2\x01\n" +
+	"\bunnaming\x18\x02 \x01(\x04R\bunnaming\"\xf2\x01\n" +
 	"\vUsageReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -5802,7 +5689,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
-	"\x0fLIVENESS_SILENT\x10\x022\x87&\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\xbe%\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -5847,8 +5734,7 @@ const file_peer_proto_rawDesc = "" +
 	"\rClearSnapshot\x12\x13.tidemark.v1.Intent\x1a\x1b.tidemark.v1.IntentResponse\x12^\n" +
 	"\x13DeleteNamedSnapshot\x12\".tidemark.v1.DeleteSnapshotRequest\x1a#.tidemark.v1.DeleteSnapshotResponse\x12g\n" +
 	"\x15DeleteUnnamedSnapshot\x12).tidemark.v1.DeleteUnnamedSnapshotRequest\x1a#.tidemark.v1.DeleteSnapshotResponse\x12I\n" +
-	"\fGiveNameBack\x12\x1b.tidemark.v1.SetNameRequest\x1a\x1c.tidemark.v1.SetNameResponse\x12G\n" +
-	"\bMakeRoom\x12\x1c.tidemark.v1.MakeRoomRequest\x1a\x1d.tidemark.v1.MakeRoomResponse\x12@\n" +
+	"\fGiveNameBack\x12\x1b.tidemark.v1.SetNameRequest\x1a\x1c.tidemark.v1.SetNameResponse\x12@\n" +
 	"\vReportUsage\x12\x18.tidemark.v1.UsageReport\x1a\x17.tidemark.v1.UsageReply\x12J\n" +
 	"\tSyncUsage\x12\x1d.tidemark.v1.SyncUsageRequest\x1a\x1e.tidemark.v1.SyncUsageResponse\x12V\n" +
 	"\rReadRetention\x12!.tidemark.v1.ReadRetentionRequest\x1a\".tidemark.v1.ReadRetentionResponse\x12J\n" +
@@ -5879,7 +5765,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 94)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -5935,144 +5821,142 @@ var file_peer_proto_goTypes = []any{
 	(*ReadLivenessRequest)(nil),          // 51: tidemark.v1.ReadLivenessRequest
 	(*ReadLivenessResponse)(nil),         // 52: tidemark.v1.ReadLivenessResponse
 	(*DeleteUnnamedSnapshotRequest)(nil), // 53: tidemark.v1.DeleteUnnamedSnapshotRequest
-	(*MakeRoomRequest)(nil),              // 54: tidemark.v1.MakeRoomRequest
-	(*MakeRoomResponse)(nil),             // 55: tidemark.v1.MakeRoomResponse
-	(*UsageReport)(nil),                  // 56: tidemark.v1.UsageReport
-	(*AccountReport)(nil),                // 57: tidemark.v1.AccountReport
-	(*UsageWant)(nil),                    // 58: tidemark.v1.UsageWant
-	(*UsageReply)(nil),                   // 59: tidemark.v1.UsageReply
-	(*AccountReply)(nil),                 // 60: tidemark.v1.AccountReply
-	(*WantAnswer)(nil),                   // 61: tidemark.v1.WantAnswer
-	(*AccountPolicy)(nil),                // 62: tidemark.v1.AccountPolicy
-	(*SyncUsageRequest)(nil),             // 63: tidemark.v1.SyncUsageRequest
-	(*SyncUsageResponse)(nil),            // 64: tidemark.v1.SyncUsageResponse
-	(*ReadRetentionRequest)(nil),         // 65: tidemark.v1.ReadRetentionRequest
-	(*ReadRetentionResponse)(nil),        // 66: tidemark.v1.ReadRetentionResponse
-	(*ReadClockRequest)(nil),             // 67: tidemark.v1.ReadClockRequest
-	(*ReadClockResponse)(nil),            // 68: tidemark.v1.ReadClockResponse
-	(*CheckKeptRequest)(nil),             // 69: tidemark.v1.CheckKeptRequest
-	(*CheckKeptResponse)(nil),            // 70: tidemark.v1.CheckKeptResponse
-	(*ReportLossesRequest)(nil),          // 71: tidemark.v1.ReportLossesRequest
-	(*ReportLossesResponse)(nil),         // 72: tidemark.v1.ReportLossesResponse
-	(*ConfirmLossesRequest)(nil),         // 73: tidemark.v1.ConfirmLossesRequest
-	(*ConfirmLossesResponse)(nil),        // 74: tidemark.v1.ConfirmLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),     // 75: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),    // 76: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),             // 77: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                   // 78: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),            // 79: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),        // 80: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),       // 81: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),        // 82: tidemark.v1.ListShardHoldsRequest
-	(*PlanShardDeletionRequest)(nil),     // 83: tidemark.v1.PlanShardDeletionRequest
-	(*PlanShardDeletionResponse)(nil),    // 84: tidemark.v1.PlanShardDeletionResponse
-	(*NamespaceDeletionPage)(nil),        // 85: tidemark.v1.NamespaceDeletionPage
-	(*EventPlace)(nil),                   // 86: tidemark.v1.EventPlace
-	(*EventCursor)(nil),                  // 87: tidemark.v1.EventCursor
-	(*FindEventPlaceRequest)(nil),        // 88: tidemark.v1.FindEventPlaceRequest
-	(*ListShardEventsRequest)(nil),       // 89: tidemark.v1.ListShardEventsRequest
-	(*ListShardEventsResponse)(nil),      // 90: tidemark.v1.ListShardEventsResponse
-	(*ListShardNamespacesRequest)(nil),   // 91: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),    // 92: tidemark.v1.ListShardSnapshotsRequest
-	(*SnapshotChoice)(nil),               // 93: tidemark.v1.SnapshotChoice
-	nil,                                  // 94: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),             // 95: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 96: tidemark.v1.Terms
-	(*Name)(nil),                         // 97: tidemark.v1.Name
-	(*Dropped)(nil),                      // 98: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 99: tidemark.v1.Relative
-	(*Hold)(nil),                         // 100: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 101: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 102: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 103: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 104: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 105: tidemark.v1.ListHoldsRequest
-	(*PlanDeletionRequest)(nil),          // 106: tidemark.v1.PlanDeletionRequest
-	(*PlanDeletionResponse)(nil),         // 107: tidemark.v1.PlanDeletionResponse
-	(*DeleteSandboxRequest)(nil),         // 108: tidemark.v1.DeleteSandboxRequest
-	(*Event)(nil),                        // 109: tidemark.v1.Event
-	(*ListNamespacesRequest)(nil),        // 110: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 111: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 112: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 113: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 114: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 115: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 116: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 117: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 118: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 119: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 120: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 121: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 122: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 123: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 124: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 125: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 126: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 127: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 128: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 129: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 130: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 131: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 132: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 133: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 134: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 135: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 136: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 137: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 138: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 139: tidemark.v1.ListNamespacesResponse
+	(*UsageReport)(nil),                  // 54: tidemark.v1.UsageReport
+	(*AccountReport)(nil),                // 55: tidemark.v1.AccountReport
+	(*UsageWant)(nil),                    // 56: tidemark.v1.UsageWant
+	(*UsageReply)(nil),                   // 57: tidemark.v1.UsageReply
+	(*AccountReply)(nil),                 // 58: tidemark.v1.AccountReply
+	(*WantAnswer)(nil),                   // 59: tidemark.v1.WantAnswer
+	(*AccountPolicy)(nil),                // 60: tidemark.v1.AccountPolicy
+	(*SyncUsageRequest)(nil),             // 61: tidemark.v1.SyncUsageRequest
+	(*SyncUsageResponse)(nil),            // 62: tidemark.v1.SyncUsageResponse
+	(*ReadRetentionRequest)(nil),         // 63: tidemark.v1.ReadRetentionRequest
+	(*ReadRetentionResponse)(nil),        // 64: tidemark.v1.ReadRetentionResponse
+	(*ReadClockRequest)(nil),             // 65: tidemark.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),            // 66: tidemark.v1.ReadClockResponse
+	(*CheckKeptRequest)(nil),             // 67: tidemark.v1.CheckKeptRequest
+	(*CheckKeptResponse)(nil),            // 68: tidemark.v1.CheckKeptResponse
+	(*ReportLossesRequest)(nil),          // 69: tidemark.v1.ReportLossesRequest
+	(*ReportLossesResponse)(nil),         // 70: tidemark.v1.ReportLossesResponse
+	(*ConfirmLossesRequest)(nil),         // 71: tidemark.v1.ConfirmLossesRequest
+	(*ConfirmLossesResponse)(nil),        // 72: tidemark.v1.ConfirmLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),     // 73: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),    // 74: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),             // 75: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                   // 76: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),            // 77: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),        // 78: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),       // 79: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),        // 80: tidemark.v1.ListShardHoldsRequest
+	(*PlanShardDeletionRequest)(nil),     // 81: tidemark.v1.PlanShardDeletionRequest
+	(*PlanShardDeletionResponse)(nil),    // 82: tidemark.v1.PlanShardDeletionResponse
+	(*NamespaceDeletionPage)(nil),        // 83: tidemark.v1.NamespaceDeletionPage
+	(*EventPlace)(nil),                   // 84: tidemark.v1.EventPlace
+	(*EventCursor)(nil),                  // 85: tidemark.v1.EventCursor
+	(*FindEventPlaceRequest)(nil),        // 86: tidemark.v1.FindEventPlaceRequest
+	(*ListShardEventsRequest)(nil),       // 87: tidemark.v1.ListShardEventsRequest
+	(*ListShardEventsResponse)(nil),      // 88: tidemark.v1.ListShardEventsResponse
+	(*ListShardNamespacesRequest)(nil),   // 89: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),    // 90: tidemark.v1.ListShardSnapshotsRequest
+	(*SnapshotChoice)(nil),               // 91: tidemark.v1.SnapshotChoice
+	nil,                                  // 92: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),             // 93: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 94: tidemark.v1.Terms
+	(*Name)(nil),                         // 95: tidemark.v1.Name
+	(*Dropped)(nil),                      // 96: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 97: tidemark.v1.Relative
+	(*Hold)(nil),                         // 98: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 99: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 100: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 101: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 102: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 103: tidemark.v1.ListHoldsRequest
+	(*PlanDeletionRequest)(nil),          // 104: tidemark.v1.PlanDeletionRequest
+	(*PlanDeletionResponse)(nil),         // 105: tidemark.v1.PlanDeletionResponse
+	(*DeleteSandboxRequest)(nil),         // 106: tidemark.v1.DeleteSandboxRequest
+	(*Event)(nil),                        // 107: tidemark.v1.Event
+	(*ListNamespacesRequest)(nil),        // 108: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 109: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 110: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 111: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 112: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 113: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 114: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 115: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 116: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 117: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 118: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 119: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 120: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 121: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 122: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 123: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 124: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 125: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 126: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 127: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 128: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 129: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 130: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 131: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 132: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 133: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 134: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 135: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 136: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 137: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	95,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	96,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	96,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	93,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	94,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	94,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	16,  // 3: tidemark.v1.ShardLoad.others:type_name -> tidemark.v1.SleepingLoad
 	15,  // 4: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	62,  // 5: tidemark.v1.JoinShardResponse.policies:type_name -> tidemark.v1.AccountPolicy
-	97,  // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
-	98,  // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	60,  // 5: tidemark.v1.JoinShardResponse.policies:type_name -> tidemark.v1.AccountPolicy
+	95,  // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
+	96,  // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
 	43,  // 8: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	99,  // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	100, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	94,  // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	97,  // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	98,  // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	92,  // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	0,   // 12: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	101, // 13: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
-	57,  // 14: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	58,  // 15: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	60,  // 16: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	62,  // 17: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	61,  // 18: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	62,  // 19: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	102, // 20: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	103, // 21: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	78,  // 22: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	104, // 23: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	78,  // 24: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	99,  // 13: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	55,  // 14: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	56,  // 15: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	58,  // 16: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	60,  // 17: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	59,  // 18: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	60,  // 19: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	100, // 20: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	101, // 21: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	76,  // 22: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	102, // 23: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	76,  // 24: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
 	49,  // 25: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	105, // 26: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	106, // 27: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
-	107, // 28: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
-	104, // 29: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
-	108, // 30: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
-	86,  // 31: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
-	86,  // 32: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
-	109, // 33: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
-	86,  // 34: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
-	110, // 35: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	111, // 36: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	93,  // 37: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
-	112, // 38: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	103, // 26: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	104, // 27: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
+	105, // 28: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
+	102, // 29: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
+	106, // 30: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
+	84,  // 31: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
+	84,  // 32: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
+	107, // 33: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
+	84,  // 34: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
+	108, // 35: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	109, // 36: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	91,  // 37: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	110, // 38: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
 	1,   // 39: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
 	6,   // 40: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
 	8,   // 41: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
 	9,   // 42: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	113, // 43: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	114, // 44: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	115, // 45: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	116, // 46: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	117, // 47: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	118, // 48: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	119, // 49: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	111, // 43: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	112, // 44: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	113, // 45: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	114, // 46: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	115, // 47: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	116, // 48: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	117, // 49: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
 	13,  // 50: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
 	15,  // 51: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
 	18,  // 52: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
@@ -6081,8 +5965,8 @@ var file_peer_proto_depIdxs = []int32{
 	22,  // 55: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
 	26,  // 56: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
 	51,  // 57: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	120, // 58: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	121, // 59: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	118, // 58: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	119, // 59: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
 	10,  // 60: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
 	11,  // 61: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
 	28,  // 62: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
@@ -6101,87 +5985,85 @@ var file_peer_proto_depIdxs = []int32{
 	4,   // 75: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
 	49,  // 76: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
 	49,  // 77: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	101, // 78: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	99,  // 78: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
 	53,  // 79: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	122, // 80: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	54,  // 81: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	56,  // 82: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	63,  // 83: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	65,  // 84: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	67,  // 85: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	69,  // 86: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	75,  // 87: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	71,  // 88: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	73,  // 89: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	77,  // 90: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	80,  // 91: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	82,  // 92: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	92,  // 93: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	91,  // 94: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	89,  // 95: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
-	83,  // 96: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
-	88,  // 97: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
-	123, // 98: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 99: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	124, // 100: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	125, // 101: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 102: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	126, // 103: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	126, // 104: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	127, // 105: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	128, // 106: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	129, // 107: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	124, // 108: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 109: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	17,  // 110: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	19,  // 111: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	25,  // 112: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21,  // 113: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
-	23,  // 114: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
-	27,  // 115: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	52,  // 116: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	130, // 117: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	131, // 118: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	132, // 119: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 120: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	29,  // 121: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	31,  // 122: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	33,  // 123: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	35,  // 124: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	38,  // 125: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	40,  // 126: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	133, // 127: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	42,  // 128: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	45,  // 129: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	47,  // 130: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	134, // 131: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	104, // 132: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	104, // 133: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 134: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	50,  // 135: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	50,  // 136: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	135, // 137: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	135, // 138: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	136, // 139: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	55,  // 140: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	59,  // 141: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	64,  // 142: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	66,  // 143: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	68,  // 144: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	70,  // 145: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	76,  // 146: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	72,  // 147: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	74,  // 148: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	79,  // 149: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	81,  // 150: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	137, // 151: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	138, // 152: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	139, // 153: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	90,  // 154: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
-	84,  // 155: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
-	86,  // 156: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
-	98,  // [98:157] is the sub-list for method output_type
-	39,  // [39:98] is the sub-list for method input_type
+	120, // 80: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	54,  // 81: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	61,  // 82: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	63,  // 83: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	65,  // 84: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	67,  // 85: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	73,  // 86: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	69,  // 87: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	71,  // 88: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	75,  // 89: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	78,  // 90: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	80,  // 91: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	90,  // 92: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	89,  // 93: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	87,  // 94: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
+	81,  // 95: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
+	86,  // 96: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
+	121, // 97: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 98: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	122, // 99: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	123, // 100: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 101: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	124, // 102: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	124, // 103: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	125, // 104: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	126, // 105: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	127, // 106: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	122, // 107: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 108: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	17,  // 109: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	19,  // 110: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	25,  // 111: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21,  // 112: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	23,  // 113: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	27,  // 114: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	52,  // 115: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	128, // 116: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	129, // 117: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	130, // 118: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 119: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	29,  // 120: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	31,  // 121: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	33,  // 122: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	35,  // 123: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	38,  // 124: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	40,  // 125: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	131, // 126: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	42,  // 127: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	45,  // 128: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	47,  // 129: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	132, // 130: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	102, // 131: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	102, // 132: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 133: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	50,  // 134: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	50,  // 135: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	133, // 136: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	133, // 137: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	134, // 138: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	57,  // 139: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	62,  // 140: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	64,  // 141: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	66,  // 142: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	68,  // 143: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	74,  // 144: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	70,  // 145: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	72,  // 146: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	77,  // 147: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	79,  // 148: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	135, // 149: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	136, // 150: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	137, // 151: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	88,  // 152: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
+	82,  // 153: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
+	84,  // 154: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
+	97,  // [97:155] is the sub-list for method output_type
+	39,  // [39:97] is the sub-list for method input_type
 	39,  // [39:39] is the sub-list for extension type_name
 	39,  // [39:39] is the sub-list for extension extendee
 	0,   // [0:39] is the sub-list for field type_name
@@ -6199,14 +6081,14 @@ func file_peer_proto_init() {
 	file_sandbox_peer_proto_init()
 	file_tenants_proto_init()
 	file_ticket_peer_proto_init()
-	file_peer_proto_msgTypes[55].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   94,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -115,7 +115,7 @@ type TrashMode int32
 
 const (
 	TrashMode_TRASH_MODE_UNSPECIFIED TrashMode = 0 // the snapshot stays for all of `trash_for_ms`
-	TrashMode_TRASH_MODE_WHILE_ROOM  TrashMode = 1 // it may go sooner, if its namespace's quota or the bucket is full
+	TrashMode_TRASH_MODE_WHILE_ROOM  TrashMode = 1 // the same: the trash is never emptied to make room
 	TrashMode_TRASH_MODE_PURGE       TrashMode = 2 // it goes as soon as its namespace allows, even if it is in the trash already
 )
 

@@ -2187,7 +2187,7 @@ func (x *PlanDeletionResponse) GetIncomplete() bool {
 type DeleteNamespaceRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"` // it must not be empty
-	// Also empties its trash, as far as SetTrash allows. Otherwise each deletion can be undone for 30 minutes, while there is room.
+	// Also empties its trash, as far as SetTrash allows. Otherwise each deletion can be undone for 30 minutes.
 	SkipTrash     bool    `protobuf:"varint,2,opt,name=skip_trash,json=skipTrash,proto3" json:"skip_trash,omitempty"`
 	PageToken     string  `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes

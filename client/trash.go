@@ -13,7 +13,7 @@ import (
 type Deletion struct {
 	// TrashFor is for how long Undelete can bring the snapshot back. It counts against its quota until then.
 	TrashFor time.Duration
-	// Mode can let the trash be emptied early if room is needed, or can purge a snapshot that is in the trash already.
+	// Mode can purge a snapshot that is in the trash already.
 	Mode api.TrashMode
 	// Names are removed with the snapshot. If it has any other, or one of these has moved, nothing changes.
 	Names []string

@@ -109,7 +109,13 @@ func TestADeletedSandboxStaysAsItsNamespaceSays(t *testing.T) {
 	_, err = create(sandboxNameOn("small", shardOf(box.Id)))
 	w.wantError(err, api.QuotaExceeded)
 	w.cli(0, "sandbox", "delete", box.Name)
-	eventually(w, "the default trash yields to the quota", func() bool {
+	_, err = create(sandboxNameOn("small", shardOf(box.Id)))
+	w.wantError(err, api.QuotaExceeded)
+	if kept := trashed("small"); len(kept) != 1 {
+		t.Errorf("under a full quota, the trash has %v", kept)
+	}
+	w.cli(0, "sandbox", "delete", box.Id, "--now")
+	eventually(w, "the emptied trash has given room", func() bool {
 		_, err := create(sandboxNameOn("small", shardOf(box.Id)))
 		return err == nil
 	})

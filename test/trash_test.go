@@ -21,7 +21,7 @@ func TestTrash(t *testing.T) {
 		{"AMistakenRmIsUndone", aMistakenRmIsUndone},
 		{"LateRequestsUndoNothing", lateRequestsUndoNothing},
 		{"AStayEnds", aStayEnds},
-		{"ItYieldsToAQuota", theTrashYieldsToAQuota},
+		{"ItOutlastsAFullQuota", theTrashOutlastsAFullQuota},
 		{"OnlyAnAdminShortensTheLeastTime", onlyAnAdminShortensTheLeastTime},
 		{"RetentionSparesWhatWasUndeleted", retentionSparesWhatWasUndeleted},
 		{"AnUndeletionSetsOnlyItsCallersFormerNames", anUndeletionSetsOnlyItsCallersFormerNames},
@@ -123,33 +123,26 @@ func aStayEnds(w *world) {
 	w.waitUntilGone(s.layers...)
 }
 
-func theTrashYieldsToAQuota(w *world) {
+func theTrashOutlastsAFullQuota(w *world) {
 	for _, quota := range []*api.Quota{{Bytes: new(int64(2500))}, {Snapshots: new(int64(2))}} {
 		namespace := "n" + token()
+		save := func() error { return failure(w.trySave("", 1000, client.PublishOptions{Namespace: namespace})) }
 		w.setQuota(client.NamespaceScope(namespace), quota)
-		firm := w.saveIn(namespace, "", 1000)
-		w.leaveShardOf(firm.Id)
-		yielding := w.saveIn(namespace, "", 1000)
-		slow := w.pin(yielding.Id)
-		w.cli(0, "rm", "--yes", "--trash-for", "1h", firm.Id)
-		w.cli(0, "rm", "--yes", yielding.Id)
+		byCommand := w.saveIn(namespace, "", 1000)
+		w.leaveShardOf(byCommand.Id)
+		byProgram := w.saveIn(namespace, "", 1000)
+		w.cli(0, "rm", "--yes", byCommand.Id)
+		w.trash(byProgram.Id, client.Deletion{TrashFor: time.Hour, Mode: api.TrashMode_TRASH_MODE_WHILE_ROOM})
 		w.wantUsage(namespace, &api.Usage{StoredBytes: 2000, Snapshots: 2})
 
-		// Its bytes outlast it, as they do while the collector is busy.
-		w.leaveShardOf(yielding.Id)
-		if quota.Bytes != nil {
-			eventually(w, "the trash has yielded", func() bool {
-				_, err := w.host.AddLayersIn(w.within(200*time.Millisecond), namespace, "", client.Bytes("disk", make([]byte, 2000)))
-				w.expect(err != nil, "a layer to pass the quota")
-				return w.usageOf(namespace).Snapshots == 1
-			})
-		}
-		defer time.AfterFunc(200*time.Millisecond, func() { _ = slow.Release(w.ctx) }).Stop()
-		w.saveIn(namespace, "", 1000)
-		w.usageOf(namespace) // Every shard has reported, so none has slack left.
-		w.wantError(failure(w.trySave("", 1000, client.PublishOptions{Namespace: namespace})), api.QuotaExceeded)
-		w.expect(slices.Equal(w.trashOf(namespace), []string{firm.Id}), fmt.Sprint("the trash to have ", w.trashOf(namespace)))
-		w.check(failure(w.sdk.Undelete(w.ctx, firm.Id)))
+		refusal := save()
+		w.wantError(refusal, api.QuotaExceeded)
+		w.wantText(refusal.Error(), "rm --now")
+		w.expect(len(w.trashOf(namespace)) == 2, fmt.Sprint("the trash to have ", w.trashOf(namespace)))
+
+		w.cli(0, "rm", "--yes", "--now", byProgram.Id)
+		eventually(w, "the emptied trash has given room", func() bool { return save() == nil })
+		w.check(failure(w.sdk.Undelete(w.ctx, byCommand.Id)))
 	}
 }
 
@@ -255,23 +248,31 @@ func anUndeletionSetsOnlyItsCallersFormerNames(w *world) {
 	}
 }
 
-func TestTheTrashYieldsToAFullBucket(t *testing.T) {
+func TestTheTrashOutlastsAFullBucketAndCanBeEmptied(t *testing.T) {
 	t.Parallel()
 	w := enter(t, startCluster(t, 1, 2, time.Hour))
-	firm := w.publish("", 1)
-	yielding := w.saveIn(w.namespace(), "", 4<<20)
-	w.cli(0, "rm", "--yes", "--trash-for", "1h", firm.Id)
-	w.cli(0, "rm", "--yes", yielding.Id)
+	live := w.publish("", 1)
+	mistake := w.publish("", 1)
+	large := w.saveIn(w.namespace(), "", 4<<20)
+	w.cli(0, "rm", "--yes", mistake.Id)
 	eventually(w, "the ballast is there", func() bool { return failure(os.Stat(objectPath(w.store, "tidemark/ballast/whole"))) == nil })
-	w.expect(w.stored(yielding.layers[0]), "the trash to be emptied although there is room")
 
 	w.fillBucket()
 	node := w.cluster.Nodes()[0]
 	node.Stop()
 	w.restart(node) // Its probe finds the bucket full.
-	w.waitUntilGone(yielding.layers...)
-	w.cli(0, "undelete", firm.Id)
-	w.restore(firm)
+	w.waitForStatus(1, "is full")
+	w.cli(0, "rm", "--yes", large.Id)
+	for range 200 { // The log grows meanwhile, into the room of the ballast.
+		w.check(w.pin(live.Id).Release(w.ctx))
+	}
+	w.waitForMarks()
+	w.expect(w.stored(large.layers[0]), "a full bucket to empty the trash")
+
+	w.cli(0, "rm", "--yes", "--now", large.Id)
+	w.waitUntilGone(large.layers...)
+	w.cli(0, "undelete", mistake.Id)
+	w.restore(mistake)
 }
 
 // The trash outlasts a snapshot's tombstone, from which a node otherwise learns whose the snapshot is.

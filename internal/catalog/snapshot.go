@@ -209,7 +209,7 @@ func (tx *Tx) putTombstone(s schema.Snapshot) {
 	s.DeletedBy = tx.Actor
 	tx.PutSnapshotRow(&s)
 	record := schema.Tombstones{Snapshots: []uint64{s.ID.Serial}}
-	if _, until := tx.StayTimes(s.Namespace); until != 0 || s.Undeletions > 0 {
+	if tx.StayEnd(s.Namespace) != 0 || s.Undeletions > 0 {
 		record.Undoable = &schema.UndoableDeletion{Undeletions: s.Undeletions, Deleter: s.Deleter, By: s.DeletedBy}
 	}
 	tx.PutTombstones(record)

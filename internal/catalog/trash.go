@@ -18,13 +18,12 @@ import (
 
 // A Stay says how a deleted snapshot stays in the trash. Its namespace may require a longer one.
 type Stay struct {
-	For    int64    // in milliseconds
-	Yields bool     // it may end early if a quota or the bucket is full
-	Names  []string // those that were removed for the deletion's sake
+	For   int64    // in milliseconds
+	Names []string // those that were removed for the deletion's sake
 }
 
 // DefaultStay is for the deletions that a person has just asked for.
-var DefaultStay = Stay{For: api.DefaultTrash.Milliseconds(), Yields: true}
+var DefaultStay = Stay{For: api.DefaultTrash.Milliseconds()}
 
 // undeletionGrace is for how long an undeleted snapshot is spared by rules and by prune.
 const undeletionGrace = time.Hour
@@ -32,28 +31,21 @@ const undeletionGrace = time.Hour
 // latestNow returns a time that is not before the present, unless both this node's clock and the store's are slow.
 func (tx *Tx) latestNow() int64 { return max(tx.LatestTime(), tx.Env.StoreTime) }
 
-// StayTimes applies tx.Stay and a namespace's least time to something that this decision deletes. It stays until the
-// second result, or not at all if that is 0. Once the first has passed, it may go early to make room.
-func (tx *Tx) StayTimes(namespace string) (firm, until int64) {
-	least := tx.Usage().LeastTrash(namespace)
-	longest := max(least, tx.Stay.For)
-	now := tx.latestNow()
-	switch {
-	case longest == 0:
-		return 0, 0
-	case !tx.Stay.Yields:
-		return now + longest, now + longest
-	case least == 0:
-		return 0, now + longest // It must not wait for a horizon that lags.
+// StayEnd applies tx.Stay and a namespace's least time to something that this decision deletes. It
+// returns the time until which that stays in the trash, or 0 if it does not stay at all.
+func (tx *Tx) StayEnd(namespace string) int64 {
+	longest := max(tx.Usage().LeastTrash(namespace), tx.Stay.For)
+	if longest == 0 {
+		return 0
 	}
-	return now + least, now + longest
+	return tx.latestNow() + longest
 }
 
 // keepInTrash is part of every deletion. It comes before the snapshot's reference is dropped.
 func (tx *Tx) keepInTrash(s schema.Snapshot) {
-	firm, until := tx.StayTimes(s.Namespace)
+	until := tx.StayEnd(s.Namespace)
 	if until != 0 {
-		tx.putTrashed(schema.Trashed{Snapshot: s, Copy: tx.CopyOf(s), Names: tx.Stay.Names, Since: tx.latestNow(), Firm: firm, Until: until})
+		tx.putTrashed(schema.Trashed{Snapshot: s, Copy: tx.CopyOf(s), Names: tx.Stay.Names, Since: tx.latestNow(), Firm: until, Until: until})
 	}
 }
 
@@ -193,38 +185,13 @@ func DueTrash(v *schema.View, passed int64, limit int) []uint64 {
 	return lastSerials(v.Keys(schema.TrashDueAt(0), schema.TrashDueAt(max(passed, 0)), limit))
 }
 
-// YieldingTrash lists up to limit snapshots that could go early at a time, in one namespace or, if that is "", in all.
-func YieldingTrash(v *schema.View, namespace string, passed int64, limit int) (serials []uint64) {
-	of := func(namespace string, firm int64) schema.Key {
-		return schema.YieldingTrash().Text(namespace).Serial(uint64(max(firm, 0)))
-	}
-	if namespace != "" {
-		return lastSerials(v.Keys(of(namespace, 0), of(namespace, passed), limit))
-	}
-	const firmAndSerial = 8 + 8
-	for from := schema.YieldingTrash(); len(serials) < limit; {
-		first := v.Keys(from, schema.YieldingTrash().End(), 1)
-		if len(first) == 0 {
-			break
-		}
-		next := first[0][:len(first[0])-firmAndSerial].TextAt(len(schema.YieldingTrash()))
-		serials = append(serials, lastSerials(v.Keys(of(next, 0), of(next, passed), limit-len(serials)))...)
-		from = schema.YieldingTrash().Text(next).End()
-	}
-	return serials
-}
-
-// EmptyTrash drops those of some snapshots whose stay has ended or, if room is needed, may end. It returns how many.
+// EmptyTrash drops those of some snapshots whose stay has ended. It returns how many.
 // It goes by the horizon, which no one clock can move.
-func (tx *Tx) EmptyTrash(serials []uint64, needRoom bool) (dropped int) {
+func (tx *Tx) EmptyTrash(serials []uint64) (dropped int) {
 	passed := tx.State.Reached(tx.Env.Window)
 	for _, serial := range serials {
 		t, found := tx.Trashed(serial)
-		end := t.Until
-		if needRoom {
-			end = t.Firm
-		}
-		if found && end < passed {
+		if found && t.Until < passed {
 			tx.DropTrashed(serial)
 			dropped++
 		}

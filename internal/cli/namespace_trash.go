@@ -16,8 +16,8 @@ func init() {
 		Use:   "set NAMESPACE",
 		Short: "Keep all of a namespace's deleted snapshots in the trash for some time",
 		Long: `Set makes each snapshot that is deleted from now on stay in the trash for at least
---trash, even if a program, a rule or "rm --now" deletes it, and even if the quota
-or the bucket is full. The trash counts against the namespace's quota.
+--trash, even if a program, a rule or "rm --now" deletes it.
+The trash counts against the namespace's quota.
 
 Only an admin may shorten the time. "rm --now" then goes by the shorter one.`,
 		Example: `  tidemark namespace set acme --trash 24h`,

@@ -19,8 +19,8 @@ func sandboxDelete() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "delete SANDBOX",
 		Short: "Delete a sandbox with all its checkpoints",
-		Long: `Delete frees the name at once. "sandbox undelete" undoes it for 30 minutes, unless a quota
-or the bucket needs the room. Until then the checkpoints stay. One that has a name stays until it has none.
+		Long: `Delete frees the name at once. "sandbox undelete" undoes it for 30 minutes.
+Until then the checkpoints stay. One that has a name stays until it has none.
 
 It succeeds if there is no such sandbox. To delete one from the trash, give its ID and --now.`,
 		Example: `  tidemark sandbox delete acme/box`,
@@ -37,7 +37,7 @@ It succeeds if there is no such sandbox. To delete one from the trash, give its 
 		if err != nil {
 			return err
 		}
-		how := client.SandboxDeletion{TrashFor: api.DefaultTrash, Mode: api.TrashMode_TRASH_MODE_WHILE_ROOM}
+		how := client.SandboxDeletion{TrashFor: api.DefaultTrash}
 		if *now {
 			how = client.SandboxDeletion{Mode: api.TrashMode_TRASH_MODE_PURGE}
 		}

@@ -27,7 +27,7 @@ func deleteCommand(name string) *cobra.Command {
 		Use:   name + " SNAPSHOT...",
 		Short: "Delete snapshots",
 		Long: `Delete moves snapshots to the trash, from which "tidemark undelete" brings them back.
-They stay there for 30 minutes, or until their quota or the bucket is full. Then their
+They stay there for 30 minutes, and count against their quota meanwhile. Then their
 layers go, except those that another snapshot or a hold still needs. A namespace may
 require a longer stay, even with --now; see "tidemark namespace set".
 
@@ -41,13 +41,11 @@ refused, unless --named.
 		Args: cobra.MinimumNArgs(1),
 	}
 	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
-		how := client.Deletion{TrashFor: time.Duration(trashFor), Mode: api.TrashMode_TRASH_MODE_WHILE_ROOM}
+		how := client.Deletion{TrashFor: time.Duration(trashFor)}
 		plan := fmt.Sprintf("This moves to the trash, and deletes for good after %s:", trashFor.String())
 		if now || trashFor == 0 {
 			how = client.Deletion{Mode: api.TrashMode_TRASH_MODE_PURGE}
 			plan = "This deletes for good, with the layers that nothing else needs:"
-		} else if cmd.Flags().Changed("trash-for") {
-			how.Mode = api.TrashMode_TRASH_MODE_UNSPECIFIED
 		}
 		var doomed []deletion
 		for _, arg := range args {
@@ -83,7 +81,7 @@ refused, unless --named.
 	cmd.Flags().BoolVar(&named, "named", false, "remove the snapshots' names too")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "say what deleting these snapshots would free, and change nothing")
 	cmd.Flags().BoolVar(&now, "now", false, "delete for good, even what is in the trash already")
-	cmd.Flags().Var(&trashFor, "trash-for", "keep them in the trash for this long, such as 12h or 7d; a time that you give holds even if room runs out")
+	cmd.Flags().Var(&trashFor, "trash-for", "keep them in the trash for this long, such as 12h or 7d")
 	cmd.MarkFlagsMutuallyExclusive("now", "trash-for")
 	return cmd
 }

@@ -99,7 +99,6 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			Trouble: func() error { return n.engine.Trouble(id) },
 		},
 	}
-	local.BucketFull = n.layers.AnyFull
 	local.Events = events.NewFeed(shipper.Archive, order.Epoch(), n.eventCache)
 	if n.guard != nil {
 		local.Grants = n.guard.Grants

@@ -85,7 +85,7 @@ func (s *sleepers) task(peers api.PeerServiceClient) task.Task {
 func (s *sleepers) standIn(ctx context.Context, peers api.PeerServiceClient) error {
 	var loads []*api.ShardLoad
 	for _, local := range s.asleep() {
-		if local.BucketFull() || local.Collector.Trouble() != nil {
+		if local.Collector.Trouble() != nil {
 			local.Rest.Stir()
 		}
 		loads = append(loads, local.IdleLoad())

@@ -40,10 +40,6 @@ func (c calls) requireTrashEverywhere(ctx context.Context) error {
 
 // The calls between shards.
 
-func (c calls) MakeRoom(ctx context.Context, req *api.MakeRoomRequest) (*api.MakeRoomResponse, error) {
-	return via((*Local).MakeRoom, (*peer).MakeRoom).on(ctx, c, req.Shard, req)
-}
-
 func (c calls) DeleteNamedSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
 	return via((*Local).DeleteNamedSnapshot, (*peer).DeleteNamedSnapshot).on(ctx, c, 0, req)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -36,7 +35,6 @@ func linking[T any](ctx context.Context, s *Shard, caller catalog.Caller, f func
 
 // beginLinking is the first decision of linking, for a Call. Pass its error to finishLinking.
 func (s *Shard) beginLinking(tx *catalog.Tx, f func(*catalog.Tx) error) error {
-	s.allowMakingRoom(tx)
 	return answerPendingLinkEarly(tx, f(tx))
 }
 
@@ -62,8 +60,7 @@ func (s *Shard) finishLinking(ctx context.Context, caller catalog.Caller, f func
 
 func needsRoom(decided error) bool {
 	_, mustReserve := errors.AsType[*tenants.NeedRoom](decided)
-	_, mustEmpty := errors.AsType[policy.NeedEmptying](decided)
-	return mustReserve || mustEmpty
+	return mustReserve
 }
 
 func withoutResult(f func(*catalog.Tx) error) func(*catalog.Tx) (struct{}, error) {

@@ -35,7 +35,6 @@ func (s *Shard) SandboxTasks(now func(context.Context) (int64, error), tokenWind
 			}
 			return 0, err
 		}},
-		{Name: "purge the sandboxes that yield to a full bucket", Step: s.yieldSandboxes},
 		{Name: "drop the pointers to deleted sandboxes", Step: func(ctx context.Context) (_ time.Duration, err error) {
 			pointer, err = s.dropPointers(ctx, pointer)
 			if pointer == "" {
@@ -73,25 +72,6 @@ func (s *Shard) tidySandboxes(ctx context.Context, after sandbox.Due, clocks fun
 		}
 	}
 	return page[len(page)-1], nil
-}
-
-func (s *Shard) yieldSandboxes(ctx context.Context) (time.Duration, error) {
-	if s.BucketFull == nil || !s.BucketFull() {
-		return task.Idle(ctx, tidyEvery), nil
-	}
-	view := s.Arbiter.Committed()
-	if state := view.State(); len(sandbox.Yielding(view.View, "", state.Horizon+state.Trail)) == 0 {
-		return tidyEvery, view.Err()
-	}
-	return arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (time.Duration, error) {
-		if expiry.MayRetain(tx.State) != nil {
-			return tidyEvery, nil
-		}
-		if purged := sandbox.MakeRoom(tx, ""); !purged {
-			return tidyEvery, nil
-		}
-		return 0, nil
-	})
 }
 
 // dropPointers asks about a page of this anchor's pointers, and drops those that lead to no sandbox. It returns where to go on.

@@ -83,8 +83,6 @@ type Shard struct {
 	Batches *Batches
 	// Sleep is clock.Sleep. If it is nil, no publish waits for its snapshot's date.
 	Sleep func(context.Context, time.Duration) bool
-	// BucketFull reports whether a bucket refuses uploads for lack of room. It may be nil.
-	BucketFull func() bool
 	// Rest is that of the shard's tasks. It is nil if the shard never sleeps.
 	Rest *task.Rest
 	// Events reads the log that Owner ships. Without it, the shard has no feed of events.
@@ -108,10 +106,6 @@ type Shard struct {
 	hasForeignLosses atomic.Bool
 	keptNumbers      sync.Map // the holders of which keepNumber has reminded shard 0
 	untaggedHolders  sync.Map // those whose numbers shard 0 has confirmed
-	// These have the namespaces whose trash this shard has just emptied, and those for which it has just asked in vain.
-	madeRoom, foundNoRoom recentNamespaces
-	// heardOfRoom is only on shard 0. It has those whose trash any shard has just emptied.
-	heardOfRoom recentNamespaces
 }
 
 // decide runs f as a decision of the arbiter, and returns its result once that may leave the shard

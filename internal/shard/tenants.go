@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/catalog/names"
-	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ownership"
@@ -28,29 +27,9 @@ type Reserver interface {
 	Reserve(ctx context.Context, wants []tenants.Want, use func(denied *tenants.Exceeded)) error
 }
 
-// decideWithinQuota is decide for a request that a quota may refuse. Most need no room
-// from shard 0, and take one decision.
-// A namespace that is full first loses the trash that may go early.
+// decideWithinQuota is decide for a request that a quota may refuse. Most take one decision. One that
+// needs room from shard 0 is decided again once that is reserved or refused.
 func decideWithinQuota[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
-	result, err := decideWithRoom(ctx, s, func(tx *catalog.Tx) (T, error) {
-		s.allowMakingRoom(tx)
-		return f(tx)
-	})
-	need, undecided := errors.AsType[policy.NeedEmptying](err)
-	if !undecided {
-		return result, err
-	}
-	if mayCome := s.askForRoom(ctx, need.Namespace); mayCome {
-		return result, err
-	}
-	return decideWithRoom(ctx, s, func(tx *catalog.Tx) (T, error) {
-		s.foundNoRoom.note(need.Namespace, tx.Env.Uptime, askAgainAfter)
-		return f(tx)
-	})
-}
-
-// decideWithRoom runs a decision, and again once shard 0 has reserved or refused the room that it needs.
-func decideWithRoom[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
 	const attempts = 4 // more than one only if other requests take the room first
 	result, err := decide(ctx, s, f)
 	for range attempts {
@@ -244,8 +223,4 @@ func (s *Shard) changePolicy(ctx context.Context, f *form, token string, setting
 		return struct{}{}, registry.ChangePolicy(tx, request, setting, func(tenants.Tx) { change(tx) })
 	})
 	return err
-}
-
-func (s *Shard) allowMakingRoom(tx *catalog.Tx) {
-	tx.MayMakeRoom = func(namespace string) bool { return !s.foundNoRoom.has(namespace, tx.Env.Uptime) }
 }

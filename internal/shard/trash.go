@@ -34,9 +34,8 @@ func (f *form) stay(req *api.DeleteSnapshotRequest) catalog.Stay {
 		f.reject("trash_for_ms", "leave it out of a purge")
 	}
 	return catalog.Stay{
-		For:    f.trashFor("trash_for_ms", req.TrashForMs),
-		Yields: req.TrashMode == api.TrashMode_TRASH_MODE_WHILE_ROOM,
-		Names:  f.removedNames(req.Names),
+		For:   f.trashFor("trash_for_ms", req.TrashForMs),
+		Names: f.removedNames(req.Names),
 	}
 }
 

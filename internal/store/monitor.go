@@ -432,7 +432,7 @@ func (m *monitor) report() {
 	m.problem("bucket_ignores_conditions", unfit,
 		"Nothing is deleted meanwhile, and uploads will stop. Undo the change to the store, or to a proxy before it (docs/how-to/stores.md).")
 	m.problem("bucket_full", m.ballast.full.err(),
-		"Uploads and backups are refused until the ballast is back, with room beside it. Delete snapshots, or raise the quota; if deletion stands still too, raise it.")
+		"Uploads and backups are refused until the ballast is back, with room beside it. Delete snapshots with tidemark rm --now, also those that tidemark ls --deleted shows, or raise the quota; if deletion stands still too, raise it.")
 }
 
 // problem reports one kind of problem if it has a cause, and withdraws it if not.

@@ -8,7 +8,6 @@ const undeletions = 3
 type trash struct {
 	live, kept bool // it is a snapshot; it is in the trash
 	count      uint8
-	yields     bool // the deletion allowed an early emptying
 	age        trashAge
 	condemned  bool
 
@@ -48,9 +47,8 @@ func trashNext(s trash, emit step[trash]) {
 	if s.age == stayPassed {
 		emit("expire", 0, true, emptied, "")
 	}
-	mayYield := s.yields || is("allTrashYields")
-	if mayYield && (s.age >= leastPassed || is("yieldIgnoresLeast")) {
-		emit("makeRoom", 0, false, emptied, violationIf(s.kept && !s.yields && s.age < stayPassed, "emptied early")+s.leastBroken())
+	if is("trashYields") && s.age >= leastPassed {
+		emit("makeRoom", 0, false, emptied, violationIf(s.kept && s.age < stayPassed, "emptied early"))
 	}
 	if n := s; !s.live && (!s.kept || is("trashIsNoReference")) {
 		n.condemned = true
@@ -62,15 +60,13 @@ func trashNext(s trash, emit step[trash]) {
 func (s trash) deliver(count uint8, emit step[trash]) {
 	current := count == s.count
 	if s.deletes[count] && (current || is("deleteIgnoresCount")) {
-		for _, yields := range []bool{false, true} {
-			n := s
-			if s.live {
-				n.live, n.kept, n.age, n.yields = false, true, justDeleted, yields
-				emit("delete", int(count), true, n, violationIf(!current, "undeletion undone"))
-			} else if s.kept && is("repeatPurges") {
-				n.kept = false
-				emit("delete", int(count), true, n, violationIf(s.age < stayPassed, "emptied early"))
-			}
+		n := s
+		if s.live {
+			n.live, n.kept, n.age = false, true, justDeleted
+			emit("delete", int(count), true, n, violationIf(!current, "undeletion undone"))
+		} else if s.kept && is("repeatPurges") {
+			n.kept = false
+			emit("delete", int(count), true, n, violationIf(s.age < stayPassed, "emptied early"))
 		}
 	}
 	mayPurge := s.kept && (s.age >= leastPassed || is("purgeIgnoresLeast"))

@@ -12,13 +12,12 @@ func TestTrashAndUnnaming(t *testing.T) {
 		variant, violation string
 		states             int
 	}{
-		{trashModel, "", "", 912},
+		{trashModel, "", "", 436},
 		{trashModel, "deleteIgnoresCount", "undeletion undone", 0},
 		{trashModel, "undeleteIgnoresCount", "deletion undone", 0},
 		{trashModel, "purgeIgnoresCount", "emptied early", 0},
 		{trashModel, "repeatPurges", "emptied early", 0},
-		{trashModel, "allTrashYields", "emptied early", 0},
-		{trashModel, "yieldIgnoresLeast", "emptied before the namespace's least time", 0},
+		{trashModel, "trashYields", "emptied early", 0},
 		{trashModel, "purgeIgnoresLeast", "emptied before the namespace's least time", 0},
 		{trashModel, "trashIsNoReference", "protected bytes missing", 0},
 		{unnamingModel, "", "", 16},

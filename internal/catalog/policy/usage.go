@@ -12,27 +12,15 @@ import (
 // This file tells package tenants what the rules have added and removed. A quota can
 // only refuse a new layer, snapshot, name or holder, so no invariant depends on any of it.
 
-// WithinQuota returns a refusal, or nil. It may also leave the request undecided, with a *tenants.NeedRoom or a NeedEmptying.
+// WithinQuota returns a refusal, or nil. It may also leave the request undecided, with a *tenants.NeedRoom.
 func WithinQuota(tx *schema.Tx, asked tenants.Amounts, accounts ...tenants.Account) error {
-	return quotaAnswer(tx, tx.Tenants().Admit(asked, accounts...))
+	return quotaAnswer(tx.Tenants().Admit(asked, accounts...))
 }
 
-// NeedEmptying leaves a request undecided until the shards have emptied the trash that yields to a full quota.
-type NeedEmptying struct{ Namespace string }
-
-func (n NeedEmptying) Error() string {
-	return fmt.Sprintf("the quota of the namespace %q is full, and its trash is being emptied to make room", n.Namespace)
-}
-
-func quotaAnswer(tx *schema.Tx, err error) error {
+func quotaAnswer(err error) error {
 	exceeded, ok := errors.AsType[*tenants.Exceeded](err)
 	if !ok {
 		return err
-	}
-	if tx.MayMakeRoom != nil && exceeded.TrashMayHelp() {
-		if namespace := exceeded.Account.Name(); tx.MayMakeRoom(namespace) {
-			return NeedEmptying{namespace}
-		}
 	}
 	return fmt.Errorf("%v; %w", exceeded, schema.QuotaExceeded)
 }
@@ -47,7 +35,7 @@ func AdmitUploads(tx *schema.Tx, specs []schema.Spec, payer schema.Payer, merge 
 		sum = sum.Plus(tenants.Upload(spec.Size))
 	}
 	if merge {
-		return quotaAnswer(tx, tx.Tenants().AdmitMerge(sum, payer.Accounts()...))
+		return quotaAnswer(tx.Tenants().AdmitMerge(sum, payer.Accounts()...))
 	}
 	return WithinQuota(tx, sum, payer.Accounts()...)
 }

@@ -50,7 +50,7 @@ func Delete(tx *catalog.Tx, req Change, expected Expected, purging bool) (schema
 }
 
 func trash(tx *catalog.Tx, box schema.Sandbox) {
-	firm, until := tx.StayTimes(box.Name.Namespace)
+	until := tx.StayEnd(box.Name.Namespace)
 	if until == 0 {
 		purge(tx, box)
 		return
@@ -59,7 +59,7 @@ func trash(tx *catalog.Tx, box schema.Sandbox) {
 		depose(tx, &box)
 		box.Stage = schema.SandboxTrashed
 		box.TrashedSince = max(tx.LatestTime(), tx.Env.StoreTime)
-		box.TrashedFirm = firm
+		box.TrashedFirm = until
 		box.TrashedUntil = until
 	})
 }
@@ -74,24 +74,6 @@ func shortenStay(tx *catalog.Tx, box schema.Sandbox) {
 		box.TrashedUntil = min(box.TrashedUntil, box.TrashedSince+least)
 		box.TrashedFirm = min(box.TrashedFirm, box.TrashedUntil)
 	})
-}
-
-// Yielding lists a few of the trashed sandboxes that could go early at a time, in one namespace or, if that is "", in all.
-func Yielding(v *schema.View, namespace string, passed int64) []schema.Key {
-	const few = 4
-	return v.Keys(schema.YieldingSandboxesKey(namespace, 0), schema.YieldingSandboxesKey(namespace, passed), few)
-}
-
-// MakeRoom begins to purge some of the sandboxes that Yielding lists, and reports whether there were any.
-func MakeRoom(tx *catalog.Tx, namespace string) bool {
-	yielding := Yielding(&tx.View, namespace, expiry.RetentionTime(tx))
-	for _, k := range yielding {
-		if box, found := tx.Sandbox(k.LastSerial()); found && box.Stage == schema.SandboxTrashed {
-			purge(tx, box)
-		}
-		tx.DeleteRow(k) // A damaged row must not keep the caller going for ever.
-	}
-	return len(yielding) > 0
 }
 
 // purge deletes a batch of a sandbox's checkpoints, and the sandbox itself with the last of them.

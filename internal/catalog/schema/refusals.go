@@ -79,6 +79,7 @@ func (r Refusal) Error() string {
 		return catalogFullText
 	case QuotaExceeded:
 		return "the quota is used up; have an admin raise it, or delete what you can spare, and use a new token; " +
+			"the trash counts too, so list it with tidemark ls --deleted, and empty it with tidemark rm --now; " +
 			"a snapshot's bytes go only once nothing else needs its layers, so keep a running sandbox's last checkpoint"
 	}
 	return cmp.Or(sandboxRefusals[r], "refused")

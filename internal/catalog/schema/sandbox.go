@@ -5,7 +5,7 @@ import "github.com/tidemark/tidemark/internal/ids"
 // The tables of sandboxes. Package sandbox has their rules.
 const (
 	TableSandbox     = '0' // serial → Sandbox
-	TableSandboxName = '1' // whether it is deleted, namespace, 0, own name, 0, serial of the sandbox; also see YieldingSandboxesKey
+	TableSandboxName = '1' // whether it is deleted, namespace, 0, own name, 0, serial of the sandbox; also see yieldingSandboxesKey
 	TableCheckpoint  = '2' // serial of a sandbox, sequence → serial of a snapshot that is not deleted
 	TableSandboxDue  = '3' // time at which it expires or leaves the trash, serial of the sandbox
 	TableAnchor      = '4' // → Anchors; name of a sandbox, 0 → Placement
@@ -163,8 +163,8 @@ func (s *Sandbox) NameKey() Key {
 	return SandboxesKey(s.Name.Namespace, s.Stage != SandboxLive).Text(s.Name.Own).Serial(s.ID.Serial)
 }
 
-// YieldingSandboxesKey lists the trashed sandboxes that may go early after a time. Each is under its namespace, and under "".
-func YieldingSandboxesKey(namespace string, firm int64) Key {
+// yieldingSandboxesKey is a key by which formats up to 11 listed the sandboxes that could leave the trash early. Each is under its namespace, and under "".
+func yieldingSandboxesKey(namespace string, firm int64) Key {
 	return Table(TableSandboxName).Tag(2).Text(namespace).Serial(uint64(max(firm, 0)))
 }
 
@@ -176,7 +176,7 @@ func (s *Sandbox) IndexKeys() []Key {
 	}
 	if s.Stage == SandboxTrashed && s.TrashedFirm < s.TrashedUntil {
 		for _, namespace := range []string{s.Name.Namespace, ""} {
-			keys = append(keys, YieldingSandboxesKey(namespace, s.TrashedFirm).Serial(s.ID.Serial))
+			keys = append(keys, yieldingSandboxesKey(namespace, s.TrashedFirm).Serial(s.ID.Serial))
 		}
 	}
 	return keys

@@ -20,7 +20,8 @@ type Trashed struct {
 	Copy Copy
 	// Names were removed with it.
 	Names []string
-	// It was deleted at Since, and stays until Until. After Firm it may go early, to make room.
+	// It was deleted at Since, and stays until Until. Firm is earlier than Until only in rows of formats
+	// up to 11, which let the trash go early. It then locates an entry of the index that must go with the row.
 	Since, Firm, Until int64
 }
 
@@ -41,7 +42,7 @@ func (t *Trashed) Keys() []Key {
 		TrashDueAt(t.Until).Serial(serial),
 	}
 	if t.Firm < t.Until {
-		keys = append(keys, YieldingTrash().Text(t.Snapshot.Namespace).Serial(uint64(t.Firm)).Serial(serial))
+		keys = append(keys, Table(tableTrashIndex).Tag(trashYielding).Text(t.Snapshot.Namespace).Serial(uint64(t.Firm)).Serial(serial))
 	}
 	return keys
 }
@@ -64,9 +65,6 @@ func TrashByNamespace() Key { return Table(tableTrashIndex).Tag(trashByNamespace
 func TrashDueAt(until int64) Key {
 	return Table(tableTrashIndex).Tag(trashByTime).Serial(uint64(until))
 }
-
-// YieldingTrash returns the prefix of the index of those that may go early.
-func YieldingTrash() Key { return Table(tableTrashIndex).Tag(trashYielding) }
 
 // Trashed reads a snapshot of this shard that is in the trash.
 func (v *View) Trashed(serial uint64) (t Trashed, found bool) {

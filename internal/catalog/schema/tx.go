@@ -47,8 +47,6 @@ type Tx struct {
 	Actor string
 	// NoRoom is shard 0's refusal to reserve room in a quota for this request, if it has refused.
 	NoRoom *tenants.Exceeded
-	// MayMakeRoom, if set, reports whether a namespace's trash must be asked for room before its quota refuses this request.
-	MayMakeRoom func(namespace string) bool
 	// StandsInOutage keeps the decision even if it cannot be answered, because the bucket is known to be down.
 	StandsInOutage bool
 

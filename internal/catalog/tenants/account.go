@@ -258,11 +258,3 @@ func (e *Exceeded) Error() string {
 	}
 	return fmt.Sprintf("%v has a limit of %s on %v, and no room for %s more", e.Account, r.format(e.Limit), r, r.format(e.Asked))
 }
-
-// TrashMayHelp reports whether the request could fit once the namespace's trash has been emptied.
-func (e *Exceeded) TrashMayHelp() bool {
-	if e.Account.IsHost() || e.Asked > e.Limit {
-		return false
-	}
-	return e.Resource == Bytes || e.Resource == Snapshots
-}

@@ -150,7 +150,7 @@ func (d *deletion) stay() (milliseconds int64, _ api.TrashMode) {
 	if d.req.SkipTrash {
 		return 0, api.TrashMode_TRASH_MODE_PURGE
 	}
-	return api.DefaultTrash.Milliseconds(), api.TrashMode_TRASH_MODE_WHILE_ROOM
+	return api.DefaultTrash.Milliseconds(), api.TrashMode_TRASH_MODE_UNSPECIFIED
 }
 
 func (d *deletion) deleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest) error {

@@ -263,7 +263,6 @@ func DeletePruned(ctx context.Context, send func(context.Context, *api.DeleteSna
 	req.Pruning = true
 	if !skipTrash {
 		req.TrashForMs = api.DefaultTrash.Milliseconds()
-		req.TrashMode = api.TrashMode_TRASH_MODE_WHILE_ROOM
 	}
 	reply, err := send(ctx, req)
 	switch {

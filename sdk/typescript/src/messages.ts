@@ -386,7 +386,7 @@ export interface CreateVolumeResponse {
 export interface DeleteNamespaceRequest {
   /** it must not be empty */
   namespace: string;
-  /** Also empties its trash, as far as SetTrash allows. Otherwise each deletion can be undone for 30 minutes, while there is room. */
+  /** Also empties its trash, as far as SetTrash allows. Otherwise each deletion can be undone for 30 minutes. */
   skipTrash: boolean;
   pageToken: string;
   /** set by nodes */

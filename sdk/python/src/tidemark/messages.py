@@ -392,7 +392,7 @@ class DeleteNamespaceRequest:
     namespace: str = ""
     """it must not be empty"""
     skip_trash: bool = False
-    """Also empties its trash, as far as SetTrash allows. Otherwise each deletion can be undone for 30 minutes, while there is room."""
+    """Also empties its trash, as far as SetTrash allows. Otherwise each deletion can be undone for 30 minutes."""
     page_token: str = ""
     caller: Caller | None = None
     """set by nodes"""
