@@ -4673,8 +4673,9 @@ type NamespaceDeletionPage struct {
 	SkipTrash     bool                    `protobuf:"varint,2,opt,name=skip_trash,json=skipTrash,proto3" json:"skip_trash,omitempty"`
 	Stage         uint32                  `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"` // this and `listing_token` say where the search goes on
 	ListingToken  string                  `protobuf:"bytes,4,opt,name=listing_token,json=listingToken,proto3" json:"listing_token,omitempty"`
-	Snapshots     []*Snapshot             `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // only `id` and `undeletions`
-	Sandboxes     []*DeleteSandboxRequest `protobuf:"bytes,6,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"` // only the token, the ID and what is expected
+	Snapshots     []*Snapshot             `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                                                                                           // only `id` and `undeletions`
+	Sandboxes     []*DeleteSandboxRequest `protobuf:"bytes,6,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`                                                                                           // only the token, the ID and what is expected
+	NameSums      map[string]uint64       `protobuf:"bytes,7,rep,name=name_sums,json=nameSums,proto3" json:"name_sums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // a checksum of the names of each snapshot that had any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4747,6 +4748,13 @@ func (x *NamespaceDeletionPage) GetSnapshots() []*Snapshot {
 func (x *NamespaceDeletionPage) GetSandboxes() []*DeleteSandboxRequest {
 	if x != nil {
 		return x.Sandboxes
+	}
+	return nil
+}
+
+func (x *NamespaceDeletionPage) GetNameSums() map[string]uint64 {
+	if x != nil {
+		return x.NameSums
 	}
 	return nil
 }
@@ -5631,7 +5639,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05share\x18\x04 \x01(\tR\x05share\"n\n" +
 	"\x19PlanShardDeletionResponse\x125\n" +
 	"\x04plan\x18\x01 \x01(\v2!.tidemark.v1.PlanDeletionResponseR\x04plan\x12\x1a\n" +
-	"\bunlinked\x18\x02 \x03(\tR\bunlinked\"\x85\x02\n" +
+	"\bunlinked\x18\x02 \x03(\tR\bunlinked\"\x91\x03\n" +
 	"\x15NamespaceDeletionPage\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1d\n" +
 	"\n" +
@@ -5639,7 +5647,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x05stage\x18\x03 \x01(\rR\x05stage\x12#\n" +
 	"\rlisting_token\x18\x04 \x01(\tR\flistingToken\x123\n" +
 	"\tsnapshots\x18\x05 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12?\n" +
-	"\tsandboxes\x18\x06 \x03(\v2!.tidemark.v1.DeleteSandboxRequestR\tsandboxes\"\xc3\x01\n" +
+	"\tsandboxes\x18\x06 \x03(\v2!.tidemark.v1.DeleteSandboxRequestR\tsandboxes\x12M\n" +
+	"\tname_sums\x18\a \x03(\v20.tidemark.v1.NamespaceDeletionPage.NameSumsEntryR\bnameSums\x1a;\n" +
+	"\rNameSumsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc3\x01\n" +
 	"\n" +
 	"EventPlace\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x04R\alineage\x12\x12\n" +
@@ -5765,7 +5777,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -5860,213 +5872,215 @@ var file_peer_proto_goTypes = []any{
 	(*ListShardSnapshotsRequest)(nil),    // 90: tidemark.v1.ListShardSnapshotsRequest
 	(*SnapshotChoice)(nil),               // 91: tidemark.v1.SnapshotChoice
 	nil,                                  // 92: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),             // 93: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 94: tidemark.v1.Terms
-	(*Name)(nil),                         // 95: tidemark.v1.Name
-	(*Dropped)(nil),                      // 96: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 97: tidemark.v1.Relative
-	(*Hold)(nil),                         // 98: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 99: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 100: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 101: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 102: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 103: tidemark.v1.ListHoldsRequest
-	(*PlanDeletionRequest)(nil),          // 104: tidemark.v1.PlanDeletionRequest
-	(*PlanDeletionResponse)(nil),         // 105: tidemark.v1.PlanDeletionResponse
-	(*DeleteSandboxRequest)(nil),         // 106: tidemark.v1.DeleteSandboxRequest
-	(*Event)(nil),                        // 107: tidemark.v1.Event
-	(*ListNamespacesRequest)(nil),        // 108: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 109: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 110: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 111: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 112: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 113: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 114: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 115: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 116: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 117: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 118: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 119: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 120: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 121: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 122: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 123: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 124: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 125: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 126: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 127: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 128: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 129: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 130: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 131: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 132: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 133: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 134: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 135: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 136: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 137: tidemark.v1.ListNamespacesResponse
+	nil,                                  // 93: tidemark.v1.NamespaceDeletionPage.NameSumsEntry
+	(*AddLayersRequest)(nil),             // 94: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 95: tidemark.v1.Terms
+	(*Name)(nil),                         // 96: tidemark.v1.Name
+	(*Dropped)(nil),                      // 97: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 98: tidemark.v1.Relative
+	(*Hold)(nil),                         // 99: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 100: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 101: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 102: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 103: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 104: tidemark.v1.ListHoldsRequest
+	(*PlanDeletionRequest)(nil),          // 105: tidemark.v1.PlanDeletionRequest
+	(*PlanDeletionResponse)(nil),         // 106: tidemark.v1.PlanDeletionResponse
+	(*DeleteSandboxRequest)(nil),         // 107: tidemark.v1.DeleteSandboxRequest
+	(*Event)(nil),                        // 108: tidemark.v1.Event
+	(*ListNamespacesRequest)(nil),        // 109: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 110: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 111: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 112: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 113: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 114: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 115: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 116: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 117: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 118: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 119: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 120: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 121: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 122: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 123: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 124: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 125: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 126: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 127: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 128: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 129: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 130: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 131: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 132: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 133: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 134: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 135: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 136: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 137: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 138: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	93,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	94,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	94,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	94,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	95,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	95,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	16,  // 3: tidemark.v1.ShardLoad.others:type_name -> tidemark.v1.SleepingLoad
 	15,  // 4: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
 	60,  // 5: tidemark.v1.JoinShardResponse.policies:type_name -> tidemark.v1.AccountPolicy
-	95,  // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
-	96,  // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	96,  // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
+	97,  // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
 	43,  // 8: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	97,  // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	98,  // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	98,  // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	99,  // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
 	92,  // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	0,   // 12: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	99,  // 13: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	100, // 13: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
 	55,  // 14: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
 	56,  // 15: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
 	58,  // 16: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
 	60,  // 17: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
 	59,  // 18: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
 	60,  // 19: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	100, // 20: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	101, // 21: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	101, // 20: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	102, // 21: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
 	76,  // 22: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	102, // 23: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	103, // 23: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
 	76,  // 24: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
 	49,  // 25: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	103, // 26: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	104, // 27: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
-	105, // 28: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
-	102, // 29: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
-	106, // 30: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
-	84,  // 31: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
-	84,  // 32: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
-	107, // 33: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
-	84,  // 34: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
-	108, // 35: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	109, // 36: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	91,  // 37: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
-	110, // 38: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	1,   // 39: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	6,   // 40: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 41: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 42: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	111, // 43: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	112, // 44: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	113, // 45: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	114, // 46: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	115, // 47: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	116, // 48: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	117, // 49: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 50: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 51: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	18,  // 52: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	24,  // 53: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	20,  // 54: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
-	22,  // 55: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
-	26,  // 56: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	51,  // 57: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	118, // 58: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	119, // 59: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 60: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 61: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	28,  // 62: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
-	30,  // 63: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	32,  // 64: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	34,  // 65: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	37,  // 66: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	39,  // 67: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	36,  // 68: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	41,  // 69: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	44,  // 70: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	46,  // 71: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	48,  // 72: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 73: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 74: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 75: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	49,  // 76: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	49,  // 77: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	99,  // 78: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	53,  // 79: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	120, // 80: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	54,  // 81: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	61,  // 82: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	63,  // 83: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	65,  // 84: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	67,  // 85: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	73,  // 86: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	69,  // 87: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	71,  // 88: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	75,  // 89: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	78,  // 90: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	80,  // 91: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	90,  // 92: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	89,  // 93: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	87,  // 94: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
-	81,  // 95: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
-	86,  // 96: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
-	121, // 97: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 98: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	122, // 99: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	123, // 100: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 101: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	124, // 102: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	124, // 103: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	125, // 104: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	126, // 105: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	127, // 106: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	122, // 107: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 108: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	17,  // 109: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	19,  // 110: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	25,  // 111: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21,  // 112: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
-	23,  // 113: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
-	27,  // 114: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	52,  // 115: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	128, // 116: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	129, // 117: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	130, // 118: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 119: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	29,  // 120: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	31,  // 121: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	33,  // 122: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	35,  // 123: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	38,  // 124: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	40,  // 125: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	131, // 126: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	42,  // 127: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	45,  // 128: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	47,  // 129: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	132, // 130: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	102, // 131: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	102, // 132: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 133: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	50,  // 134: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	50,  // 135: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	133, // 136: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	133, // 137: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	134, // 138: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	57,  // 139: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	62,  // 140: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	64,  // 141: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	66,  // 142: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	68,  // 143: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	74,  // 144: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	70,  // 145: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	72,  // 146: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	77,  // 147: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	79,  // 148: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	135, // 149: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	136, // 150: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	137, // 151: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	88,  // 152: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
-	82,  // 153: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
-	84,  // 154: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
-	97,  // [97:155] is the sub-list for method output_type
-	39,  // [39:97] is the sub-list for method input_type
-	39,  // [39:39] is the sub-list for extension type_name
-	39,  // [39:39] is the sub-list for extension extendee
-	0,   // [0:39] is the sub-list for field type_name
+	104, // 26: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	105, // 27: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
+	106, // 28: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
+	103, // 29: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
+	107, // 30: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
+	93,  // 31: tidemark.v1.NamespaceDeletionPage.name_sums:type_name -> tidemark.v1.NamespaceDeletionPage.NameSumsEntry
+	84,  // 32: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
+	84,  // 33: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
+	108, // 34: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
+	84,  // 35: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
+	109, // 36: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	110, // 37: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	91,  // 38: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	111, // 39: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	1,   // 40: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	6,   // 41: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 42: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 43: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	112, // 44: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	113, // 45: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	114, // 46: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	115, // 47: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	116, // 48: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	117, // 49: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	118, // 50: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 51: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 52: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	18,  // 53: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	24,  // 54: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	20,  // 55: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
+	22,  // 56: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
+	26,  // 57: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	51,  // 58: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	119, // 59: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	120, // 60: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 61: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 62: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	28,  // 63: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	30,  // 64: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	32,  // 65: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	34,  // 66: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	37,  // 67: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	39,  // 68: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	36,  // 69: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	41,  // 70: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	44,  // 71: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	46,  // 72: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	48,  // 73: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 74: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 75: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 76: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	49,  // 77: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	49,  // 78: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	100, // 79: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	53,  // 80: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	121, // 81: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	54,  // 82: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	61,  // 83: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	63,  // 84: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	65,  // 85: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	67,  // 86: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	73,  // 87: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	69,  // 88: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	71,  // 89: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	75,  // 90: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	78,  // 91: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	80,  // 92: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	90,  // 93: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	89,  // 94: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	87,  // 95: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
+	81,  // 96: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
+	86,  // 97: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
+	122, // 98: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 99: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	123, // 100: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	124, // 101: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 102: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	125, // 103: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	125, // 104: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	126, // 105: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	127, // 106: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	128, // 107: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	123, // 108: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 109: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	17,  // 110: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	19,  // 111: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	25,  // 112: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21,  // 113: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	23,  // 114: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	27,  // 115: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	52,  // 116: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	129, // 117: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	130, // 118: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	131, // 119: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 120: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	29,  // 121: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	31,  // 122: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	33,  // 123: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	35,  // 124: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	38,  // 125: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	40,  // 126: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	132, // 127: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	42,  // 128: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	45,  // 129: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	47,  // 130: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	133, // 131: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	103, // 132: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	103, // 133: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 134: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	50,  // 135: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	50,  // 136: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	134, // 137: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	134, // 138: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	135, // 139: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	57,  // 140: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	62,  // 141: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	64,  // 142: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	66,  // 143: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	68,  // 144: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	74,  // 145: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	70,  // 146: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	72,  // 147: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	77,  // 148: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	79,  // 149: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	136, // 150: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	137, // 151: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	138, // 152: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	88,  // 153: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
+	82,  // 154: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
+	84,  // 155: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
+	98,  // [98:156] is the sub-list for method output_type
+	40,  // [40:98] is the sub-list for method input_type
+	40,  // [40:40] is the sub-list for extension type_name
+	40,  // [40:40] is the sub-list for extension extendee
+	0,   // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -6088,7 +6102,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   92,
+			NumMessages:   93,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3999,7 +3999,11 @@ type DeleteSnapshotRequest struct {
 	Undeletions *uint64 `protobuf:"varint,65,opt,name=undeletions,proto3,oneof" json:"undeletions,omitempty"`
 	// Up to 1,000 names that are removed with the snapshot. If it has any other, or one of these points elsewhere,
 	// nothing changes. Once the names are removed the cluster finishes the deletion by itself, or else puts them back.
-	Names         []string `protobuf:"bytes,66,rep,name=names,proto3" json:"names,omitempty"`
+	Names []string `protobuf:"bytes,66,rep,name=names,proto3" json:"names,omitempty"`
+	// Send 0, and if the reply has `uncited_refusal`, send the request again with its serial. No late try can then delete
+	// the snapshot once you have been refused. If you leave it out, the first node that gets the request does that for you,
+	// which covers every delay but one on the way to that node. The SDKs set it.
+	AfterRefusal  *uint64 `protobuf:"varint,67,opt,name=after_refusal,json=afterRefusal,proto3,oneof" json:"after_refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4097,19 +4101,79 @@ func (x *DeleteSnapshotRequest) GetNames() []string {
 	return nil
 }
 
+func (x *DeleteSnapshotRequest) GetAfterRefusal() uint64 {
+	if x != nil && x.AfterRefusal != nil {
+		return *x.AfterRefusal
+	}
+	return 0
+}
+
+type DeletionRefusal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	AgeMs         int64                  `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"` // it is at least this old
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletionRefusal) Reset() {
+	*x = DeletionRefusal{}
+	mi := &file_repository_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionRefusal) ProtoMessage() {}
+
+func (x *DeletionRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionRefusal.ProtoReflect.Descriptor instead.
+func (*DeletionRefusal) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *DeletionRefusal) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *DeletionRefusal) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type DeleteSnapshotResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	ReplacedBy         string                 `protobuf:"bytes,1,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`                               // as given by the request that deleted it, which may be an earlier one
 	Unknown            bool                   `protobuf:"varint,2,opt,name=unknown,proto3" json:"unknown,omitempty"`                                                      // it never existed or is forgotten, so nobody knows what replaced it
 	Spared             bool                   `protobuf:"varint,3,opt,name=spared,proto3" json:"spared,omitempty"`                                                        // it was not deleted, because of `in_favour_of`
 	TrashedUntilUnixMs int64                  `protobuf:"varint,63,opt,name=trashed_until_unix_ms,json=trashedUntilUnixMs,proto3" json:"trashed_until_unix_ms,omitempty"` // 0 unless it is in the trash
+	UncitedRefusal     *DeletionRefusal       `protobuf:"bytes,64,opt,name=uncited_refusal,json=uncitedRefusal,proto3" json:"uncited_refusal,omitempty"`                  // nothing was deleted; only if the request has `after_refusal`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4185,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4198,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{45}
+	return file_repository_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DeleteSnapshotResponse) GetReplacedBy() string {
@@ -4165,6 +4229,13 @@ func (x *DeleteSnapshotResponse) GetTrashedUntilUnixMs() int64 {
 	return 0
 }
 
+func (x *DeleteSnapshotResponse) GetUncitedRefusal() *DeletionRefusal {
+	if x != nil {
+		return x.UncitedRefusal
+	}
+	return nil
+}
+
 // Brings a snapshot back from the trash, with its ID, labels and key, but without an expiry that has passed.
 // No quota refuses that, and retention spares the snapshot for an hour. It succeeds if the snapshot is not deleted.
 type UndeleteSnapshotRequest struct {
@@ -4182,7 +4253,7 @@ type UndeleteSnapshotRequest struct {
 
 func (x *UndeleteSnapshotRequest) Reset() {
 	*x = UndeleteSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4194,7 +4265,7 @@ func (x *UndeleteSnapshotRequest) String() string {
 func (*UndeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +4278,7 @@ func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{46}
+	return file_repository_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *UndeleteSnapshotRequest) GetSnapshot() string {
@@ -4240,7 +4311,7 @@ type UndeleteSnapshotResponse struct {
 
 func (x *UndeleteSnapshotResponse) Reset() {
 	*x = UndeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4323,7 @@ func (x *UndeleteSnapshotResponse) String() string {
 func (*UndeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *UndeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4336,7 @@ func (x *UndeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*UndeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{47}
+	return file_repository_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UndeleteSnapshotResponse) GetSnapshot() *Snapshot {
@@ -4293,7 +4364,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4376,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4389,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{48}
+	return file_repository_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetSnapshotRequest) GetSnapshot() string {
@@ -4368,7 +4439,7 @@ type GetSnapshotResponse struct {
 
 func (x *GetSnapshotResponse) Reset() {
 	*x = GetSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4380,7 +4451,7 @@ func (x *GetSnapshotResponse) String() string {
 func (*GetSnapshotResponse) ProtoMessage() {}
 
 func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4393,7 +4464,7 @@ func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{49}
+	return file_repository_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetSnapshotResponse) GetSnapshot() *Snapshot {
@@ -4447,7 +4518,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4459,7 +4530,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4472,7 +4543,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{50}
+	return file_repository_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -4555,7 +4626,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4567,7 +4638,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4580,7 +4651,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{51}
+	return file_repository_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -4609,7 +4680,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4621,7 +4692,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4634,7 +4705,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{52}
+	return file_repository_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Name) GetName() string {
@@ -4666,7 +4737,7 @@ type SetNameRequest struct {
 
 func (x *SetNameRequest) Reset() {
 	*x = SetNameRequest{}
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4749,7 @@ func (x *SetNameRequest) String() string {
 func (*SetNameRequest) ProtoMessage() {}
 
 func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4762,7 @@ func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameRequest.ProtoReflect.Descriptor instead.
 func (*SetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{53}
+	return file_repository_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SetNameRequest) GetToken() string {
@@ -4738,7 +4809,7 @@ type SetNameResponse struct {
 
 func (x *SetNameResponse) Reset() {
 	*x = SetNameResponse{}
-	mi := &file_repository_proto_msgTypes[54]
+	mi := &file_repository_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4750,7 +4821,7 @@ func (x *SetNameResponse) String() string {
 func (*SetNameResponse) ProtoMessage() {}
 
 func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[54]
+	mi := &file_repository_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4763,7 +4834,7 @@ func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameResponse.ProtoReflect.Descriptor instead.
 func (*SetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{54}
+	return file_repository_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SetNameResponse) GetPrevious() string {
@@ -4785,7 +4856,7 @@ type GetNameRequest struct {
 
 func (x *GetNameRequest) Reset() {
 	*x = GetNameRequest{}
-	mi := &file_repository_proto_msgTypes[55]
+	mi := &file_repository_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4797,7 +4868,7 @@ func (x *GetNameRequest) String() string {
 func (*GetNameRequest) ProtoMessage() {}
 
 func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[55]
+	mi := &file_repository_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4810,7 +4881,7 @@ func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameRequest.ProtoReflect.Descriptor instead.
 func (*GetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{55}
+	return file_repository_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetNameRequest) GetName() string {
@@ -4836,7 +4907,7 @@ type GetNameResponse struct {
 
 func (x *GetNameResponse) Reset() {
 	*x = GetNameResponse{}
-	mi := &file_repository_proto_msgTypes[56]
+	mi := &file_repository_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4848,7 +4919,7 @@ func (x *GetNameResponse) String() string {
 func (*GetNameResponse) ProtoMessage() {}
 
 func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[56]
+	mi := &file_repository_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4861,7 +4932,7 @@ func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameResponse.ProtoReflect.Descriptor instead.
 func (*GetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{56}
+	return file_repository_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetNameResponse) GetSnapshot() string {
@@ -4883,7 +4954,7 @@ type ListNamesRequest struct {
 
 func (x *ListNamesRequest) Reset() {
 	*x = ListNamesRequest{}
-	mi := &file_repository_proto_msgTypes[57]
+	mi := &file_repository_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4895,7 +4966,7 @@ func (x *ListNamesRequest) String() string {
 func (*ListNamesRequest) ProtoMessage() {}
 
 func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[57]
+	mi := &file_repository_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4908,7 +4979,7 @@ func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamesRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{57}
+	return file_repository_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListNamesRequest) GetPrefix() string {
@@ -4951,7 +5022,7 @@ type ListNamesResponse struct {
 
 func (x *ListNamesResponse) Reset() {
 	*x = ListNamesResponse{}
-	mi := &file_repository_proto_msgTypes[58]
+	mi := &file_repository_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4963,7 +5034,7 @@ func (x *ListNamesResponse) String() string {
 func (*ListNamesResponse) ProtoMessage() {}
 
 func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[58]
+	mi := &file_repository_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4976,7 +5047,7 @@ func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamesResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{58}
+	return file_repository_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListNamesResponse) GetNames() []*Name {
@@ -5015,7 +5086,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_repository_proto_msgTypes[59]
+	mi := &file_repository_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5027,7 +5098,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[59]
+	mi := &file_repository_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5040,7 +5111,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{59}
+	return file_repository_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetTopologyRequest) GetBrief() bool {
@@ -5080,7 +5151,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_repository_proto_msgTypes[60]
+	mi := &file_repository_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5092,7 +5163,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[60]
+	mi := &file_repository_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5105,7 +5176,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{60}
+	return file_repository_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetTopologyResponse) GetRepository() string {
@@ -5175,7 +5246,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_repository_proto_msgTypes[61]
+	mi := &file_repository_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5187,7 +5258,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[61]
+	mi := &file_repository_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5200,7 +5271,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{61}
+	return file_repository_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -5587,7 +5658,7 @@ const file_repository_proto_rawDesc = "" +
 	"\n" +
 	"settlement\x18\xa2\x01 \x01(\v2\x17.tidemark.v1.SettlementR\n" +
 	"settlement\x12\x19\n" +
-	"\adeposed\x18\xa3\x01 \x01(\bR\adeposed\"\xe3\x02\n" +
+	"\adeposed\x18\xa3\x01 \x01(\bR\adeposed\"\x9f\x03\n" +
 	"\x15DeleteSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
 	"\vreplaced_by\x18\x02 \x01(\tR\n" +
@@ -5601,14 +5672,20 @@ const file_repository_proto_rawDesc = "" +
 	"\n" +
 	"trash_mode\x18@ \x01(\x0e2\x16.tidemark.v1.TrashModeR\ttrashMode\x12%\n" +
 	"\vundeletions\x18A \x01(\x04H\x00R\vundeletions\x88\x01\x01\x12\x14\n" +
-	"\x05names\x18B \x03(\tR\x05namesB\x0e\n" +
-	"\f_undeletions\"\x9e\x01\n" +
+	"\x05names\x18B \x03(\tR\x05names\x12(\n" +
+	"\rafter_refusal\x18C \x01(\x04H\x01R\fafterRefusal\x88\x01\x01B\x0e\n" +
+	"\f_undeletionsB\x10\n" +
+	"\x0e_after_refusal\"@\n" +
+	"\x0fDeletionRefusal\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\xe5\x01\n" +
 	"\x16DeleteSnapshotResponse\x12\x1f\n" +
 	"\vreplaced_by\x18\x01 \x01(\tR\n" +
 	"replacedBy\x12\x18\n" +
 	"\aunknown\x18\x02 \x01(\bR\aunknown\x12\x16\n" +
 	"\x06spared\x18\x03 \x01(\bR\x06spared\x121\n" +
-	"\x15trashed_until_unix_ms\x18? \x01(\x03R\x12trashedUntilUnixMs\"m\n" +
+	"\x15trashed_until_unix_ms\x18? \x01(\x03R\x12trashedUntilUnixMs\x12E\n" +
+	"\x0funcited_refusal\x18@ \x01(\v2\x1c.tidemark.v1.DeletionRefusalR\x0euncitedRefusal\"m\n" +
 	"\x17UndeleteSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12 \n" +
 	"\vundeletions\x18\x02 \x01(\x04R\vundeletions\x12\x14\n" +
@@ -5753,7 +5830,7 @@ func file_repository_proto_rawDescGZIP() []byte {
 }
 
 var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_repository_proto_goTypes = []any{
 	(LayerState)(0),                  // 0: tidemark.v1.LayerState
 	(TrashMode)(0),                   // 1: tidemark.v1.TrashMode
@@ -5802,53 +5879,54 @@ var file_repository_proto_goTypes = []any{
 	(*SandboxCheckpoint)(nil),        // 44: tidemark.v1.SandboxCheckpoint
 	(*OpenedSandbox)(nil),            // 45: tidemark.v1.OpenedSandbox
 	(*DeleteSnapshotRequest)(nil),    // 46: tidemark.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil),   // 47: tidemark.v1.DeleteSnapshotResponse
-	(*UndeleteSnapshotRequest)(nil),  // 48: tidemark.v1.UndeleteSnapshotRequest
-	(*UndeleteSnapshotResponse)(nil), // 49: tidemark.v1.UndeleteSnapshotResponse
-	(*GetSnapshotRequest)(nil),       // 50: tidemark.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),      // 51: tidemark.v1.GetSnapshotResponse
-	(*ListSnapshotsRequest)(nil),     // 52: tidemark.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 53: tidemark.v1.ListSnapshotsResponse
-	(*Name)(nil),                     // 54: tidemark.v1.Name
-	(*SetNameRequest)(nil),           // 55: tidemark.v1.SetNameRequest
-	(*SetNameResponse)(nil),          // 56: tidemark.v1.SetNameResponse
-	(*GetNameRequest)(nil),           // 57: tidemark.v1.GetNameRequest
-	(*GetNameResponse)(nil),          // 58: tidemark.v1.GetNameResponse
-	(*ListNamesRequest)(nil),         // 59: tidemark.v1.ListNamesRequest
-	(*ListNamesResponse)(nil),        // 60: tidemark.v1.ListNamesResponse
-	(*GetTopologyRequest)(nil),       // 61: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),      // 62: tidemark.v1.GetTopologyResponse
-	(*ErrorDetail)(nil),              // 63: tidemark.v1.ErrorDetail
-	nil,                              // 64: tidemark.v1.Transfer.HeadersEntry
-	nil,                              // 65: tidemark.v1.Snapshot.LabelsEntry
-	nil,                              // 66: tidemark.v1.Terms.LabelsEntry
-	nil,                              // 67: tidemark.v1.CancelPinsResponse.HoldsEntry
-	nil,                              // 68: tidemark.v1.PublishRequest.LabelsEntry
-	nil,                              // 69: tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	nil,                              // 70: tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	(*Settlement)(nil),               // 71: tidemark.v1.Settlement
-	(*TakeTicketRequest)(nil),        // 72: tidemark.v1.TakeTicketRequest
-	(*AnswerRollCallRequest)(nil),    // 73: tidemark.v1.AnswerRollCallRequest
-	(*ReturnTicketRequest)(nil),      // 74: tidemark.v1.ReturnTicketRequest
-	(*ConfirmGroupRequest)(nil),      // 75: tidemark.v1.ConfirmGroupRequest
-	(*TakeTicketResponse)(nil),       // 76: tidemark.v1.TakeTicketResponse
-	(*AnswerRollCallResponse)(nil),   // 77: tidemark.v1.AnswerRollCallResponse
-	(*ReturnTicketResponse)(nil),     // 78: tidemark.v1.ReturnTicketResponse
-	(*ConfirmGroupResponse)(nil),     // 79: tidemark.v1.ConfirmGroupResponse
+	(*DeletionRefusal)(nil),          // 47: tidemark.v1.DeletionRefusal
+	(*DeleteSnapshotResponse)(nil),   // 48: tidemark.v1.DeleteSnapshotResponse
+	(*UndeleteSnapshotRequest)(nil),  // 49: tidemark.v1.UndeleteSnapshotRequest
+	(*UndeleteSnapshotResponse)(nil), // 50: tidemark.v1.UndeleteSnapshotResponse
+	(*GetSnapshotRequest)(nil),       // 51: tidemark.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),      // 52: tidemark.v1.GetSnapshotResponse
+	(*ListSnapshotsRequest)(nil),     // 53: tidemark.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 54: tidemark.v1.ListSnapshotsResponse
+	(*Name)(nil),                     // 55: tidemark.v1.Name
+	(*SetNameRequest)(nil),           // 56: tidemark.v1.SetNameRequest
+	(*SetNameResponse)(nil),          // 57: tidemark.v1.SetNameResponse
+	(*GetNameRequest)(nil),           // 58: tidemark.v1.GetNameRequest
+	(*GetNameResponse)(nil),          // 59: tidemark.v1.GetNameResponse
+	(*ListNamesRequest)(nil),         // 60: tidemark.v1.ListNamesRequest
+	(*ListNamesResponse)(nil),        // 61: tidemark.v1.ListNamesResponse
+	(*GetTopologyRequest)(nil),       // 62: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),      // 63: tidemark.v1.GetTopologyResponse
+	(*ErrorDetail)(nil),              // 64: tidemark.v1.ErrorDetail
+	nil,                              // 65: tidemark.v1.Transfer.HeadersEntry
+	nil,                              // 66: tidemark.v1.Snapshot.LabelsEntry
+	nil,                              // 67: tidemark.v1.Terms.LabelsEntry
+	nil,                              // 68: tidemark.v1.CancelPinsResponse.HoldsEntry
+	nil,                              // 69: tidemark.v1.PublishRequest.LabelsEntry
+	nil,                              // 70: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	nil,                              // 71: tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	(*Settlement)(nil),               // 72: tidemark.v1.Settlement
+	(*TakeTicketRequest)(nil),        // 73: tidemark.v1.TakeTicketRequest
+	(*AnswerRollCallRequest)(nil),    // 74: tidemark.v1.AnswerRollCallRequest
+	(*ReturnTicketRequest)(nil),      // 75: tidemark.v1.ReturnTicketRequest
+	(*ConfirmGroupRequest)(nil),      // 76: tidemark.v1.ConfirmGroupRequest
+	(*TakeTicketResponse)(nil),       // 77: tidemark.v1.TakeTicketResponse
+	(*AnswerRollCallResponse)(nil),   // 78: tidemark.v1.AnswerRollCallResponse
+	(*ReturnTicketResponse)(nil),     // 79: tidemark.v1.ReturnTicketResponse
+	(*ConfirmGroupResponse)(nil),     // 80: tidemark.v1.ConfirmGroupResponse
 }
 var file_repository_proto_depIdxs = []int32{
 	2,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
 	4,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
-	64, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
+	65, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
 	4,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
 	10, // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
 	9,  // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
-	71, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
-	65, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	72, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
+	66, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
 	10, // 9: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
 	8,  // 10: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
-	66, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
+	67, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
 	5,  // 12: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
 	17, // 13: tidemark.v1.HeartbeatRequest.credential:type_name -> tidemark.v1.HeartbeatCredential
 	11, // 14: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
@@ -5865,8 +5943,8 @@ var file_repository_proto_depIdxs = []int32{
 	6,  // 25: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
 	3,  // 26: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
 	25, // 27: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	71, // 28: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
-	67, // 29: tidemark.v1.CancelPinsResponse.holds:type_name -> tidemark.v1.CancelPinsResponse.HoldsEntry
+	72, // 28: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
+	68, // 29: tidemark.v1.CancelPinsResponse.holds:type_name -> tidemark.v1.CancelPinsResponse.HoldsEntry
 	6,  // 30: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
 	2,  // 31: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
 	11, // 32: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
@@ -5874,79 +5952,80 @@ var file_repository_proto_depIdxs = []int32{
 	3,  // 34: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
 	11, // 35: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
 	3,  // 36: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	68, // 37: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	69, // 37: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
 	8,  // 38: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
 	44, // 39: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
 	11, // 40: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
 	7,  // 41: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
 	45, // 42: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	71, // 43: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
+	72, // 43: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
 	11, // 44: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
 	1,  // 45: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
-	7,  // 46: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	7,  // 47: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	3,  // 48: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	69, // 49: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	7,  // 50: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	54, // 51: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	70, // 52: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	12, // 53: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	14, // 54: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	16, // 55: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	19, // 56: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	21, // 57: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
-	23, // 58: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	27, // 59: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	30, // 60: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	32, // 61: tidemark.v1.RepositoryService.CancelPins:input_type -> tidemark.v1.CancelPinsRequest
-	34, // 62: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	72, // 63: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
-	73, // 64: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
-	74, // 65: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
-	75, // 66: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
-	36, // 67: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	38, // 68: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	40, // 69: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	42, // 70: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	46, // 71: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	48, // 72: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
-	50, // 73: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	52, // 74: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	55, // 75: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	57, // 76: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	59, // 77: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	61, // 78: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	13, // 79: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	15, // 80: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	18, // 81: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	20, // 82: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	22, // 83: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
-	24, // 84: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	28, // 85: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	31, // 86: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	33, // 87: tidemark.v1.RepositoryService.CancelPins:output_type -> tidemark.v1.CancelPinsResponse
-	35, // 88: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	76, // 89: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
-	77, // 90: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
-	78, // 91: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
-	79, // 92: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
-	37, // 93: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	39, // 94: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	41, // 95: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	43, // 96: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	47, // 97: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	49, // 98: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
-	51, // 99: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	53, // 100: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	56, // 101: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	58, // 102: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	60, // 103: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	62, // 104: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	79, // [79:105] is the sub-list for method output_type
-	53, // [53:79] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	47, // 46: tidemark.v1.DeleteSnapshotResponse.uncited_refusal:type_name -> tidemark.v1.DeletionRefusal
+	7,  // 47: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	7,  // 48: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	3,  // 49: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	70, // 50: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	7,  // 51: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	55, // 52: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	71, // 53: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	12, // 54: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	14, // 55: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	16, // 56: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	19, // 57: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	21, // 58: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
+	23, // 59: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	27, // 60: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	30, // 61: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	32, // 62: tidemark.v1.RepositoryService.CancelPins:input_type -> tidemark.v1.CancelPinsRequest
+	34, // 63: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	73, // 64: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
+	74, // 65: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
+	75, // 66: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
+	76, // 67: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
+	36, // 68: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	38, // 69: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	40, // 70: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	42, // 71: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	46, // 72: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	49, // 73: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
+	51, // 74: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	53, // 75: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	56, // 76: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	58, // 77: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	60, // 78: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	62, // 79: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	13, // 80: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	15, // 81: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	18, // 82: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	20, // 83: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	22, // 84: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
+	24, // 85: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	28, // 86: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	31, // 87: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	33, // 88: tidemark.v1.RepositoryService.CancelPins:output_type -> tidemark.v1.CancelPinsResponse
+	35, // 89: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	77, // 90: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
+	78, // 91: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
+	79, // 92: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
+	80, // 93: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
+	37, // 94: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	39, // 95: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	41, // 96: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	43, // 97: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	48, // 98: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	50, // 99: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
+	52, // 100: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	54, // 101: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	57, // 102: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	59, // 103: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	61, // 104: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	63, // 105: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	80, // [80:106] is the sub-list for method output_type
+	54, // [54:80] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -5961,14 +6040,14 @@ func file_repository_proto_init() {
 		(*PinRequest_Sandbox)(nil),
 	}
 	file_repository_proto_msgTypes[44].OneofWrappers = []any{}
-	file_repository_proto_msgTypes[53].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   69,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

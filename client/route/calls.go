@@ -133,7 +133,9 @@ func (r *Router) Publish(ctx context.Context, req *api.PublishRequest) (*api.Pub
 }
 
 func (r *Router) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	return call(ctx, r, shardOf(req.GetSnapshot()), (*mux.Client).DeleteSnapshot, req)
+	return api.DeleteCiting(req, nil, func(req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+		return call(ctx, r, shardOf(req.GetSnapshot()), (*mux.Client).DeleteSnapshot, req)
+	})
 }
 
 func (r *Router) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error) {

@@ -182,11 +182,20 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 	return tx.DeleteSnapshotRow(s, cleared)
 }
 
+// MayBeNamed reports whether DeleteSnapshot would only return an intent.
+func (tx *Tx) MayBeNamed(id ids.Snapshot, cleared uint64) bool {
+	s, _ := tx.Snapshot(id)
+	return s.Intent > cleared
+}
+
 // DeleteSnapshotRow is DeleteSnapshot for a snapshot that this decision has just read.
 func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint64) {
 	id := s.ID
 	if s.Intent > cleared {
 		return s.Intent
+	}
+	if refusal := schema.RefusedDeletionKey(id.Serial); tx.Has(refusal) {
+		tx.DeleteRow(refusal)
 	}
 	tx.keepInTrash(s)
 	policy.UnlistSnapshot(&tx.Tx, &s)

@@ -40,6 +40,7 @@ func TestTheRouteOfABatchableCallAddsNoStep(t *testing.T) {
 		t.Fatalf("only these are batched: %v", unseen)
 	}
 	delete(unseen, "GetName")         // Its route adds no check. It only asks the name's copies if shard 0 does not answer.
+	delete(unseen, "DeleteSnapshot")  // Its route only dates a call that it may relay. A batched call is never relayed.
 	paths, _ := filepath.Glob("*.go") // The pattern is valid.
 	for _, path := range paths {
 		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)

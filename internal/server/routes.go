@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -108,7 +109,11 @@ func (c calls) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publi
 }
 
 func (c calls) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	return via((*Local).DeleteSnapshot, (*peer).DeleteSnapshot).routed(ctx, c, req)
+	arrived := time.Now()
+	arrivedWithin := func(age time.Duration) bool { return time.Since(arrived) < age }
+	return api.DeleteCiting(req, arrivedWithin, func(req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+		return via((*Local).DeleteSnapshot, (*peer).DeleteSnapshot).routed(ctx, c, req)
+	})
 }
 
 func (c calls) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error) {

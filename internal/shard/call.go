@@ -45,7 +45,7 @@ func (s *Shard) NewCall(request proto.Message) Call {
 		}
 		return &pinCall{s: s, req: req}
 	case *api.GetNameRequest:
-		return &getNameCall{name: req.Name}
+		return &getNameCall{s: s, name: req.Name}
 	case *api.ReleaseRequest:
 		return &releaseCall{s: s, req: req}
 	case *api.AddLayersRequest:

@@ -18,17 +18,22 @@ import (
 
 // DeleteSnapshot deletes a snapshot. It needs shard 0 only if the snapshot has ever been named.
 func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	reply, err := s.deleteSnapshot(ctx, req, 0)
-	if !errors.Is(err, schema.SnapshotNamed) || len(req.Names) == 0 {
+	call := &deleteCall{s: s, req: req}
+	reply, err := run[*api.DeleteSnapshotResponse](ctx, s, call)
+	if len(req.Names) == 0 || !errors.Is(err, errNeedsUnnaming) {
 		return reply, err
 	}
 	// Only the names stand in the way, so they will seldom have to be put back.
-	reply, err = s.Peers.DeleteNamedSnapshot(ctx, req)
+	onward := proto.CloneOf(req)
+	onward.AfterRefusal = call.afterRefusal
+	reply, err = s.Peers.DeleteNamedSnapshot(ctx, onward)
 	if api.ReasonOf(err).Retryable() {
 		return nil, fmt.Errorf("asking shard 0 to remove the snapshot's names: %v", err)
 	}
-	return reply, err
+	return call.conclude(ctx, reply, err)
 }
+
+var errNeedsUnnaming = errors.New("shard 0 has yet to remove the snapshot's names")
 
 // deleteSnapshot removes no names. Unnaming is the serial of shard 0's record, if shard 0 has removed them and sends the request.
 func (s *Shard) deleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest, unnaming uint64) (*api.DeleteSnapshotResponse, error) {
@@ -47,12 +52,16 @@ type deleteCall struct {
 	attempted       func()
 	// cleared is the last intent to name the snapshot that shard 0 has cancelled, and toClear one that still stands.
 	cleared, toClear uint64
+	// afterRefusal is the last refusal that this call is known to follow, and sawLive is from its latest decision.
+	afterRefusal *uint64
+	sawLive      bool
 }
 
 func (c *deleteCall) Prepare(ctx context.Context) error {
 	s, req := c.s, c.req
 	f := newForm("delete")
 	c.stay = f.stay(req)
+	c.afterRefusal = req.AfterRefusal
 	c.id = field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
 	c.replacement = optional(f, "replaced_by", req.ReplacedBy, ids.ParseSnapshot)
 	if c.replacement == c.id {
@@ -82,6 +91,7 @@ func (c *deleteCall) Prepare(ctx context.Context) error {
 
 func (c *deleteCall) Decide(tx *catalog.Tx) error {
 	req, id := c.req, c.id
+	late := c.checkRefusals(tx)
 	if err := sandbox.MayDelete(&tx.View, id, req.ReplacedBy != ""); err != nil {
 		return err
 	}
@@ -91,10 +101,14 @@ func (c *deleteCall) Decide(tx *catalog.Tx) error {
 	if err := c.checkSuccessors(tx); err != nil {
 		return err
 	}
-	if needsUnnaming := len(req.Names) > 0 && c.unnaming == 0; needsUnnaming {
-		if _, gone := tx.Snapshot(id); gone == nil {
-			return schema.SnapshotNamed
-		}
+	needsUnnaming := len(req.Names) > 0 && c.unnaming == 0 && c.sawLive
+	// A late request may still ask shard 0, so that callers who are all refused do not keep stopping each other.
+	if late != nil && (needsUnnaming || !tx.MayBeNamed(id, c.cleared)) {
+		tx.AllowEarly()
+		return late
+	}
+	if needsUnnaming {
+		return errNeedsUnnaming
 	}
 	tx.Actor = actorOf(req.Caller)
 	tx.Stay = c.stay
@@ -109,11 +123,22 @@ func (c *deleteCall) Decide(tx *catalog.Tx) error {
 }
 
 func (c *deleteCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
+	reply, err := c.finish(ctx, decided)
+	if c.unnaming != 0 { // Shard 0 passes this on to the call that concludes.
+		return reply, err
+	}
+	return c.conclude(ctx, reply, err)
+}
+
+// finish takes the steps after the first decision.
+func (c *deleteCall) finish(ctx context.Context, decided error) (*api.DeleteSnapshotResponse, error) {
 	for attempt := 1; ; attempt++ {
 		c.End()
 		switch {
 		case errors.Is(decided, errSpared):
 			return &api.DeleteSnapshotResponse{Spared: true}, nil
+		case uncitedRefusal(decided) != nil:
+			return &api.DeleteSnapshotResponse{UncitedRefusal: uncitedRefusal(decided)}, nil
 		case decided != nil:
 			return nil, decided
 		case c.toClear == 0:

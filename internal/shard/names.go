@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -99,12 +101,14 @@ func (s *Shard) withIntent(ctx context.Context, req *api.Intent, step func(*cata
 
 // GetName says what a name points to. It runs on shard 0.
 func (s *Shard) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetNameResponse, error) {
-	return run[*api.GetNameResponse](ctx, s, &getNameCall{name: req.Name})
+	return run[*api.GetNameResponse](ctx, s, &getNameCall{s: s, name: req.Name})
 }
 
 type getNameCall struct {
+	s        *Shard
 	name     string
 	snapshot ids.Snapshot
+	pending  ids.Snapshot // the snapshot with which the name is being deleted
 }
 
 func (c *getNameCall) Prepare(context.Context) error {
@@ -116,12 +120,24 @@ func (c *getNameCall) Prepare(context.Context) error {
 func (c *getNameCall) Decide(tx *catalog.Tx) error {
 	tx.AllowEarly()
 	c.snapshot = names.Resolve(tx, c.name)
+	if c.snapshot.Serial == 0 {
+		c.pending = names.PendingOn(&tx.View, c.name)
+	}
 	return nil
 }
 
-func (c *getNameCall) Reply(_ context.Context, decided error) (proto.Message, error) {
+func (c *getNameCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
 	if decided != nil {
 		return nil, decided
+	}
+	if c.pending.Serial != 0 {
+		standing, err := c.s.standingNames(ctx, []schema.Name{{Name: c.name, Snapshot: c.pending}})
+		if err != nil {
+			return nil, err
+		}
+		if len(standing) > 0 {
+			c.snapshot = c.pending
+		}
 	}
 	if c.snapshot.Serial == 0 {
 		return nil, schema.UnknownName
@@ -141,15 +157,26 @@ func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.
 	if f.err != nil {
 		return nil, f.err
 	}
-	names, err := decide(ctx, s, func(tx *catalog.Tx) ([]schema.Name, error) {
+	var pending []schema.Name
+	listed, err := decide(ctx, s, func(tx *catalog.Tx) ([]schema.Name, error) {
+		pending = slices.DeleteFunc(names.Pending(&tx.View), func(n schema.Name) bool {
+			ofAnother := of.Serial != 0 && n.Snapshot != of
+			return ofAnother || n.Name <= after || !strings.HasPrefix(n.Name, prefix)
+		})
 		return names.List(&tx.View, of, prefix, after, size+1), nil
 	})
-	reply := &api.ListNamesResponse{}
-	if len(names) > size {
-		reply.NextPageToken = names[size-1].Name
-		names = names[:size]
+	if err != nil {
+		return nil, err
 	}
-	for _, n := range names {
+	standing, err := s.standingNames(ctx, pending)
+	listed = append(listed, standing...)
+	slices.SortFunc(listed, func(a, b schema.Name) int { return strings.Compare(a.Name, b.Name) })
+	reply := &api.ListNamesResponse{}
+	if len(listed) > size {
+		reply.NextPageToken = listed[size-1].Name
+		listed = listed[:size]
+	}
+	for _, n := range listed {
 		reply.Names = append(reply.Names, &api.Name{Name: n.Name, Snapshot: n.Snapshot.String()})
 	}
 	return reply, err

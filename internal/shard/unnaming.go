@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -69,7 +70,7 @@ func (s *Shard) finishUnnaming(ctx context.Context, u schema.Unnaming) (*api.Del
 	if api.ReasonOf(refusal).Retryable() {
 		return nil, fmt.Errorf("asking the snapshot's shard: %v", refusal)
 	}
-	if refusal == nil && !reply.Spared {
+	if deleted := refusal == nil && !reply.Spared && reply.UncitedRefusal == nil; deleted {
 		return reply, end(false)
 	}
 	if api.ReasonOf(refusal) == api.SnapshotNamed { // Another attempt has given up, and only it knows why.
@@ -87,6 +88,27 @@ func (s *Shard) finishUnnaming(ctx context.Context, u schema.Unnaming) (*api.Del
 		return nil, cmp.Or(end(false), errFinishedElsewhere)
 	}
 	return nil, fmt.Errorf("asking the snapshot's shard: %v", err)
+}
+
+// standingNames returns those of some pending names whose snapshots are not deleted. A name goes at the moment at which its snapshot does.
+func (s *Shard) standingNames(ctx context.Context, pending []schema.Name) (standing []schema.Name, _ error) {
+	isLive := map[ids.Snapshot]bool{}
+	for _, n := range pending {
+		if _, asked := isLive[n.Snapshot]; !asked {
+			if batch.WouldWait(ctx) {
+				return nil, ctx.Err()
+			}
+			snapshot, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: n.Snapshot.String()})
+			if err != nil && api.ReasonOf(err) != api.NotFound {
+				return nil, fmt.Errorf("asking whether %s has been deleted with its snapshot: %v", n.Name, err)
+			}
+			isLive[n.Snapshot] = err == nil && !snapshot.Deleted
+		}
+		if isLive[n.Snapshot] {
+			standing = append(standing, n)
+		}
+	}
+	return standing, nil
 }
 
 var errFinishedElsewhere = errors.New("another attempt has finished this deletion; ask again for its outcome")

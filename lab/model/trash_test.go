@@ -7,6 +7,7 @@ import "testing"
 func TestTrashAndUnnaming(t *testing.T) {
 	trashModel := func() Result { return explore(trash{live: true}, trashNext, trashClean) }
 	unnamingModel := func() Result { return explore(unnaming{named: true}, unnamingNext, unnamingClean) }
+	refusalModel := func() Result { return explore(refusal{named: true}, refusalNext, refusalClean) }
 	for _, c := range []struct {
 		check              func() Result
 		variant, violation string
@@ -24,6 +25,10 @@ func TestTrashAndUnnaming(t *testing.T) {
 		{unnamingModel, "noBar", "dangling name", 0},
 		{unnamingModel, "putBackUnprepared", "dangling name", 0},
 		{unnamingModel, "quotaRefusesPutBack", "name lost", 0},
+		{refusalModel, "", "", 66},
+		{refusalModel, "refusalForgotten", "refused and deleted", 0},
+		{refusalModel, "refusesTheDeleted", "refused and deleted", 0},
+		{refusalModel, "relayAlwaysRepeats", "refused and deleted", 0},
 	} {
 		variant = c.variant
 		got := c.check()

@@ -54,13 +54,16 @@ func Set(tx *catalog.Tx, req Request, prepared Prepared) (ids.Snapshot, error) {
 		if _, moving := unshippedMove(tx, req.Name); moving {
 			return schema.TokenRecord{}, ErrMoving
 		}
-		old, _ := Get(&tx.View, req.Name)
+		old, err := getSettled(&tx.View, req.Name)
+		if err != nil {
+			return schema.TokenRecord{}, err
+		}
 		if req.From != nil && *req.From != old.Snapshot {
 			return schema.TokenRecord{}, schema.NameMoved
 		}
 		overwrites := old.Snapshot.Serial != 0 && old.Snapshot != req.To
 		blind := overwrites && req.From == nil
-		err := tx.ChangeInOrder(req.Token, catalog.Setting("name "+req.Name), blind, func() error { return move(tx, req, old, prepared) })
+		err = tx.ChangeInOrder(req.Token, catalog.Setting("name "+req.Name), blind, func() error { return move(tx, req, old, prepared) })
 		if err != nil {
 			return schema.TokenRecord{}, err
 		}
@@ -155,8 +158,8 @@ func Prepare(tx *catalog.Tx, id ids.Snapshot, intent uint64) error {
 // Clear makes sure that a snapshot has no name, and can get none under the
 // intents up to this one. It runs on shard 0.
 func Clear(tx *catalog.Tx, id ids.Snapshot, upTo uint64) error {
-	if tx.Has(schema.UnnamingKey(id)) { // Its names may yet come back.
-		return schema.SnapshotNamed
+	if err := requireNoUnnaming(&tx.View, id); err != nil { // Its names may yet come back.
+		return err
 	}
 	if named(&tx.View, id) {
 		return schema.SnapshotNamed
@@ -212,6 +215,8 @@ func List(v *schema.View, of ids.Snapshot, prefix, after string, limit int) (fou
 		n := schema.Name{Name: k.TextAt(len(table)), Snapshot: of}
 		if of.Serial == 0 {
 			v.DecodeRow(k, data, &n)
+		} else {
+			v.Get(schema.NameKey(n.Name), &n) // The index does not say whether the name has copies.
 		}
 		found = append(found, n)
 	})

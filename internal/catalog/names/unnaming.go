@@ -3,6 +3,7 @@ package names
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -15,7 +16,8 @@ import (
 // Shard 0 deletes a snapshot together with its names, so that either both go or both stay:
 //
 //  1. It removes the names, and records the deletion (BeginUnnaming). Until that record ends, the
-//     snapshot gets no name, and counts as named for every other deletion.
+//     snapshot gets no name, no other deletion is decided, and those names are *pending*: they cannot be set, and a
+//     reader counts them as there unless the snapshot's shard says that the snapshot is deleted.
 //  2. It sends the deletion to the snapshot's shard, until that gives a final answer.
 //  3. If the snapshot is deleted, it ends the record (EndUnnaming).
 //  4. Otherwise it takes a new intent (GiveUpUnnaming), has the snapshot prepared with that, and puts the names back
@@ -29,6 +31,9 @@ var ErrUnnaming = errors.New("the snapshot is being deleted together with its na
 func BeginUnnaming(tx *catalog.Tx, id ids.Snapshot, allowed []string, request string) (schema.Unnaming, error) {
 	if err := requireNoUnnaming(&tx.View, id); err != nil {
 		return schema.Unnaming{}, err
+	}
+	if slices.ContainsFunc(Pending(&tx.View), func(n schema.Name) bool { return slices.Contains(allowed, n.Name) }) {
+		return schema.Unnaming{}, ErrUnnaming
 	}
 	for _, name := range allowed {
 		if _, moving := unshippedMove(tx, name); moving {
@@ -62,6 +67,35 @@ func requireNoUnnaming(v *schema.View, id ids.Snapshot) error {
 	return nil
 }
 
+// Pending lists the names whose deletions are under way.
+func Pending(v *schema.View) (pending []schema.Name) {
+	for _, u := range v.Unnamings(math.MaxInt) {
+		for _, name := range u.Names {
+			pending = append(pending, schema.Name{Name: name, Snapshot: u.Snapshot})
+		}
+	}
+	return pending
+}
+
+// PendingOn returns the snapshot with which a name is being deleted, or zero.
+func PendingOn(v *schema.View, name string) ids.Snapshot {
+	for _, n := range Pending(v) {
+		if n.Name == name {
+			return n.Snapshot
+		}
+	}
+	return ids.Snapshot{}
+}
+
+// getSettled reads a name for a decision that may change it. The result is zero if there is no such name.
+func getSettled(v *schema.View, name string) (schema.Name, error) {
+	n, unknown := Get(v, name)
+	if unknown != nil && PendingOn(v, name).Serial != 0 {
+		return n, fmt.Errorf("%s: %w", name, ErrUnnaming)
+	}
+	return n, nil
+}
+
 // ClearForUnnaming is Clear for the deletion of step 2.
 func ClearForUnnaming(tx *catalog.Tx, id ids.Snapshot, serial uint64) error {
 	u, _ := tx.Unnaming(id)
@@ -84,7 +118,7 @@ func GiveUpUnnaming(tx *catalog.Tx, begun schema.Unnaming) (intent uint64) {
 	return u.PutBack
 }
 
-// EndUnnaming ends the record. If the snapshot stays, it gets back the names that nobody has taken meanwhile.
+// EndUnnaming ends the record. If the snapshot stays, it gets its names back.
 func EndUnnaming(tx *catalog.Tx, begun schema.Unnaming, stays bool) error {
 	u, _ := tx.Unnaming(begun.Snapshot)
 	if u.Serial != begun.Serial {
@@ -99,7 +133,7 @@ func EndUnnaming(tx *catalog.Tx, begun schema.Unnaming, stays bool) error {
 	for _, name := range u.Names {
 		tx.Tenants().Charge(tenants.OwnerOfName(name), policy.OneName.Negated())
 		if _, unknown := Get(&tx.View, name); stays && unknown != nil {
-			keepPrevious(tx, name, ids.Snapshot{})
+			keepPrevious(tx, name, u.Snapshot) // For its readers it was never gone.
 			put(tx, name, u.Snapshot)
 		}
 	}

@@ -2,7 +2,9 @@ package removal
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"sync"
@@ -58,10 +60,10 @@ func Delete(ctx context.Context, cluster Cluster, req *api.DeleteNamespaceReques
 	if err := forEach(page.Sandboxes, func(box *api.DeleteSandboxRequest) error { return d.deleteSandbox(ctx, box) }); err != nil {
 		return nil, err
 	}
-	if err := forEach(page.Snapshots, func(s *api.Snapshot) error { return d.deleteSnapshot(ctx, s) }); err != nil {
+	if err := forEach(page.Snapshots, func(s *api.Snapshot) error { return d.deleteSnapshot(ctx, s, page.NameSums[s.Id]) }); err != nil {
 		return nil, err
 	}
-	page.Sandboxes, page.Snapshots = nil, nil
+	page.Sandboxes, page.Snapshots, page.NameSums = nil, nil, nil
 	page.ListingToken, err = d.find(ctx, page)
 	if err != nil {
 		return nil, err
@@ -143,7 +145,37 @@ func (d *deletion) findSnapshots(ctx context.Context, page *api.NamespaceDeletio
 			page.Snapshots = append(page.Snapshots, &api.Snapshot{Id: s.Id, Undeletions: s.Undeletions})
 		}
 	}
+	if err == nil && !trashed {
+		err = d.sumNames(ctx, page)
+	}
 	return listed.GetNextPageToken(), err
+}
+
+// sumNames notes in a page which names its snapshots have now. The page may be sent at any later time, and takes no others.
+func (d *deletion) sumNames(ctx context.Context, page *api.NamespaceDeletionPage) error {
+	page.NameSums = map[string]uint64{}
+	return forEach(page.Snapshots, func(s *api.Snapshot) error {
+		names, err := d.namesOf(ctx, s.Id)
+		if len(names) > 0 {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			page.NameSums[s.Id] = sumOf(names)
+		}
+		return err
+	})
+}
+
+func (d *deletion) namesOf(ctx context.Context, snapshot string) (names []string, _ error) {
+	listed, err := d.cluster.ListNames(ctx, &api.ListNamesRequest{Snapshot: snapshot, PageSize: pageSize})
+	for _, n := range listed.GetNames() {
+		names = append(names, n.Name)
+	}
+	return names, err
+}
+
+func sumOf(names []string) uint64 {
+	sum := sha256.Sum256([]byte(strings.Join(names, "\n")))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 func (d *deletion) stay() (milliseconds int64, _ api.TrashMode) {
@@ -160,24 +192,23 @@ func (d *deletion) deleteSandbox(ctx context.Context, req *api.DeleteSandboxRequ
 	return d.note(req.Sandbox, &d.reply.Sandboxes, err)
 }
 
-func (d *deletion) deleteSnapshot(ctx context.Context, s *api.Snapshot) error {
+// deleteSnapshot deletes a snapshot with the names that it had when it was found. Their sum is 0 if it had none.
+func (d *deletion) deleteSnapshot(ctx context.Context, s *api.Snapshot, nameSum uint64) error {
 	req := &api.DeleteSnapshotRequest{Snapshot: s.Id, Undeletions: &s.Undeletions, Caller: d.req.Caller}
 	req.TrashForMs, req.TrashMode = d.stay()
-	err := d.send(ctx, req)
-	if api.ReasonOf(err) != api.SnapshotNamed {
-		return d.note(s.Id, &d.reply.Snapshots, err)
-	}
-	listed, err := d.cluster.ListNames(ctx, &api.ListNamesRequest{Snapshot: s.Id, PageSize: pageSize})
-	if err != nil {
-		return err
-	}
-	req = proto.CloneOf(req)
-	for _, n := range listed.Names {
-		if !d.ownsName(n.Name) {
+	if nameSum != 0 {
+		names, err := d.namesOf(ctx, s.Id)
+		switch {
+		case err != nil:
+			return err
+		case slices.ContainsFunc(names, func(name string) bool { return !d.ownsName(name) }):
 			d.leave(s.Id, api.LeftNamed)
 			return nil
+		case len(names) > 0 && sumOf(names) != nameSum:
+			d.leave(s.Id, api.LeftChanged)
+			return nil
 		}
-		req.Names = append(req.Names, n.Name)
+		req.Names = names
 	}
 	return d.note(s.Id, &d.reply.Snapshots, d.send(ctx, req))
 }

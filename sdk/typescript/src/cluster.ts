@@ -157,7 +157,7 @@ export class Cluster {
       undeletions: options.undeletions ?? 0n,
     };
     try {
-      return await this.repository.deleteSnapshot(request, options);
+      return await this.#deleteCiting(request, options);
     } catch (refusal) {
       if (options.undeletions !== undefined || !hasReason(refusal, "snapshot_undeleted")) throw refusal;
       const found = await this.repository.getSnapshot({ snapshot: id, orTrashed: true }, options).catch((error: unknown): undefined => {
@@ -165,8 +165,15 @@ export class Cluster {
       });
       // An earlier try of this very call may be what was undone.
       if (found && refusal.repeated && found.undeletedAgoMs <= performance.now() - began) throw refusal;
-      return this.repository.deleteSnapshot({ ...request, undeletions: found?.snapshot?.undeletions ?? 0n }, options);
+      return this.#deleteCiting({ ...request, undeletions: found?.snapshot?.undeletions ?? 0n }, options);
     }
+  }
+
+  /** Sends a deletion so that no late try can take effect once the call has been refused. */
+  async #deleteCiting(request: Init<messages.DeleteSnapshotRequest>, options: CallOptions): Promise<messages.DeleteSnapshotResponse> {
+    let reply = await this.repository.deleteSnapshot({ ...request, afterRefusal: 0n }, options);
+    while (reply.uncitedRefusal) reply = await this.repository.deleteSnapshot({ ...request, afterRefusal: reply.uncitedRefusal.serial }, options);
+    return reply;
   }
 
   /** Brings a snapshot back from the trash, with those of its `formerNames` that are free. */

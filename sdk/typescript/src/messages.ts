@@ -443,6 +443,10 @@ export interface DeleteSnapshotRequest {
   /** Up to 1,000 names that are removed with the snapshot. If it has any other, or one of these points elsewhere,
    * nothing changes. Once the names are removed the cluster finishes the deletion by itself, or else puts them back. */
   names: string[];
+  /** Send 0, and if the reply has `uncited_refusal`, send the request again with its serial. No late try can then delete
+   * the snapshot once you have been refused. If you leave it out, the first node that gets the request does that for you,
+   * which covers every delay but one on the way to that node. The SDKs set it. */
+  afterRefusal?: bigint;
 }
 
 export interface DeleteSnapshotResponse {
@@ -454,6 +458,14 @@ export interface DeleteSnapshotResponse {
   spared: boolean;
   /** 0 unless it is in the trash */
   trashedUntilUnixMs: number;
+  /** nothing was deleted; only if the request has `after_refusal` */
+  uncitedRefusal?: DeletionRefusal;
+}
+
+export interface DeletionRefusal {
+  serial: bigint;
+  /** it is at least this old */
+  ageMs: number;
 }
 
 /** One Denial summarises all calls of one kind that one caller was denied within a few seconds. */

@@ -512,12 +512,18 @@ const schema: Schema = {
     trashMode: { type: "string", zero: "TRASH_MODE_UNSPECIFIED" },
     undeletions: { type: "bigint", shape: "optional" },
     names: { type: "string", shape: "list" },
+    afterRefusal: { type: "bigint", shape: "optional" },
   },
   DeleteSnapshotResponse: {
     replacedBy: { type: "string" },
     unknown: { type: "boolean" },
     spared: { type: "boolean" },
     trashedUntilUnixMs: { type: "number" },
+    uncitedRefusal: { type: "DeletionRefusal", shape: "optional" },
+  },
+  DeletionRefusal: {
+    serial: { type: "bigint" },
+    ageMs: { type: "number" },
   },
   Denial: {
     unixMs: { type: "number" },

@@ -142,18 +142,25 @@ class Cluster:
             undeletions=undeletions or 0,
         )
         try:
-            return self.repository.delete_snapshot(request)
+            return self._delete_citing(request)
         except SnapshotUndeletedError as refusal:
             if undeletions is not None:
                 raise
             try:
                 found = self.repository.get_snapshot(messages.GetSnapshotRequest(snapshot=snapshot_id, or_trashed=True))
             except SnapshotDeletedError:
-                return self.repository.delete_snapshot(request)
+                return self._delete_citing(request)
             # An earlier try of this very call may be what was undone.
             if refusal.repeated and found.undeleted_ago_ms <= (time.monotonic() - began) * 1000:
                 raise
-        return self.repository.delete_snapshot(replace(request, undeletions=present(found.snapshot).undeletions))
+        return self._delete_citing(replace(request, undeletions=present(found.snapshot).undeletions))
+
+    def _delete_citing(self, request: messages.DeleteSnapshotRequest) -> messages.DeleteSnapshotResponse:
+        """Sends a deletion so that no late try can take effect once the call has been refused."""
+        reply = self.repository.delete_snapshot(replace(request, after_refusal=0))
+        while reply.uncited_refusal is not None:
+            reply = self.repository.delete_snapshot(replace(request, after_refusal=reply.uncited_refusal.serial))
+        return reply
 
     def undelete_snapshot(self, snapshot_id: str) -> messages.Snapshot:
         """Brings a snapshot back from the trash, with those of its `former_names` that are free."""

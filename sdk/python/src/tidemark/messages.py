@@ -451,6 +451,10 @@ class DeleteSnapshotRequest:
     names: list[str] = field(default_factory=list)
     """Up to 1,000 names that are removed with the snapshot. If it has any other, or one of these points elsewhere,
     nothing changes. Once the names are removed the cluster finishes the deletion by itself, or else puts them back."""
+    after_refusal: int | None = None
+    """Send 0, and if the reply has `uncited_refusal`, send the request again with its serial. No late try can then delete
+    the snapshot once you have been refused. If you leave it out, the first node that gets the request does that for you,
+    which covers every delay but one on the way to that node. The SDKs set it."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -463,6 +467,15 @@ class DeleteSnapshotResponse:
     """it was not deleted, because of `in_favour_of`"""
     trashed_until_unix_ms: int = 0
     """0 unless it is in the trash"""
+    uncited_refusal: DeletionRefusal | None = None
+    """nothing was deleted; only if the request has `after_refusal`"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class DeletionRefusal:
+    serial: int = 0
+    age_ms: int = 0
+    """it is at least this old"""
 
 
 @dataclass(frozen=True, kw_only=True)
