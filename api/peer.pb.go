@@ -3782,9 +3782,7 @@ type CheckKeptRequest struct {
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Snapshots []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// What is to be deleted in favour of those snapshots. Layers that it shares with them are not read in full.
-	Successions []*Succession `protobuf:"bytes,4,rep,name=successions,proto3" json:"successions,omitempty"`
-	// Those of the snapshots for whose layers a reading of the last day will do.
-	Trusted       []string `protobuf:"bytes,270,rep,name=trusted,proto3" json:"trusted,omitempty"`
+	Successions   []*Succession `protobuf:"bytes,4,rep,name=successions,proto3" json:"successions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3836,13 +3834,6 @@ func (x *CheckKeptRequest) GetSnapshots() []string {
 func (x *CheckKeptRequest) GetSuccessions() []*Succession {
 	if x != nil {
 		return x.Successions
-	}
-	return nil
-}
-
-func (x *CheckKeptRequest) GetTrusted() []string {
-	if x != nil {
-		return x.Trusted
 	}
 	return nil
 }
@@ -4156,7 +4147,7 @@ func (x *ConfirmSuccessorsRequest) GetSnapshots() []string {
 
 type ConfirmSuccessorsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // with only their IDs, namespaces and expiries
+	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // with only their IDs, namespaces and lifespans
 	Unusable      []string               `protobuf:"bytes,6,rep,name=unusable,proto3" json:"unusable,omitempty"`   // those that cannot be restored now, although nobody has deleted them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5580,12 +5571,11 @@ const file_peer_proto_rawDesc = "" +
 	"\bto_trash\x18d \x01(\bR\atoTrash\"\x12\n" +
 	"\x10ReadClockRequest\"3\n" +
 	"\x11ReadClockResponse\x12\x1e\n" +
-	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\"\xa2\x01\n" +
+	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\"\x8f\x01\n" +
 	"\x10CheckKeptRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x129\n" +
-	"\vsuccessions\x18\x04 \x03(\v2\x17.tidemark.v1.SuccessionR\vsuccessions\x12\x19\n" +
-	"\atrusted\x18\x8e\x02 \x03(\tR\atrustedJ\x04\b\x03\x10\x04\"a\n" +
+	"\vsuccessions\x18\x04 \x03(\v2\x17.tidemark.v1.SuccessionR\vsuccessionsJ\x04\b\x03\x10\x04J\x06\b\x8e\x02\x10\x8f\x02\"a\n" +
 	"\x11CheckKeptResponse\x12\x12\n" +
 	"\x04kept\x18\x01 \x03(\tR\x04kept\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x1e\n" +

@@ -669,7 +669,8 @@ type Snapshot struct {
 	SandboxHead    bool   `protobuf:"varint,101,opt,name=sandbox_head,json=sandboxHead,proto3" json:"sandbox_head,omitempty"`            // it is the head of its sandbox, so no rule deletes it; only in a listing
 	Sandbox        string `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                         // the ID of the sandbox of which it is a checkpoint, if any
 	Sequence       uint64 `protobuf:"varint,62,opt,name=sequence,proto3" json:"sequence,omitempty"`                                      // its number among that sandbox's checkpoints
-	// A checkpoint goes with its sandbox. This is that sandbox's expiry. It and the next three are only in a listing, and from GetSnapshot.
+	// A checkpoint goes with its sandbox. This is that sandbox's expiry. It is only in a listing, and from GetSnapshot
+	// with `only_if_intact`. The next three are only in a listing.
 	SandboxExpiresUnixMs int64    `protobuf:"varint,300,opt,name=sandbox_expires_unix_ms,json=sandboxExpiresUnixMs,proto3" json:"sandbox_expires_unix_ms,omitempty"`
 	SandboxDeleted       bool     `protobuf:"varint,301,opt,name=sandbox_deleted,json=sandboxDeleted,proto3" json:"sandbox_deleted,omitempty"`                // its sandbox is deleted, and takes it along on leaving the trash
 	Spared               bool     `protobuf:"varint,302,opt,name=spared,proto3" json:"spared,omitempty"`                                                      // no rule, prune or expiry deletes it now: it is a head, its sandbox is deleted, or it was just undeleted

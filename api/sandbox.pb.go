@@ -245,7 +245,7 @@ type CreateSandboxRequest struct {
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The ID of a snapshot, or of a sandbox whose head to take. Without it, the sandbox is empty until its first checkpoint.
 	Source        string  `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
-	TtlMs         int64   `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // it expires after this long; 0 is never
+	TtlMs         int64   `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // it expires after this long; 0 is never. A sandbox that an earlier request made then lasts at least as long.
 	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`            // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -952,7 +952,7 @@ type SetRetentionRequest struct {
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Rule          *RetentionRule         `protobuf:"bytes,3,opt,name=rule,proto3" json:"rule,omitempty"`                               // absent removes the rule
-	SkipTrash     bool                   `protobuf:"varint,100,opt,name=skip_trash,json=skipTrash,proto3" json:"skip_trash,omitempty"` // otherwise, what the rule deletes in its first 30 minutes stays in the trash for 30 minutes
+	SkipTrash     bool                   `protobuf:"varint,100,opt,name=skip_trash,json=skipTrash,proto3" json:"skip_trash,omitempty"` // otherwise, what the rule deletes in its first 30 minutes of deleting stays in the trash for 30 minutes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

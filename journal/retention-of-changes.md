@@ -31,6 +31,7 @@ A removed name or expiry, and an undeletion, wait for a full pass. Those have a 
 | **Read the oldest successor anew, and trust the others for a day** | 2 | Older snapshots still go, but never the last good one. |
 
 This is a trade: no design can both skip a download and notice all later damage. `prune` and squashes trust nothing.
+The choice [cost a good snapshot](bugs/a-rule-trusted-an-old-reading.md), and rules are back at the first option.
 A layer that is read in full no longer has its ends read first.
 
 ## What each change gains

@@ -143,19 +143,14 @@ func BeingSquashed(v *schema.View, copied ids.Snapshot) ids.Snapshot {
 
 // ReplaceSnapshot is DeleteSnapshot for a snapshot that a copy replaces, unless that is zero. The tombstone names the
 // copy. From that, the maker of the copy learns whether somebody else's deletion came first, and a later deletion
-// learns that the data still exists.
+// learns that the data still exists. The trash's row names the copy too, since it stands in for a forgotten tombstone.
 func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint64) {
 	original, err := tx.Snapshot(id)
 	if err != nil {
 		return 0
 	}
-	toClear = tx.DeleteSnapshotRow(original, cleared)
-	if toClear == 0 && by.Serial != 0 {
-		tombstone, _ := tx.Snapshot(id)
-		tombstone.ReplacedBy = by
-		tx.PutSnapshotRow(&tombstone)
-	}
-	return toClear
+	original.ReplacedBy = by
+	return tx.DeleteSnapshotRow(original, cleared)
 }
 
 // DropSnapshot gives up a snapshot, because its chain has a lost layer. The tombstone says so.

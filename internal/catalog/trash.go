@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
@@ -24,9 +23,6 @@ type Stay struct {
 
 // DefaultStay is for the deletions that a person has just asked for.
 var DefaultStay = Stay{For: api.DefaultTrash.Milliseconds()}
-
-// undeletionGrace is for how long an undeleted snapshot is spared by rules and by prune.
-const undeletionGrace = time.Hour
 
 // latestNow returns a time that is not before the present, unless both this node's clock and the store's are slow.
 func (tx *Tx) latestNow() int64 { return max(tx.LatestTime(), tx.Env.StoreTime) }
@@ -75,6 +71,7 @@ func (tx *Tx) deleteTrashed(t schema.Trashed) {
 
 // Undelete brings a snapshot back from the trash, and returns it. One that is not deleted is returned as it is.
 // An expiry that has passed is removed, for it would only delete the snapshot again. It is owed those of the names that it had.
+// A snapshot that could not be pinned stays in the trash.
 func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64, names []string) (schema.Snapshot, error) {
 	t, found := tx.Trashed(id.Serial)
 	if !found {
@@ -85,15 +82,21 @@ func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64, names []string) (sch
 	if s.Undeletions != undeletions {
 		return schema.Snapshot{}, schema.ErrUndeleted
 	}
+	if err := tx.requireWhole(s.Head); err != nil {
+		return schema.Snapshot{}, err
+	}
 	s.Undeletions++
 	s.Undeleted = tx.latestNow()
 	s.Deleter = 0
+	s.ReplacedBy = ids.Snapshot{}
 	if s.Origin.Uploaded != 0 { // Its hold may have ended while it was in the trash.
 		s.Released = s.Undeleted
 	}
 	if s.Checkpoint.Sandbox != 0 {
-		if box, found := tx.Sandbox(s.Checkpoint.Sandbox); !found || box.Stage != schema.SandboxLive {
-			s.Checkpoint = schema.Checkpoint{} // It would otherwise be purged with its sandbox.
+		if box, found := tx.Sandbox(s.Checkpoint.Sandbox); !found || box.Stage == schema.SandboxPurging {
+			s.LeaveSandbox()
+		} else {
+			s.Undeleted = max(s.Undeleted, box.TrashedSince+1) // LifespanOf compares the two, and clocks may differ.
 		}
 	}
 	if s.Expires <= s.Undeleted {
@@ -127,25 +130,12 @@ func AwaitingNames(v *schema.View, limit int) []uint64 {
 	return lastSerials(v.Keys(table, table.End(), limit))
 }
 
-// JustUndeleted reports whether retention must spare a snapshot. Its choice may be from before the undeletion,
-// and the user needs time to change the rule. Or its names may have yet to come back.
-func (tx *Tx) JustUndeleted(s schema.Snapshot) bool {
-	if s.Undeletions > 0 && tx.Has(schema.RenamingKey(s.ID.Serial)) {
-		return true
-	}
-	grace := max(undeletionGrace.Milliseconds(), tx.Env.Window)
-	return s.Undeletions > 0 && tx.State.Reached(tx.Env.Window) < s.Undeleted+grace
-}
-
 // CheckUndeletions refuses a request to delete or purge a snapshot that may be from before its last undeletion.
 // A request that states no count expects 0, because it may have been on its way for any time.
-func (tx *Tx) CheckUndeletions(id ids.Snapshot, count uint64, pruning bool) error {
+func (tx *Tx) CheckUndeletions(id ids.Snapshot, count uint64) error {
 	s, gone := tx.Snapshot(id)
 	if gone != nil && !tx.Has(schema.TrashKey(id.Serial)) {
 		return nil
-	}
-	if pruning && tx.JustUndeleted(s) {
-		return schema.ErrUndeleted
 	}
 	if count != s.Undeletions {
 		return schema.ErrUndeleted

@@ -54,6 +54,7 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 		age := snapshotReply(snapshot)
 		if req.FindPush {
 			showFinishedPush(age, view.View, snapshot)
+			catalog.LifespanOf(view.View, snapshot).Show(age)
 		}
 		return age, nil
 	}
@@ -162,9 +163,13 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	if found.FinishedPush { // no hold says anything about the copy
 		origin = schema.Origin{Began: origin.Began}
 	}
+	marks := parseMarks(found.Marks)
+	if found.Sandbox != "" { // The copy is in no sandbox; see schema.Snapshot.LeaveSandbox.
+		origin, marks = schema.Origin{}, nil
+	}
 	return &policy.Original{
 		ID: id, Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs,
-		Released: found.ReleasedUnixMs, Origin: origin, Marks: parseMarks(found.Marks),
+		Released: found.ReleasedUnixMs, Undeleted: found.UndeletedUnixMs, Origin: origin, Marks: marks,
 	}, nil
 }
 

@@ -95,7 +95,7 @@ func (c *deleteCall) Decide(tx *catalog.Tx) error {
 	if err := sandbox.MayDelete(&tx.View, id, req.ReplacedBy != ""); err != nil {
 		return err
 	}
-	if err := tx.CheckUndeletions(id, req.GetUndeletions(), c.pruning); err != nil {
+	if err := tx.CheckUndeletions(id, req.GetUndeletions()); err != nil {
 		return err
 	}
 	if err := c.checkSuccessors(tx); err != nil {
@@ -142,7 +142,7 @@ func (c *deleteCall) finish(ctx context.Context, decided error) (*api.DeleteSnap
 		case decided != nil:
 			return nil, decided
 		case c.toClear == 0:
-			return c.s.deletedReply(ctx, c.id)
+			return c.s.deletedReply(ctx, c.deletion)
 		case batch.WouldWait(ctx):
 			return nil, ctx.Err()
 		}
@@ -170,12 +170,14 @@ func (c *deleteCall) End() {
 }
 
 // deletedReply reads what remains of a snapshot that has just been deleted.
-func (s *Shard) deletedReply(ctx context.Context, id ids.Snapshot) (*api.DeleteSnapshotResponse, error) {
-	view := s.committed(ctx)
+func (s *Shard) deletedReply(ctx context.Context, d deletion) (*api.DeleteSnapshotResponse, error) {
+	view, id := s.committed(ctx), d.id
 	tombstone, err := view.Snapshot(id)
 	reply := &api.DeleteSnapshotResponse{Unknown: err == schema.UnknownSnapshot}
 	if tombstone.ReplacedBy.Serial != 0 {
 		reply.ReplacedBy = tombstone.ReplacedBy.String()
+	} else if d.replacement.Serial != 0 && !view.Has(schema.SnapshotKey(id.Serial)) {
+		reply.Unknown = true // The trash's rows of format 11 name no copy, so this very squash may have deleted it.
 	}
 	if t, found := view.Trashed(id.Serial); found {
 		reply.TrashedUntilUnixMs = t.Until

@@ -13,13 +13,14 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // Start must succeed before the shard gets any call, and before its collector
 // runs (I12). A new shard 0 starts the list with this many shards. Any other new
-// shard announces itself in the bucket, then joins the list, then copies the fences,
-// and only then may grant (I9).
+// shard announces itself in the bucket, then joins the list, then copies the fences and the
+// settings, and only then may grant (I9), or delete what a least time in the trash must keep.
 func (s *Shard) Start(ctx context.Context, shards int) error {
 	do := func(f func(*catalog.Tx)) error { return s.Arbiter.Do(ctx, arbiter.Grant, f) }
 	ready, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (bool, error) {
@@ -43,12 +44,14 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 	if err := s.announce(ctx); err != nil {
 		return err
 	}
-	for after := uint32(0); ; {
-		page, err := s.Peers.JoinShard(ctx, &api.JoinShardRequest{Shard: uint32(s.ID), AfterHolder: after})
+	var lastHolder uint32
+	var lastPolicy uint64
+	for {
+		page, err := s.Peers.JoinShard(ctx, &api.JoinShardRequest{Shard: uint32(s.ID), AfterHolder: lastHolder, PoliciesAfter: lastPolicy})
 		if err != nil {
 			return err
 		}
-		if len(page.Fenced) == 0 {
+		if len(page.Fenced) == 0 && len(page.Policies) == 0 {
 			return do(func(tx *catalog.Tx) {
 				registry.LearnHorizon(tx, page.HorizonUnixMs, page.HorizonTrailMs)
 				registry.Join(tx, string(page.Secret), int(page.Shards), page.HorizonUnixMs)
@@ -59,10 +62,18 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 			for _, holder := range page.Fenced {
 				tx.Refuse(holder)
 			}
+			for _, policy := range page.Policies {
+				tx.Tenants().CopyPolicy(policy)
+			}
 		}); err != nil {
 			return err
 		}
-		after = page.Fenced[len(page.Fenced)-1]
+		if n := len(page.Fenced); n > 0 {
+			lastHolder = page.Fenced[n-1]
+		}
+		if n := len(page.Policies); n > 0 {
+			lastPolicy = page.Policies[n-1].Changed
+		}
 	}
 }
 
@@ -103,6 +114,7 @@ func (s *Shard) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.
 		return &api.JoinShardResponse{
 			Secret: []byte(tx.State.Secret), Shards: uint32(tx.State.Shards), HorizonUnixMs: tx.State.Horizon, HorizonTrailMs: tx.State.Trail,
 			Fenced:         tx.Fenced(req.AfterHolder, maxPage),
+			Policies:       tx.Tenants().ChangesAfter(req.PoliciesAfter, tenants.ReportPage),
 			OperatorsPause: tx.State.Pauses.Operator, Restored: tx.State.Pauses.Has(schema.PausedBySalvage),
 		}, nil
 	})

@@ -74,12 +74,21 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 		return nil, f.err
 	}
 	s.replacements.beforeShowing(ids.Snapshot{}, query.Namespace, s.Admission.readersWait)
-	return look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
+	read := func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
 		var page *api.ListSnapshotsResponse
 		var readErr error
 		waitErr := s.Admission.listInTurn(ctx, shardReq.Share, func() { page, readErr = s.snapshotsReply(view, find, query, req) })
 		return page, cmp.Or(waitErr, readErr)
-	})
+	}
+	var grace catalog.Grace // Only a decision knows it.
+	page, err := lookAnd(ctx, s, read, func(tx *catalog.Tx) { grace = tx.Grace() })
+	if err != nil {
+		return nil, err
+	}
+	for _, listed := range page.Snapshots {
+		listed.Spared = catalog.ShownLifespan(listed).Spared(grace)
+	}
+	return page, nil
 }
 
 func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query names.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
@@ -119,6 +128,7 @@ func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query na
 			}
 		}
 		listed := snapshotReply(snapshot)
+		catalog.LifespanOf(view.View, snapshot).Show(listed)
 		listed.SandboxHead = view.IsSandboxHead(snapshot)
 		if req.GetFindPushes() {
 			showFinishedPush(listed, view.View, snapshot)

@@ -77,14 +77,14 @@ func byShard(snapshots []ids.Snapshot) map[ids.Shard][]string {
 	return groups
 }
 
-// outlast reports whether all of some successors are there, in a snapshot's namespace, and expire no sooner than it.
-func (c confirmation) outlast(doomed schema.Snapshot, successors []ids.Snapshot) bool {
+// outlast reports whether all of some successors are there, in a snapshot's namespace, and last as long as it.
+func (c confirmation) outlast(namespace string, doomed catalog.Lifespan, successors []ids.Snapshot) bool {
 	for _, id := range successors {
 		found := c.found[id.String()]
-		if found == nil || found.Namespace != doomed.Namespace {
+		if found == nil || found.Namespace != namespace {
 			return false
 		}
-		if found.ExpiresUnixMs != 0 && (doomed.Expires == 0 || found.ExpiresUnixMs < doomed.Expires) {
+		if !catalog.ShownLifespan(found).Outlasts(doomed) {
 			return false
 		}
 	}
@@ -92,7 +92,7 @@ func (c confirmation) outlast(doomed schema.Snapshot, successors []ids.Snapshot)
 }
 
 // A deletionCheck is step 4 for one snapshot, as the decision that deletes it has read it.
-type deletionCheck func(doomed schema.Snapshot) error
+type deletionCheck func(doomed schema.Snapshot, life catalog.Lifespan) error
 
 // A deletion is one request to delete a snapshot, in favour of a copy, or of newer ones that the caller has checked, or of nothing.
 type deletion struct {
@@ -103,9 +103,11 @@ type deletion struct {
 	copied *api.Snapshot
 }
 
+func (d *deletion) hasSuccessors() bool { return d.replacement.Serial != 0 || len(d.kept) > 0 }
+
 // prepareDeletion takes steps 1 to 3. The check fails once done has been called.
 func (s *Shard) prepareDeletion(ctx context.Context, d *deletion) (check func(*catalog.Tx) error, done func()) {
-	if d.replacement.Serial == 0 && len(d.kept) == 0 {
+	if !d.hasSuccessors() && !d.pruning {
 		return func(*catalog.Tx) error { return nil }, func() {}
 	}
 	mayGo, done := s.askAboutSuccessors(ctx, d)
@@ -114,28 +116,39 @@ func (s *Shard) prepareDeletion(ctx context.Context, d *deletion) (check func(*c
 		if gone != nil {
 			return nil
 		}
-		if d.pruning && !tx.CheckpointDisplaced(doomed, len(d.kept)) {
+		life := catalog.LifespanOf(&tx.View, doomed)
+		spared := life.Spared(tx.Grace())
+		switch {
+		case !d.pruning:
+		case spared && doomed.Undeletions > 0:
+			return schema.ErrUndeleted
+		case spared, !tx.CheckpointDisplaced(doomed, len(d.kept)):
 			return errSpared
 		}
-		return mayGo(doomed)
+		return mayGo(doomed, life)
 	}, done
 }
 
 func (s *Shard) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletionCheck, done func()) {
-	fail := func(err error) (deletionCheck, func()) { return func(schema.Snapshot) error { return err }, func() {} }
+	answer := func(err error) (deletionCheck, func()) {
+		return func(schema.Snapshot, catalog.Lifespan) error { return err }, func() {}
+	}
+	if !d.hasSuccessors() {
+		return answer(nil)
+	}
 	listed, gone := s.Arbiter.Committed().Snapshot(d.id)
 	if gone != nil { // nothing is read for a repeat, which needs no right to the successors
-		return fail(errAttemptEnded)
+		return answer(errAttemptEnded)
 	}
 	turn, err := s.Admission.replacing.Enter(ctx, "all callers", 1)
 	if err != nil {
-		return fail(err)
+		return answer(err)
 	}
 	defer turn.End()
 	if d.replacement.Serial != 0 && d.copied == nil {
 		d.copied, err = s.askAboutCopy(ctx, d.id, d.replacement, listed.Namespace)
 		if err != nil {
-			return fail(err)
+			return answer(err)
 		}
 	}
 	successors := d.kept
@@ -143,15 +156,15 @@ func (s *Shard) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletion
 		successors = []ids.Snapshot{d.replacement}
 	}
 	c := s.confirm(ctx, listed.Namespace, []ids.Snapshot{d.id}, successors)
-	return func(doomed schema.Snapshot) error {
+	return func(doomed schema.Snapshot, life catalog.Lifespan) error {
 		switch {
 		case c.attempt.hasEnded():
 			return errAttemptEnded
 		case c.failure != nil:
 			return c.failure
 		case d.copied != nil:
-			return checkIsCopy(doomed, d.copied, c.found[d.copied.Id])
-		case !c.outlast(doomed, d.kept):
+			return checkIsCopy(doomed, life, d.copied, c.found[d.copied.Id])
+		case !c.outlast(doomed.Namespace, life, d.kept):
 			return errSpared
 		}
 		return nil
@@ -175,13 +188,13 @@ func (s *Shard) askAboutCopy(ctx context.Context, id, replacement ids.Snapshot, 
 }
 
 // checkIsCopy compares a snapshot with its copy, as steps 1 and 3 have found that.
-func checkIsCopy(original schema.Snapshot, found, confirmed *api.Snapshot) error {
+func checkIsCopy(original schema.Snapshot, life catalog.Lifespan, found, confirmed *api.Snapshot) error {
 	switch {
 	case found.Namespace != original.Namespace || found.CreatedUnixMs != original.Created:
 		return api.Errorf(api.InvalidArgument, "replaced_by: %v is not a copy of %v; publish it with copy_of", found.Id, original.ID)
 	case confirmed == nil: // the next try learns in step 1 whether that is final
 		return fmt.Errorf("the copy %s has just gone, or is being replaced itself", found.Id)
-	case confirmed.ExpiresUnixMs != original.Expires:
+	case confirmed.ExpiresUnixMs != original.Expires, !catalog.ShownLifespan(confirmed).Outlasts(life):
 		// The user has changed the expiry since the copy was published, so the copy might expire too soon.
 		return api.Errorf(api.InvalidArgument, "replaced_by: the copy has another expiry than the snapshot; delete the copy, and make it again")
 	}

@@ -26,6 +26,7 @@ const readTimeout = 3 * time.Second
 // A successor is what its shard has found out about a snapshot that is to take another's place.
 type successor struct {
 	snapshot schema.Snapshot
+	life     catalog.Lifespan
 	chain    []schema.Entry
 	// problem says why the snapshot cannot be relied on, if it cannot. It has a final reason only if that is certain.
 	problem error
@@ -52,7 +53,11 @@ func (s *Shard) lookUpSuccessor(view catalog.Committed, state *schema.State, id 
 	if gone != nil {
 		return successor{snapshot: snapshot, problem: gone}
 	}
-	found := successor{snapshot: snapshot, chain: view.Chain(snapshot.Head)}
+	life := catalog.LifespanOf(view.View, snapshot)
+	if life.InTrash {
+		return successor{snapshot: snapshot, problem: fmt.Errorf("%w with its sandbox %s", schema.SnapshotDeleted, life.Sandbox)}
+	}
+	found := successor{snapshot: snapshot, life: life, chain: view.Chain(snapshot.Head)}
 	switch finding, missing := s.findingIn(view.View, state, snapshot.Head); {
 	case finding.Damaged:
 		found.problem = api.Errorf(api.LayerCondemned, "a layer of snapshot %v is missing or damaged; run tidemark fsck", id)
@@ -72,12 +77,12 @@ var errStillReading = errors.New("a snapshot that is kept in place of others is 
 
 // checkSuccessors also reads the snapshots' chains from the store, since the shard may not have noticed
 // a loss or damage. An object that is lost or cannot be read counts only against its own snapshots.
-func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot, trust trust, doomed displaced) ([]successor, error) {
+func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot, doomed displaced) ([]successor, error) {
 	found, err := s.lookUpSuccessors(ctx, snapshots)
 	if err != nil {
 		return nil, err
 	}
-	verdicts, storeErr := s.readChains(ctx, found, trust, doomed)
+	verdicts, storeErr := s.readChains(ctx, found, doomed)
 	if api.ReasonOf(storeErr) == api.Overloaded {
 		return nil, storeErr
 	}
@@ -107,9 +112,18 @@ func (s *Shard) unanswered(id ids.Snapshot, storeErr error) error {
 	return s.Unreadable(fmt.Sprintf("snapshot %v", id), fmt.Sprint(storeErr))
 }
 
+// An extent is how much of a layer a check reads.
+type extent uint8
+
+const (
+	itsEnds extent = iota + 1
+	everyByte
+)
+
 // readChains asks the store about the successors' layers, within their namespace's share. It reads every byte
 // of the layers without which the doomed snapshots could still be restored, and the ends of the others' objects.
-func (s *Shard) readChains(ctx context.Context, successors []successor, trust trust, doomed displaced) (catalog.Verdicts, error) {
+// No earlier reading counts, since an object may have been lost or damaged since.
+func (s *Shard) readChains(ctx context.Context, successors []successor, doomed displaced) (catalog.Verdicts, error) {
 	var namespace string
 	atStake := s.layersAtStake(successors, doomed)
 	verdicts := catalog.Verdicts{}
@@ -117,22 +131,14 @@ func (s *Shard) readChains(ctx context.Context, successors []successor, trust tr
 	objects := 0
 	planned := map[ids.Layer]bool{}
 	for _, found := range successors {
-		isTrusted := slices.Contains(trust.successors, found.snapshot.ID)
 		for _, entry := range found.chain {
 			namespace = found.snapshot.Namespace
 			wanted := itsEnds
 			if atStake[entry.ID] {
 				wanted = everyByte
 			}
-			isShared := !atStake[entry.ID]
-			mayRecall := isTrusted || trust.sharedLayers && isShared
-			switch {
-			case planned[entry.ID]:
-			case mayRecall && s.readings.covers(entry.ID, wanted):
-				verdicts[entry.ID] = true
-			default:
+			if !planned[entry.ID] {
 				planned[entry.ID] = true
-				delete(verdicts, entry.ID)
 				toRead[wanted] = append(toRead[wanted], schema.Layer{ID: entry.ID, Spec: entry.Spec})
 				objects += entry.Spec.Objects()
 			}
@@ -165,7 +171,6 @@ func (s *Shard) readLayers(ctx context.Context, layers []schema.Layer, wanted ex
 		read = s.Store.ReadAll
 	}
 	found, err := read(ctx, layers)
-	s.readings.note(layers, wanted, found)
 	maps.Copy(verdicts, found)
 	return err
 }
@@ -213,14 +218,16 @@ func (s *Shard) Unreadable(what, why string) error {
 
 // checkRestorable returns a snapshot if it can be restored now, and so may take the place of some others.
 func (s *Shard) checkRestorable(ctx context.Context, id ids.Snapshot, insteadOf []ids.Snapshot) (*api.Snapshot, error) {
-	found, err := s.checkSuccessors(ctx, []ids.Snapshot{id}, trust{}, displaced{id: insteadOf})
+	found, err := s.checkSuccessors(ctx, []ids.Snapshot{id}, displaced{id: insteadOf})
 	if err != nil {
 		return nil, err
 	}
 	if found[0].problem != nil {
 		return nil, found[0].problem
 	}
-	return snapshotReply(found[0].snapshot), nil
+	reply := snapshotReply(found[0].snapshot)
+	found[0].life.Show(reply)
+	return reply, nil
 }
 
 // CheckCopy returns a snapshot if it can be restored: it is not deleted or being replaced, its key opens,
@@ -253,11 +260,7 @@ func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	trusted, err := s.ownSnapshots(req.Trusted)
-	if err != nil {
-		return nil, err
-	}
-	found, err := s.checkSuccessors(ctx, snapshots, trust{successors: trusted, sharedLayers: true}, doomed)
+	found, err := s.checkSuccessors(ctx, snapshots, doomed)
 	if err != nil {
 		return nil, err
 	}
@@ -325,8 +328,9 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 			reply.Unusable = append(reply.Unusable, one.snapshot.ID.String())
 		}
 		if one.problem == nil {
-			snapshot := one.snapshot
-			reply.Snapshots = append(reply.Snapshots, &api.Snapshot{Id: snapshot.ID.String(), Namespace: snapshot.Namespace, ExpiresUnixMs: snapshot.Expires})
+			confirmed := &api.Snapshot{Id: one.snapshot.ID.String(), Namespace: one.snapshot.Namespace}
+			one.life.Show(confirmed)
+			reply.Snapshots = append(reply.Snapshots, confirmed)
 		}
 	}
 	return reply, view.Err()

@@ -154,7 +154,7 @@ func (s *Shard) ReadRetention(ctx context.Context, req *api.ReadRetentionRequest
 		reply := tx.Tenants().Retention(namespace)
 		reply.Namespace = namespace
 		reply.NowUnixMs = expiry.RetentionTime(tx)
-		reply.ToTrash = reply.NowUnixMs < tx.Usage().RuleTrial(namespace)
+		reply.ToTrash = tx.Usage().RuleHasTrial(namespace)
 		reply.Paused = whyNotRetaining(tx.State)
 		if reply.ToTrash && !req.HasTrash && reply.Paused == "" {
 			reply.Paused = "a new rule's deletions go to the trash; finish upgrading the nodes"
@@ -202,7 +202,7 @@ func (s *Shard) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.
 		return nil, err
 	}
 	batch, unanswered := s.withoutAwaitedCopies(ctx, snapshots)
-	due := expiry.Due{Namespace: req.Namespace, Rule: req.RuleVersion, ToTrash: req.ToTrash, Now: req.NowUnixMs}
+	due := expiry.Due{Namespace: req.Namespace, Rule: req.RuleVersion, HasTrial: req.ToTrash, Now: req.NowUnixMs}
 	first, err := s.deleteDue(ctx, due, batch, successors)
 	if err != nil || len(first.toClear) == 0 {
 		return &api.DeleteDueResponse{Deleted: int64(first.deleted)}, cmp.Or(err, unanswered)
@@ -294,8 +294,13 @@ func (s *Shard) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.De
 	}
 	c := s.confirm(ctx, due.Namespace, doomed, kept)
 	defer s.replacements.finish(c.attempt)
-	lasting := schema.Snapshot{Namespace: due.Namespace} // a rule deletes no other kind
-	batch = slices.DeleteFunc(slices.Clone(batch), func(d expiry.Deleting) bool { return !c.outlast(lasting, successors[d.ID]) })
+	view := s.Arbiter.Committed()
+	batch = slices.DeleteFunc(slices.Clone(batch), func(d expiry.Deleting) bool {
+		// A rule deletes only what has no expiry. If a checkpoint leaves its sandbox meanwhile, the decision spares it.
+		row, _ := view.Snapshot(d.ID)
+		lasting := catalog.Lifespan{Sandbox: catalog.LifespanOf(view.View, row).Sandbox}
+		return !c.outlast(due.Namespace, lasting, successors[d.ID])
+	})
 	if len(batch) == 0 {
 		return dueResult{}, c.failure
 	}

@@ -101,7 +101,6 @@ type Shard struct {
 	keyScan       keyScan
 	agreement     agreement
 	replacements  replacements
-	readings      readings
 	// hasForeignLosses is false only if TableForeignLoss is empty, as it nearly always is.
 	hasForeignLosses atomic.Bool
 	keptNumbers      sync.Map // the holders of which keepNumber has reminded shard 0

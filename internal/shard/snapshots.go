@@ -136,8 +136,11 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 	if req.OrTrashed {
 		return s.getEvenIfTrashed(ctx, id)
 	}
+	var checked *api.Snapshot
 	if req.OnlyIfIntact {
-		if _, err := s.checkRestorable(ctx, id, insteadOf); err != nil {
+		var err error
+		checked, err = s.checkRestorable(ctx, id, insteadOf)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -162,6 +165,7 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 	}
 	reply := &api.GetSnapshotResponse{Snapshot: snapshotReply(w.snapshot), Chain: s.layersReply(sealedLayers(w.chain))}
 	reply.Snapshot.Missing = w.missing
+	reply.Snapshot.SandboxExpiresUnixMs = checked.GetSandboxExpiresUnixMs() // A plain read must not wait for the sandbox's row.
 	reply.Intact = req.OnlyIfIntact
 	return reply, nil
 }

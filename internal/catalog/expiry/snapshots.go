@@ -43,12 +43,8 @@ func SetExpiry(tx *catalog.Tx, req catalog.Request, id ids.Snapshot, ttl int64, 
 
 // SetRule replaces a namespace's rule, or removes it if encoded is empty. A new rule's deletions go to the trash at first.
 func SetRule(tx *catalog.Tx, namespace string, encoded []byte, skipTrash bool) {
-	var trial int64
-	if len(encoded) > 0 && !skipTrash {
-		trial = max(tx.Env.Now, RetentionTime(tx)) + api.DefaultTrash.Milliseconds()
-	}
 	tx.Tenants().SetRule(namespace, encoded)
-	tx.Tenants().SetRuleTrial(namespace, trial)
+	tx.Tenants().SetRuleHasTrial(namespace, len(encoded) > 0 && !skipTrash)
 }
 
 // Covers reports whether a snapshot has the labels to which a rule applies.
@@ -102,7 +98,7 @@ type Due struct {
 	// If Rule is not 0, it is the version of the namespace's rule that chose them.
 	Namespace string
 	Rule      uint64
-	ToTrash   bool // the rule is new
+	HasTrial  bool
 	// Otherwise they had expired by this time, which several nodes' clocks have reached.
 	Now int64
 }
@@ -125,7 +121,8 @@ func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toCl
 	if due.Rule != 0 && due.Rule != tx.Usage().RuleVersion(due.Namespace) {
 		return 0, nil, nil, ErrRuleChanged
 	}
-	if due.ToTrash {
+	trial := trialOf(tx, due.Namespace)
+	if due.HasTrial && !isOver(trial) {
 		tx.Stay = catalog.DefaultStay
 	}
 	for i, d := range snapshots {
@@ -133,10 +130,10 @@ func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toCl
 			return deleted, toClear, snapshots[i:], nil
 		}
 		s, gone := tx.Snapshot(d.ID)
-		if gone != nil || tx.JustUndeleted(s) {
+		if gone != nil || tx.Spares(s) {
 			continue
 		}
-		if tx.IsSandboxHead(s) || !tx.CheckpointDisplaced(s, d.KeptInstead) {
+		if !tx.CheckpointDisplaced(s, d.KeptInstead) {
 			continue
 		}
 		switch {
@@ -151,6 +148,9 @@ func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toCl
 		if intent != 0 {
 			toClear = append(toClear, Deleting{ID: d.ID, Intent: intent})
 			continue
+		}
+		if due.HasTrial && deleted == 0 {
+			tx.Tenants().SetTrial(due.Namespace, trial)
 		}
 		deleted++
 		tx.State.Counts.Expired++

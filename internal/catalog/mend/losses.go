@@ -62,6 +62,9 @@ func (m *mender) followLoss(tx *catalog.Tx, serial uint64, lost ids.Layer) {
 	for snapshot := range tx.AllReferrers(serial, schema.ByHead) {
 		m.report("snapshot %v is not whole: it lacks %v", ids.Snapshot{Shard: tx.Shard, Serial: snapshot}, lost)
 	}
+	for snapshot := range tx.AllReferrers(serial, schema.ByTrash) {
+		m.report("snapshot %v in the trash is not whole: it lacks %v", ids.Snapshot{Shard: tx.Shard, Serial: snapshot}, lost)
+	}
 	for child := range tx.AllReferrers(serial, schema.ByChild) {
 		m.followLoss(tx, child, lost)
 	}

@@ -119,8 +119,8 @@ type Original struct {
 	Refusal schema.Refusal // if the snapshot is gone
 
 	// These are as in Snapshot.
-	Expires, LatestCreated, Released int64
-	Origin                           schema.Origin
+	Expires, LatestCreated, Released, Undeleted int64
+	Origin                                      schema.Origin
 
 	Marks []schema.Mark // as from MarksOf
 }
@@ -165,6 +165,7 @@ func setLifetime(tx *schema.Tx, s *schema.Snapshot, req Publication) {
 		s.LatestCreated = req.CopyOf.LatestCreated
 		s.Origin = req.CopyOf.Origin
 		s.Released = req.CopyOf.Released
+		s.Undeleted = req.CopyOf.Undeleted
 		return
 	}
 	s.Expires = ExpiryAfter(tx, req.Token, req.TTL)

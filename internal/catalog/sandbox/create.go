@@ -86,6 +86,7 @@ func create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (ids.Sandbo
 		if !req.wouldMake(existing) {
 			return ids.Sandbox{}, schema.SandboxExists
 		}
+		prolong(tx, existing, policy.ExpiryAfter(&tx.Tx, req.Token, req.TTL))
 		return existing.ID, nil
 	}
 	if err := tx.MayIssue(); err != nil {
@@ -113,6 +114,16 @@ func create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (ids.Sandbo
 	index(tx, &box)
 	policy.ChargeSnapshots(&tx.Tx, req.Name.Namespace, 1)
 	return box.ID, nil
+}
+
+// prolong makes a sandbox last as long as a creation that has found it asks. A late SetExpiry cannot undo that.
+func prolong(tx *catalog.Tx, box schema.Sandbox, expires int64) {
+	if expires > box.Expires {
+		update(tx, &box, func() {
+			box.Expires = expires
+			box.ExpiryVersion++
+		})
+	}
 }
 
 // wouldMake reports whether a sandbox is what the request asks for. A caller

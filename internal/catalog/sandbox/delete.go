@@ -51,6 +51,7 @@ func Delete(tx *catalog.Tx, req Change, expected Expected, purging bool) (schema
 
 func trash(tx *catalog.Tx, box schema.Sandbox) {
 	until := tx.StayEnd(box.Name.Namespace)
+	box.TrashedSince = max(tx.LatestTime(), tx.Env.StoreTime)
 	if until == 0 {
 		purge(tx, box)
 		return
@@ -58,7 +59,6 @@ func trash(tx *catalog.Tx, box schema.Sandbox) {
 	update(tx, &box, func() {
 		depose(tx, &box)
 		box.Stage = schema.SandboxTrashed
-		box.TrashedSince = max(tx.LatestTime(), tx.Env.StoreTime)
 		box.TrashedFirm = until
 		box.TrashedUntil = until
 	})
@@ -85,10 +85,7 @@ func purge(tx *catalog.Tx, box schema.Sandbox) {
 	})
 	checkpoints, next := Checkpoints(&tx.View, box.ID, 0, purgeBatch)
 	for _, s := range checkpoints {
-		if intent := tx.DeleteSnapshotRow(s, 0); intent != 0 {
-			leaveToExpiry(tx, s)
-		}
-		tx.DropTrashed(s.ID.Serial) // It has had its stay with the sandbox.
+		purgeCheckpoint(tx, s)
 		if tx.Spent() {
 			return
 		}
@@ -100,18 +97,29 @@ func purge(tx *catalog.Tx, box schema.Sandbox) {
 	}
 }
 
-// leaveToExpiry turns a checkpoint that may have a name into a plain snapshot that has
-// expired. Retention then asks shard 0, and deletes it once it has no name (I11).
-func leaveToExpiry(tx *catalog.Tx, s schema.Snapshot) {
+func purgeCheckpoint(tx *catalog.Tx, s schema.Snapshot) {
+	if goesAlong := catalog.LifespanOf(&tx.View, s).InTrash; !goesAlong {
+		detach(tx, s, s.Expires)
+		return
+	}
+	if intent := tx.DeleteSnapshotRow(s, 0); intent != 0 {
+		detach(tx, s, expiry.RetentionTime(tx)) // Retention asks shard 0, and deletes it once it has no name (I11).
+	}
+	tx.DropTrashed(s.ID.Serial) // It has had its stay with the sandbox.
+}
+
+// detach turns a checkpoint into a plain snapshot.
+func detach(tx *catalog.Tx, s schema.Snapshot, expires int64) {
 	tx.UnindexCheckpoint(&s)
 	policy.UnindexExpiry(&tx.Tx, &s)
-	s.Checkpoint = schema.Checkpoint{}
-	s.Expires = expiry.RetentionTime(tx)
+	s.LeaveSandbox()
+	s.Expires = expires
 	policy.IndexExpiry(&tx.Tx, &s)
 	tx.PutSnapshotRow(&s)
 }
 
 // Undelete takes a sandbox out of the trash. One that has expired loses its expiry, or it would be deleted again.
+// Retention spares its checkpoints for a while, as it does an undeleted snapshot.
 func Undelete(tx *catalog.Tx, req Change, generation uint64) (schema.Sandbox, error) {
 	return decideOnce(tx, req.Request, func() (ids.Sandbox, error) {
 		box, err := Get(&tx.View, req.Sandbox, req.Access)
@@ -128,6 +136,8 @@ func Undelete(tx *catalog.Tx, req Change, generation uint64) (schema.Sandbox, er
 			depose(tx, &box)
 			box.Stage = schema.SandboxLive
 			box.TrashedSince, box.TrashedFirm, box.TrashedUntil = 0, 0, 0
+			box.Undeleted = max(tx.LatestTime(), tx.Env.StoreTime)
+			box.UndeletedSequence = box.Sequence
 			if hasExpired(tx, box) {
 				box.Expires = 0
 			}

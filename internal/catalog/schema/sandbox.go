@@ -50,6 +50,9 @@ type Sandbox struct {
 	Stage            SandboxStage
 	// These are as in Trashed, and are 0 in a live sandbox.
 	TrashedSince, TrashedFirm, TrashedUntil int64
+	// Undeleted is when it last came back from the trash, or 0. It had UndeletedSequence then.
+	Undeleted         int64
+	UndeletedSequence uint64
 
 	// Stamp is the shard's counter at the row's last change, but for opens and closes.
 	// Reads and opens wait for it, so none shows a sequence that could be lost (S3).
@@ -93,6 +96,10 @@ func (s *Sandbox) fields(c *codec) {
 	number(c, &s.TrashedFirm)
 	number(c, &s.TrashedUntil)
 	newer(c, s.ID.Serial, &s.Stamp)
+	if c.optional(s.Undeleted != 0) {
+		number(c, &s.Undeleted)
+		number(c, &s.UndeletedSequence)
+	}
 }
 
 // An Opening is what an open was answered, which the record of its token keeps for retries.

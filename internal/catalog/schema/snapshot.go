@@ -51,7 +51,7 @@ type Snapshot struct {
 	CopiedWriter uint64
 	// Checkpoint is zero unless it belongs to a sandbox.
 	Checkpoint Checkpoint
-	// Undeletions is how often it has come back from the trash, and Undeleted is when it last did.
+	// Undeletions is how often it has come back from the trash, and Undeleted is when it last did. A copy has its original's time.
 	Undeletions uint64
 	Undeleted   int64
 	// Released is when its publisher stopped holding its head, if that said nothing about its writer. See policy/released.go.
@@ -74,6 +74,15 @@ func (m *Mark) fields(c *codec) {
 type Checkpoint struct {
 	Sandbox  uint64 // the sandbox's serial
 	Sequence uint64
+}
+
+// LeaveSandbox makes a checkpoint a plain snapshot. Its sequence was its only place in the order of snapshots, so
+// it forgets its origin too. It would otherwise displace unrelated pushes and its template, and pushes would displace it.
+func (s *Snapshot) LeaveSandbox() {
+	s.Checkpoint = Checkpoint{}
+	s.Origin = Origin{}
+	s.Marks = nil
+	s.Released = 0
 }
 
 // Reference returns the reference by which the snapshot keeps its head.
@@ -154,7 +163,7 @@ func (s *Snapshot) lastFields(c *codec) {
 	stamped := s.Stamp != 0
 	marked := len(s.Marks) > 0
 	inSandbox := s.Checkpoint != Checkpoint{}
-	undeleted := s.Undeletions != 0
+	undeleted := s.Undeletions != 0 || s.Undeleted != 0
 	copied := s.CopiedWriter != 0
 	released := s.Released != 0
 	hasFormat11Fields := released || copied || stamped || marked || inSandbox || undeleted

@@ -113,7 +113,7 @@ func (tx Tx) Record(report *api.UsageReport, page int) (*api.UsageReply, error) 
 			reply.Shares = append(reply.Shares, string(a))
 		})
 	}
-	reply.Policies = tx.changesAfter(report.PoliciesAfter, page)
+	reply.Policies = tx.ChangesAfter(report.PoliciesAfter, page)
 	reply.MorePolicies = len(reply.Policies) == page
 	return reply, nil
 }
@@ -171,8 +171,8 @@ func (tx Tx) policyReply(a Account, t total, inForce limits) *api.AccountPolicy 
 	return reply
 }
 
-// changesAfter lists the policies that were last changed after a serial, in the order of their changes.
-func (tx Tx) changesAfter(serial uint64, limit int) (policies []*api.AccountPolicy) {
+// ChangesAfter lists the policies that were last changed after a serial, in the order of their changes.
+func (tx Tx) ChangesAfter(serial uint64, limit int) (policies []*api.AccountPolicy) {
 	var accounts []Account
 	tx.Rows.Scan(serialKey(partChange, serial+1), part(partChange+1), limit, func(_, value []byte) {
 		accounts = append(accounts, Account(value))

@@ -222,23 +222,34 @@ func denial(want Want, answer *api.WantAnswer) *Exceeded {
 }
 
 func (r *Reporter) copyPolicy(tx Tx, p *api.AccountPolicy, outcome *Outcome) {
+	if isNew := tx.CopyPolicy(p); isNew {
+		outcome.NewPolicy = true
+	}
+	if a := Account(p.Account); p.Full != 0 && tx.balance(a).full != 0 {
+		r.full.add(a, true)
+	}
+}
+
+// CopyPolicy stores what shard 0 says about an account. It reports whether the quota, the rule or the time in the trash has changed.
+func (tx Tx) CopyPolicy(p *api.AccountPolicy) (isNew bool) {
 	a := Account(p.Account)
+	hadOtherRule := false
 	tx.changeBalance(a, func(b balance) balance {
 		before := b
 		b.policy = policy{own: limitsOf(p.Quota), rule: p.RuleVersion}
 		b.full = p.Full
 		b.leastTrash = p.LeastTrashMs
-		if b.policy != before.policy || b.leastTrash != before.leastTrash {
-			outcome.NewPolicy = true
-		}
+		isNew = b.policy != before.policy || b.leastTrash != before.leastTrash
+		hadOtherRule = before.policy.rule != 0 && before.policy.rule != b.policy.rule
 		if b == (balance{full: b.full}) {
 			return balance{} // nothing would ever remove a row that had only this
 		}
-		if b.full != 0 {
-			r.full.add(a, true)
-		}
 		return b
 	})
+	if hadOtherRule {
+		tx.SetTrial(a.Name(), Trial{})
+	}
+	return isNew
 }
 
 func (tx Tx) acceptShare(report *api.AccountReport, reply *api.AccountReply) {

@@ -17,12 +17,13 @@ const (
 
 const (
 	partLingering = 'l' // horizon at which it ends, serial, credential (if any) → lingering
+	partTrial     = 'f' // account → Trial
 
 	// Only on shard 0.
 	partTotal    = 't' // account → total
 	partShare    = 's' // shard, account → share
 	partRule     = 'r' // account → api.RetentionRule
-	partTrial    = 'p' // account → ruleTrial
+	partHasTrial = 'p' // account → hasTrial
 	partTrash    = 'k' // account → leastTrash
 	partChange   = 'c' // serial → the account whose policy was last changed then
 	partReporter = 'q' // shard → lastReport

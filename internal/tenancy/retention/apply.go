@@ -223,19 +223,11 @@ func successions(snapshots []string, successors map[string][]string) (all []*api
 	return all
 }
 
-// checkNewer returns those of the newer snapshots that can still be restored. The oldest successor of each
-// due snapshot is read anew, so none goes unless a snapshot that displaces it is intact now. For the others a recent reading will do.
+// checkNewer returns those of the newer snapshots that can still be restored.
 func (p *pass) checkNewer(ctx context.Context, due []*candidate) (kept map[string]bool) {
 	displaces := displacedBy(due)
-	readAnew := map[string]bool{}
-	for _, s := range due {
-		if newer := s.successors(); len(newer) > 0 {
-			readAnew[newer[len(newer)-1].Id] = true
-		}
-	}
 	return p.inBatches(displaces, func(shard uint32, batch []string) ([]string, error) {
 		req := &api.CheckKeptRequest{Shard: shard, Snapshots: batch}
-		req.Trusted = slices.DeleteFunc(slices.Clone(batch), func(id string) bool { return readAnew[id] })
 		for _, same := range successions(batch, displaces) { // that groups them the other way round
 			req.Successions = append(req.Successions, &api.Succession{Snapshots: same.Successors, Successors: same.Snapshots})
 		}

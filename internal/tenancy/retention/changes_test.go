@@ -3,7 +3,6 @@ package retention
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -232,26 +231,6 @@ func TestARuleByAgeListsOnlyTheOldest(t *testing.T) {
 	must(0, apply())
 	if deleted := 100 - len(c.live()); deleted < 10 || c.listed > deleted+4 {
 		t.Errorf("%d were listed, to delete %d", c.listed, deleted)
-	}
-}
-
-// A layer is read when its snapshot is first kept in place of another, and again when the snapshot before it goes.
-func TestARuleReadsEachLayerTwiceHoweverManyItKeeps(t *testing.T) {
-	c := newTestCluster(t, 1)
-	bucket := &readStore{}
-	c.nodes[0].Store = bucket
-	box := c.newSandbox(0)
-	c.setRule(&api.RetentionRule{KeepLast: 10})
-	for range 40 {
-		box.save(nil)
-		c.retain(DefaultSizes)
-	}
-	times := map[string]int{}
-	for _, layer := range bucket.read {
-		times[layer]++
-	}
-	if most := slices.Max(slices.Collect(maps.Values(times))); most != 2 || len(c.live()) != 10 {
-		t.Errorf("a layer was read %d times, and %d snapshots are left", most, len(c.live()))
 	}
 }
 

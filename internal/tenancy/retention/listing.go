@@ -138,10 +138,14 @@ func (l *listing) runPart(ctx context.Context, sources []source, v visitor, inPa
 		if err := v.visit(ctx, s, nil); err != nil {
 			return err
 		}
+		if l.rule == nil {
+			return nil
+		}
 		// A snapshot with its own expiry is deleted by that expiry, not by the rule. It also does
 		// not count as one of the newest, because it is about to be deleted.
 		expires := s.ExpiresUnixMs != 0 && !l.once
-		if l.rule == nil || expires {
+		if expires {
+			selector.passOver(s)
 			return nil
 		}
 		due := selector.add(s)

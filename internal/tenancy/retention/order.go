@@ -58,8 +58,6 @@ type candidate struct {
 	displaced bool
 	newer     []*candidate // if it is displaced, keep_last snapshots that displace it and were kept then, newest first
 	date      int          // the same for all of one date, and less than the number of candidates
-	// These are the latest date and publication of itself and of the kept snapshots that displace it.
-	branchDate, branchPublished int64
 }
 
 func (c *candidate) isPush() bool {

@@ -59,7 +59,7 @@ func (p *plan) visit(ctx context.Context, listed *api.Snapshot, due []*candidate
 	}
 	p.due = append(p.due, due...)
 	expired := listed.GetExpiresUnixMs() != 0 && listed.ExpiresUnixMs < p.scope.Now
-	if expired && !listed.SandboxHead {
+	if expired && !isSpared(listed) {
 		p.due = append(p.due, &candidate{Snapshot: listed})
 	}
 	switch {

@@ -245,9 +245,7 @@ func (p *pruning) checkSuccessors(ctx context.Context, doomed []*candidate) (int
 			if err != nil && !gone {
 				return nil, during("nothing more is deleted in favour of "+kept.Id, err)
 			}
-			expires := reply.GetSnapshot().GetExpiresUnixMs()
-			sooner := expires != 0 && (lasts(kept) || expires < kept.ExpiresUnixMs)
-			intact[kept.Id] = !gone && !sooner
+			intact[kept.Id] = !gone && outlasts(reply.Snapshot, kept.Snapshot)
 		}
 	}
 	return intact, nil

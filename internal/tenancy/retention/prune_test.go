@@ -121,6 +121,14 @@ func TestAMistakenPruneOrANewRuleCanBeUndone(t *testing.T) {
 		if c.isInTrash(early) == skip {
 			t.Errorf("with skip_trash %v, a new rule has done the opposite", skip)
 		}
+		for minute := 1; minute < 30; minute++ {
+			c.pass(time.Minute)
+			early, late = late, c.push()
+			c.retain(DefaultSizes)
+			if c.isInTrash(early) == skip {
+				t.Errorf("with skip_trash %v, a rule has done the opposite after %d minutes of deleting", skip, minute)
+			}
+		}
 		c.pass(time.Minute)
 		last := c.push()
 		c.retain(DefaultSizes)

@@ -43,12 +43,6 @@ func (r *ranking) judge(c *candidate) {
 	} else if c.displaced {
 		r.lastNewer[c.family] = c.newer
 	}
-	c.branchDate = c.CreatedUnixMs
-	c.branchPublished = published(c.Snapshot)
-	for _, newer := range c.newer {
-		c.branchDate = max(c.branchDate, newer.CreatedUnixMs)
-		c.branchPublished = max(c.branchPublished, published(newer.Snapshot))
-	}
 }
 
 func (r *ranking) newerThan(c *candidate) (newer []*candidate) {

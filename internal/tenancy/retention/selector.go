@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 )
 
@@ -26,19 +27,25 @@ type selector struct {
 	used     int          // their weight
 	ranked   int          // their weight after the last ranking
 	families int          // how many they had then
+	// signsOfLife are by their family and writer.
+	signsOfLife map[line]*candidate
+	signsWeight int
 	// partial says that some snapshots were not listed, or have been forgotten.
 	partial bool
 }
 
 // newSelector returns a selector for a rule. now must be a time that has certainly been reached.
 func newSelector(rule *api.RetentionRule, now int64, memory int) *selector {
-	return &selector{rule: rule, now: now, memory: memory}
+	return &selector{rule: rule, now: now, memory: memory, signsOfLife: map[line]*candidate{}}
 }
 
 // add takes a snapshot, and returns some that are now known to be due. They may have names.
 func (s *selector) add(snapshot *api.Snapshot) (due []*candidate) {
-	// One that cannot be restored must not be kept in place of one that can.
-	if snapshot.Missing || !expiry.Covers(s.rule, snapshot) {
+	if snapshot.Missing { // One that cannot be restored must not be kept in place of one that can.
+		s.passOver(snapshot)
+		return nil
+	}
+	if !expiry.Covers(s.rule, snapshot) {
 		return nil
 	}
 	c := &candidate{Snapshot: snapshot}
@@ -53,6 +60,13 @@ func (s *selector) add(snapshot *api.Snapshot) (due []*candidate) {
 		return nil
 	}
 	return s.dropDisplaced()
+}
+
+// passOver takes a snapshot that the rule neither counts nor deletes.
+func (s *selector) passOver(snapshot *api.Snapshot) {
+	if s.rule.KeepLast > 0 && expiry.Covers(s.rule, snapshot) {
+		s.noteSignOfLife(&candidate{Snapshot: snapshot, family: familyOf(s.rule, snapshot)})
+	}
 }
 
 // full reports whether what the rule keeps leaves too little memory to go on, and can be divided between several selectors.
@@ -76,12 +90,19 @@ func (s *selector) dropDisplaced() (due []*candidate) {
 
 func lasts(c *candidate) bool { return c.ExpiresUnixMs == 0 }
 
+func outlasts(kept, other *api.Snapshot) bool {
+	return catalog.ShownLifespan(kept).Outlasts(catalog.ShownLifespan(other))
+}
+
+// isSpared reports whether a listed snapshot's shard would refuse to delete it for retention.
+func isSpared(s *api.Snapshot) bool { return s.Spared || s.SandboxHead }
+
 // rankExpiring lets snapshots with an expiry count too, which only Prune selects among. No snapshot
 // goes in favour of one that expires before it, since neither would be left in the end.
 func (s *selector) rankExpiring() {
 	rank(s.kept, int(s.rule.KeepLast), func(*candidate) bool { return true })
 	for _, c := range s.kept {
-		goesFirst := func(newer *candidate) bool { return !lasts(newer) && newer.ExpiresUnixMs < c.ExpiresUnixMs }
+		goesFirst := func(newer *candidate) bool { return !outlasts(newer.Snapshot, c.Snapshot) }
 		if lasts(c) || slices.ContainsFunc(c.newer, goesFirst) {
 			c.displaced = false
 		}
@@ -141,34 +162,10 @@ func weight(c *candidate) int {
 	return 512 + 64*len(c.Labels) + 128*(len(c.Marks)+len(c.inherited)) + len(c.family.labels) + proto.Size(c.Snapshot)
 }
 
-// abandoned comes last, and finds the kept snapshots that their family's newest does not displace. Those are due in its
-// favour if the rule says so, once the last snapshot of their branch is old enough. A partial listing may lack that one.
-func (s *selector) abandoned() (due, kept []*candidate) {
-	newest := map[family]*candidate{}
-	for _, c := range s.kept {
-		if newest[c.family] == nil && lasts(c) {
-			newest[c.family] = c
-		}
-		tip := newest[c.family]
-		overtaken := tip != nil && c.branchDate < tip.CreatedUnixMs
-		if !overtaken || c.Sandbox != "" {
-			continue
-		}
-		isOld := s.rule.AbandonedAfterMs != 0 && c.branchPublished < s.now-max(s.rule.AbandonedAfterMs, s.rule.OlderThanMs)
-		if !isOld || s.partial {
-			kept = append(kept, c)
-			continue
-		}
-		// This is a new candidate, so that what c has displaced still needs all of its own successors.
-		due = append(due, &candidate{Snapshot: c.Snapshot, newer: []*candidate{tip}})
-	}
-	return due, kept
-}
-
-// deletable removes from a list the heads of sandboxes, and the snapshots that may be too young for the rule.
+// deletable removes from a list the snapshots that are spared, and those that may be too young for the rule.
 func (s *selector) deletable(candidates []*candidate) []*candidate {
 	return slices.DeleteFunc(candidates, func(c *candidate) bool {
 		tooYoung := s.rule.OlderThanMs != 0 && published(c.Snapshot) >= s.now-s.rule.OlderThanMs
-		return tooYoung || c.SandboxHead
+		return tooYoung || isSpared(c.Snapshot)
 	})
 }

@@ -121,7 +121,11 @@ func TestAWorkerWithNoTrashAppliesNoNewRule(t *testing.T) {
 		t.Error("a new rule should be paused for just the workers with no trash")
 	}
 	c.pass(48 * time.Hour)
+	if !isPaused(false) {
+		t.Error("such a worker may make a rule's first deletions")
+	}
+	c.setRule(&api.RetentionRule{KeepLast: 1})
 	if isPaused(false) {
-		t.Error("an old rule is paused")
+		t.Error("a rule with no trial is paused")
 	}
 }

@@ -87,6 +87,7 @@ type testVolume struct {
 	began, step  int64
 	marks        []*api.Mark
 	fork         bool
+	ttl          time.Duration
 	labels       map[string]string
 	base, baseBy string // a layer, and the hold on it
 }
@@ -127,7 +128,7 @@ func (v *testVolume) saveOn(n *testNode, merged bool) *api.Snapshot {
 }
 
 func (v *testVolume) describe() *api.PublishRequest {
-	publish := &api.PublishRequest{Token: v.c.token(v.skew), Holder: v.holder, Labels: v.labels, Fork: v.fork}
+	publish := &api.PublishRequest{Token: v.c.token(v.skew), Holder: v.holder, Labels: v.labels, Fork: v.fork, TtlMs: v.ttl.Milliseconds()}
 	if v.agent == saysNothing {
 		return publish
 	}

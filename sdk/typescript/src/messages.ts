@@ -354,7 +354,7 @@ export interface CreateSandboxRequest {
   name: string;
   /** The ID of a snapshot, or of a sandbox whose head to take. Without it, the sandbox is empty until its first checkpoint. */
   source: string;
-  /** it expires after this long; 0 is never */
+  /** it expires after this long; 0 is never. A sandbox that an earlier request made then lasts at least as long. */
   ttlMs: number;
   /** set by nodes */
   caller?: Caller;
@@ -1737,7 +1737,7 @@ export interface SetRetentionRequest {
   namespace: string;
   /** absent removes the rule */
   rule?: RetentionRule;
-  /** otherwise, what the rule deletes in its first 30 minutes stays in the trash for 30 minutes */
+  /** otherwise, what the rule deletes in its first 30 minutes of deleting stays in the trash for 30 minutes */
   skipTrash: boolean;
 }
 
@@ -1821,7 +1821,8 @@ export interface Snapshot {
   sandbox: string;
   /** its number among that sandbox's checkpoints */
   sequence: bigint;
-  /** A checkpoint goes with its sandbox. This is that sandbox's expiry. It and the next three are only in a listing, and from GetSnapshot. */
+  /** A checkpoint goes with its sandbox. This is that sandbox's expiry. It is only in a listing, and from GetSnapshot
+   * with `only_if_intact`. The next three are only in a listing. */
   sandboxExpiresUnixMs: number;
   /** its sandbox is deleted, and takes it along on leaving the trash */
   sandboxDeleted: boolean;

@@ -357,7 +357,7 @@ class CreateSandboxRequest:
     source: str = ""
     """The ID of a snapshot, or of a sandbox whose head to take. Without it, the sandbox is empty until its first checkpoint."""
     ttl_ms: int = 0
-    """it expires after this long; 0 is never"""
+    """it expires after this long; 0 is never. A sandbox that an earlier request made then lasts at least as long."""
     caller: Caller | None = None
     """set by nodes"""
 
@@ -1874,7 +1874,7 @@ class SetRetentionRequest:
     rule: RetentionRule | None = None
     """absent removes the rule"""
     skip_trash: bool = False
-    """otherwise, what the rule deletes in its first 30 minutes stays in the trash for 30 minutes"""
+    """otherwise, what the rule deletes in its first 30 minutes of deleting stays in the trash for 30 minutes"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1966,7 +1966,8 @@ class Snapshot:
     sequence: int = 0
     """its number among that sandbox's checkpoints"""
     sandbox_expires_unix_ms: int = 0
-    """A checkpoint goes with its sandbox. This is that sandbox's expiry. It and the next three are only in a listing, and from GetSnapshot."""
+    """A checkpoint goes with its sandbox. This is that sandbox's expiry. It is only in a listing, and from GetSnapshot
+    with `only_if_intact`. The next three are only in a listing."""
     sandbox_deleted: bool = False
     """its sandbox is deleted, and takes it along on leaving the trash"""
     spared: bool = False
