@@ -98,7 +98,7 @@ func fsckFindsALoss(w *world) {
 
 	// A listing that is under way may raise the alarm again before the layer is condemned.
 	eventually(w, "the damaged chain is reclaimed", func() bool {
-		w.cli(0, "gc", "resume")
+		w.cli(0, "gc", "resume", "--alarm")
 		return ask(w, w.sdk.Raw().GetLayer, &api.GetLayerRequest{Layer: lost.Id}).Layer.State == api.LayerState_LAYER_STATE_DELETED
 	})
 	w.cli(0, "fsck")

@@ -40,7 +40,7 @@ func TestNoPublishIsConfirmedOnALayerKnownToBeLost(t *testing.T) {
 		w.expect(found.Missing, "a lost snapshot that is not shown as missing")
 	}
 	wantWaiting()
-	w.cli(0, "gc", "resume")
+	w.cli(0, "gc", "resume", "--alarm")
 	wantWaiting()
 
 	putBack()

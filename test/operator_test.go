@@ -94,7 +94,7 @@ func TestOldDisksThatWinTheRecordNoticeTheirLostLayers(t *testing.T) {
 	outlastTheWait()
 	w.wantStored(held, later)
 	w.waitForStatus(1, "unclean stop")
-	w.cli(0, "gc", "resume")
+	w.cli(0, "gc", "resume", "--unclean-stop")
 	w.waitUntilGone(held.layers[0], later.layers[0])
 	w.waitForStatus(0, "All is well")
 }

@@ -124,7 +124,10 @@ func TestACopyOfTheCatalogDeletesNothing(t *testing.T) {
 func TestACopyOfACatalogThatDoesNotWaitDeletesNothing(t *testing.T) {
 	t.Parallel()
 	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2})
-	w.runACopyOfTheCatalog(func() { w.cli(0, "gc", "resume", "--unclean-stop") })
+	w.runACopyOfTheCatalog(func() {
+		w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
+		w.cli(0, "gc", "resume", "--unclean-stop")
+	})
 }
 
 // runACopyOfTheCatalog runs a copy in the original's place, and then the original again. It calls

@@ -394,7 +394,7 @@ func TestShardsAgreeAgainAfterLostCommits(t *testing.T) {
 	w.name("keep:this", named)
 	w.setExpiry(named.Id, time.Second)
 	w.setExpiry(unnamed.Id, 2*time.Second)
-	w.cli(0, "gc", "resume")
+	w.cli(0, "gc", "resume", "--unclean-stop")
 	w.delete(family...)
 	w.waitUntilGone(slices.Concat(family[0].layers, unnamed.layers, lost.Layers())...)
 	w.restore(named)

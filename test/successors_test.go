@@ -114,7 +114,7 @@ func TestALostSnapshotDisplacesNoGoodOne(t *testing.T) {
 		w.expect(w.collector(0).Paused != "", "no alarm")
 		w.check(w.sdk.SetRetention(w.ctx, w.namespace(), &api.RetentionRule{KeepLast: 1}))
 		wantKept(w, good, "a rule, while the alarm rings,")
-		w.cli(0, "gc", "resume")
+		w.cli(0, "gc", "resume", "--alarm")
 		wantKept(w, good, "after gc resume, the rule")
 	})
 	t.Run("PruneBeforeAnybodyHasNoticed", func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
@@ -77,6 +78,9 @@ func (u *uncleanUpgrade) diskFlags() (flags []string) {
 func (u *uncleanUpgrade) salvageByTheManual(flags ...string) {
 	u.killAll()
 	u.Log(u.cli(0, u.salvageArgs(u.cluster.Nodes()[0].Config, append(flags, "--yes")...)...))
+	for _, node := range u.cluster.Nodes() {
+		u.reconfigure(node, func(c *config.Node) { c.Hosts.WaitAfterSalvage = time.Second })
+	}
 	localtest.StartSalvaged(u, u.cluster)
 	u.host = u.register(u.Name(), "first")
 	u.cli(0, "fsck")

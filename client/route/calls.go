@@ -184,23 +184,6 @@ func (r *Router) PauseCollector(ctx context.Context, req *api.PauseCollectorRequ
 	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.PauseCollector), req)
 }
 
-// ResumeCollector looks up the pause_version unless it is given, so that no retry ends a later pause.
-func (r *Router) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
-	to := target{shard: int(req.GetShard())}
-	// The first try comes before the lookup, because only it waits until a starting shard knows whether its stop was clean.
-	reply, err := call(ctx, r, to, admin(api.AdminServiceClient.ResumeCollector), req)
-	if req.GetPauseVersion() != 0 || !api.StoppedAnew.In(err) {
-		return reply, err
-	}
-	collector, err := r.GetCollector(ctx, &api.GetCollectorRequest{Shard: req.GetShard()})
-	if err != nil {
-		return nil, err
-	}
-	req = proto.CloneOf(req)
-	req.PauseVersion = collector.PauseVersion
-	return call(ctx, r, to, admin(api.AdminServiceClient.ResumeCollector), req)
-}
-
 func (r *Router) GetCollector(ctx context.Context, req *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {
 	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.GetCollector), req)
 }

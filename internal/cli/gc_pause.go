@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -23,10 +24,17 @@ all the same, but the command fails. Old disks could forget that pause, so repea
 	}
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		r.heading("SHARD", "COLLECTOR")
-		_, err := onEveryShard(ctx, r, func(shard uint32) (*api.PauseCollectorResponse, error) {
+		pause := func(shard uint32) (*api.PauseCollectorResponse, error) {
 			return r.Raw().PauseCollector(ctx, &api.PauseCollectorRequest{Shard: shard, Reason: reason})
-		}, func(*api.PauseCollectorResponse) []any { return []any{"paused"} })
-		return err
+		}
+		cells := func(*api.PauseCollectorResponse) []any { return []any{"paused"} }
+		paused, err := onEveryShard(ctx, r, pause, cells)
+		if len(paused) == 0 {
+			return err
+		}
+		// A node's count of the shards may be old. Shard 0 has counted all those that do not inherit its pause.
+		_, errOfAdded := onShards(r, len(paused), int(paused[0].GetShards()), pause, cells)
+		return errors.Join(err, errOfAdded)
 	})
 	cmd.Flags().StringVar(&reason, "reason", "paused by an operator", "what gc status will show")
 	gcGroup.AddCommand(cmd)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,18 +14,23 @@ That includes those that were kept only by holds and snapshots that the salvage 
 Stop every VM that has not pinned its layers again.
 Retention goes on too, with the rules, expiries and names that it brought back: see "retention plan".`
 
+// resumeTimeout outlasts the time that a salvaged catalog gives hosts to come back.
+const resumeTimeout = 90 * time.Second
+
 func init() {
 	cmd := &cobra.Command{
 		Use:   "resume",
 		Short: "Let the collector delete again",
-		Long: `Resume ends a pause, also one that an alarm began. See gc status for the reason
-first. While an alarm still rings, as it does while replicas differ, it waits.
-After a salvage, run fsck first, and gc accept-loss if it finds
-missing layers. It then waits until every agent has checked its volumes or is fenced,
-and while one reports a volume at risk, which a checkpoint on that host saves.
+		Long: `Resume ends the pause of gc pause or gc accept-loss. Any other reason needs its own
+flag, without which the shard refuses. See gc status for the reasons first. A shard
+also refuses if its deletion is stopped anew while the command waits.
 
-A shard that both gc pause and an alarm have paused needs --alarm, so that a script
-which only means to end its own pause cannot end the alarm's.
+An alarm needs --alarm. While it still rings, as it does while replicas differ, the
+command waits.
+
+A salvage needs --restored. Run fsck first, and gc accept-loss if it finds missing
+layers. The command then waits until every agent has checked its volumes or is fenced,
+and while one reports a volume at risk, which a checkpoint on that host saves.
 
 After a power cut, or a crash of most of a shard's nodes, the shard may lack its last
 holds, and keeps its older layers. Agents restore their holds by themselves. If status
@@ -35,7 +41,7 @@ says that other callers may have lost some, let those renew theirs, and then use
 		Args: cobra.NoArgs,
 	}
 	restored := cmd.Flags().Bool("restored", false, "end the pause that a salvage began")
-	alarm := cmd.Flags().Bool("alarm", false, "end an alarm's pause together with that of gc pause")
+	alarm := cmd.Flags().Bool("alarm", false, "end the pause that an alarm began")
 	uncleanStop := cmd.Flags().Bool("unclean-stop", false, "vouch for the callers with no ticket after an unclean stop, and end no other pause")
 	// This frees space again while a host that has reported a volume at risk is dead or cannot save it, which is not a
 	// gain that was measured. It is off because resuming deletes the layers of such volumes. Use it only if you do not
@@ -43,14 +49,16 @@ says that other callers may have lost some, let those renew theirs, and then use
 	abandon := cmd.Flags().Bool("abandon-volumes", false, "do not wait for silent agents, nor for the volumes that agents report as at risk; they may lose all their data")
 	cmd.MarkFlagsMutuallyExclusive("unclean-stop", "restored")
 	cmd.MarkFlagsMutuallyExclusive("unclean-stop", "alarm")
-	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
+	r := newRemote(cmd, resumeTimeout, func(ctx context.Context, r *remote, _ []string) error {
+		ordered := time.Now()
 		if *uncleanStop {
-			return resumeAfterUncleanStop(ctx, r)
+			return resumeAfterUncleanStop(ctx, r, ordered)
 		}
 		resume := func(ctx context.Context) error {
 			r.heading("SHARD", "COLLECTOR")
 			_, err := onEveryShard(ctx, r, func(shard uint32) (*api.ResumeCollectorResponse, error) {
-				return r.Raw().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: shard, Restored: *restored, Alarm: *alarm, AbandonVolumes: *abandon})
+				req := &api.ResumeCollectorRequest{Shard: shard, Restored: *restored, Alarm: *alarm, AbandonVolumes: *abandon}
+				return r.Raw().ResumeCollectorAsOf(ctx, req, ordered)
 			}, func(*api.ResumeCollectorResponse) []any { return []any{"running"} })
 			return err
 		}
@@ -64,10 +72,10 @@ says that other callers may have lost some, let those renew theirs, and then use
 }
 
 // resumeAfterUncleanStop vouches for the stop, and shows what still holds deletion up.
-func resumeAfterUncleanStop(ctx context.Context, r *remote) error {
+func resumeAfterUncleanStop(ctx context.Context, r *remote, ordered time.Time) error {
 	r.heading("SHARD", "COLLECTOR")
 	_, err := onEveryShard(ctx, r, func(shard uint32) (*api.GetCollectorResponse, error) {
-		if _, err := r.Raw().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: shard, UncleanStop: true}); err != nil {
+		if _, err := r.Raw().ResumeCollectorAsOf(ctx, &api.ResumeCollectorRequest{Shard: shard, UncleanStop: true}, ordered); err != nil {
 			return nil, err
 		}
 		return r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})

@@ -32,20 +32,26 @@ func onEveryShard[T proto.Message](ctx context.Context, r *remote, ask func(shar
 	if err != nil {
 		return nil, err
 	}
-	answers := make([]T, shards)
+	return onShards(r, 0, shards, ask, cells)
+}
+
+// onShards is onEveryShard for the shards from first to just before end.
+func onShards[T proto.Message](r *remote, first, end int, ask func(shard uint32) (T, error), cells func(T) []any) ([]T, error) {
+	answers := make([]T, max(end-first, 0))
 	errs := make([]error, len(answers))
 	var wg sync.WaitGroup
-	for shard := range answers {
-		wg.Go(func() { answers[shard], errs[shard] = ask(uint32(shard)) })
+	for i := range answers {
+		wg.Go(func() { answers[i], errs[i] = ask(uint32(first + i)) })
 	}
 	wg.Wait()
-	for shard, answer := range answers {
-		if errs[shard] != nil {
-			errs[shard] = fmt.Errorf("shard %d: %w", shard, errs[shard])
+	for i, answer := range answers {
+		shard := first + i
+		if errs[i] != nil {
+			errs[i] = fmt.Errorf("shard %d: %w", shard, errs[i])
 			continue
 		}
 		r.row(append([]any{shard}, cells(answer)...)...)
-		errs[shard] = r.object(answer, map[string]any{"shard": shard})
+		errs[i] = r.object(answer, map[string]any{"shard": shard})
 	}
 	return answers, errors.Join(errs...)
 }

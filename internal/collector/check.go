@@ -202,7 +202,7 @@ func (c *Collector) StatusAndState(ctx context.Context) (*api.GetCollectorRespon
 		n := tx.State.Counts
 		status := &api.GetCollectorResponse{
 			Paused: s.WhyPaused(), PauseReasons: pauseReasons(s), PauseVersion: s.Pauses.Version, Mode: modes[s.Mode], HorizonUnixMs: s.Horizon,
-			UncleanStop: s.Doubt.NeedsOperator || s.Pauses.Has(schema.PausedByEarlierVersion),
+			UncleanStop: s.HasUncleanStop(),
 			Proposed:    int64(backlog.Proposed), Condemned: int64(backlog.Condemned),
 			DeletedLayers: n.DeletedLayers, DeletedBytes: n.DeletedBytes, ExpiredSnapshots: n.Expired,
 			Layers: n.Layers, Bytes: n.Bytes, Snapshots: n.Snapshots, Holds: n.Holds, Links: n.Links,
@@ -213,6 +213,9 @@ func (c *Collector) StatusAndState(ctx context.Context) (*api.GetCollectorRespon
 			},
 		}
 		status.Problems = problems(status.Losses)
+		if s.Pauses.At != 0 {
+			status.PauseAgeMs = max(tx.Env.Now-s.Pauses.At, 1)
+		}
 		if backlog.OldestCondemned != 0 {
 			status.OldestCondemnedMs = max(tx.Now()-backlog.OldestCondemned, 0)
 		}

@@ -10,8 +10,14 @@ import (
 type Hosts struct {
 	// SuspectAfter is how long a holder is silent before it is a suspect.
 	SuspectAfter time.Duration `toml:"suspect_after"`
-	FenceAgent   FenceAgent    `toml:"fence_agent"`
+	// WaitAfterSalvage is how long a salvaged shard 0 serves before deletion may resume. The hosts that it has
+	// forgotten register again in that time. 0 stands for DefaultWaitAfterSalvage.
+	WaitAfterSalvage time.Duration `toml:"wait_after_salvage,omitzero"`
+	FenceAgent       FenceAgent    `toml:"fence_agent"`
 }
+
+// DefaultWaitAfterSalvage covers an agent's longest time between heartbeats, and then its taking of a ticket.
+const DefaultWaitAfterSalvage = 45 * time.Second
 
 // FenceAgent is a command or a webhook that powers a host off. With neither,
 // nobody is fenced automatically.
@@ -45,6 +51,8 @@ func (h Hosts) check() error {
 	switch {
 	case h.SuspectAfter < time.Second:
 		return errors.New(`hosts.suspect_after: use a duration of "1s" or more`)
+	case h.WaitAfterSalvage != 0 && h.WaitAfterSalvage < time.Millisecond:
+		return errors.New(`hosts.wait_after_salvage: use a duration such as "45s"`)
 	case len(a.Command) == 0 && a.Webhook == "":
 	case len(a.Command) > 0 && a.Webhook != "":
 		return errors.New("hosts.fence_agent: give a command or a webhook, not both")

@@ -8,6 +8,7 @@
 package hosts
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -43,6 +44,9 @@ type Detector struct {
 	interval time.Duration // the time between heartbeats, and between checks
 	began    time.Duration
 
+	waitAfterSalvage time.Duration
+	firstRollCall    func() time.Duration // when TimeForLostHosts was first called
+
 	mu          sync.Mutex
 	heard       map[uint32]time.Duration
 	lastChecked time.Duration // when the last check proved that this node leads
@@ -64,6 +68,7 @@ func New(a arbiter.Arbiter, c clock.Clock, hosts config.Hosts, log *slog.Logger)
 	return &Detector{
 		arbiter: a, clock: c, log: log, interval: hosts.SuspectAfter / missedBeats,
 		began: now, heard: map[uint32]time.Duration{}, lastChecked: now, lastDeaf: now,
+		waitAfterSalvage: cmp.Or(hosts.WaitAfterSalvage, config.DefaultWaitAfterSalvage), firstRollCall: sync.OnceValue(c.Monotonic),
 		problems: map[uint32][]string{}, questions: map[uint32]question{},
 	}
 }

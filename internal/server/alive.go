@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -20,9 +22,15 @@ func (c calls) ReadLiveness(ctx context.Context, req *api.ReadLivenessRequest) (
 }
 
 // ReadLiveness says whether a holder still sends heartbeats. It runs on shard 0.
-func (l *Local) ReadLiveness(_ context.Context, req *api.ReadLivenessRequest) (*api.ReadLivenessResponse, error) {
+func (l *Local) ReadLiveness(ctx context.Context, req *api.ReadLivenessRequest) (*api.ReadLivenessResponse, error) {
 	liveness, err := l.Detector.Liveness(req.Holder)
-	return &api.ReadLivenessResponse{Liveness: liveness}, err
+	if err != nil {
+		return nil, err
+	}
+	// To a leader that has been replaced, every holder is silent. The commit proves that this one has not (I2).
+	return arbiter.Decide(ctx, l.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.ReadLivenessResponse, error) {
+		return &api.ReadLivenessResponse{Liveness: liveness}, tx.State.Serving()
+	})
 }
 
 // FenceHost refuses to fence a holder that still sends heartbeats, unless the request overrides that.
@@ -83,8 +91,7 @@ func (l *Local) requireAllSilent(holders []ids.Holder) error {
 	return undecided
 }
 
-// Release refuses to end a hold for another holder that still sends heartbeats. If shard 0 does not answer, the
-// release goes ahead, because it must need only its own shard. Unlike a fence, it leaves the holder free to take another hold.
+// Release ends a hold for another holder only once shard 0 has said that the holder sends no heartbeats.
 func (l *Local) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
 	if !req.ForAnother {
 		return l.Shard.Release(ctx, req)
@@ -99,7 +106,11 @@ func (l *Local) Release(ctx context.Context, req *api.ReleaseRequest) (*api.Rele
 		asking, cancel := context.WithTimeout(ctx, livenessTimeout)
 		reply, unanswered := l.Peers.ReadLiveness(asking, &api.ReadLivenessRequest{Holder: hold.Holder})
 		cancel()
-		if err := requireSilent(reply.GetLiveness()); err != nil && unanswered == nil {
+		if unanswered != nil {
+			return nil, api.Errorf(api.Unavailable, "shard 0 does not say whether the holder still sends heartbeats; "+
+				"retry, or pass --even-if-alive: %v", unanswered)
+		}
+		if err := requireSilent(reply.GetLiveness()); err != nil {
 			return nil, err
 		}
 	}

@@ -21,14 +21,21 @@ func (s *Shard) PauseCollector(ctx context.Context, req *api.PauseCollectorReque
 	if f.err != nil {
 		return nil, f.err
 	}
-	err := s.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { recovery.PauseForOperator(tx, reason) })
+	reply, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.PauseCollectorResponse, error) {
+		recovery.PauseForOperator(tx, reason)
+		if s.ID != 0 {
+			return &api.PauseCollectorResponse{}, nil
+		}
+		// JoinShard is decided in the same order, so each shard is either counted here or inherits the pause.
+		return &api.PauseCollectorResponse{Shards: uint32(tx.State.Shards)}, nil
+	})
 	if err != nil {
 		return nil, err
 	}
 	if err := s.do(ctx, (*catalog.Tx).RestsOnItself); err != nil { // A deposed group may have been paused already.
 		return nil, api.Errorf(api.Unavailable, "the pause is in force, but old disks could still forget it, so repeat this call until it succeeds: %v", err)
 	}
-	return &api.PauseCollectorResponse{}, nil
+	return reply, nil
 }
 
 // AwaitRecord returns nil once all that the shard has committed may be told to a caller (I15).

@@ -10,18 +10,18 @@ import (
 )
 
 func TestALateResumeVouchesForNoLaterStop(t *testing.T) {
-	for _, uncleanStop := range []bool{true, false} {
-		p := newPair(t)
-		p.parent() // a grant to a caller with no ticket
-		p.oldDisks(0)()
-		req := &api.ResumeCollectorRequest{UncleanStop: uncleanStop, PauseVersion: p.state(0).Pauses.Version}
-		must(p.shards[0].ResumeCollector(t.Context(), req))
-		must(p.shards[0].ResumeCollector(t.Context(), req)) // a retry
+	p := newPair(t)
+	p.parent() // a grant to a caller with no ticket
+	p.oldDisks(0)()
+	req := &api.ResumeCollectorRequest{UncleanStop: true, PauseVersion: p.state(0).Pauses.Version}
+	must(p.shards[0].ResumeCollector(t.Context(), req))
+	must(p.shards[0].ResumeCollector(t.Context(), req)) // a retry
 
-		p.oldDisks(0)()
-		if !p.state(0).Doubt.NeedsOperator {
-			t.Fatal("the second stop needs no operator")
-		}
+	p.oldDisks(0)()
+	if !p.state(0).Doubt.NeedsOperator {
+		t.Fatal("the second stop needs no operator")
+	}
+	for _, req.UncleanStop = range []bool{true, false} {
 		if _, err := p.shards[0].ResumeCollector(t.Context(), req); err == nil || !p.state(0).Doubt.NeedsOperator {
 			t.Fatalf("a request from before the stop has vouched for it, and got %v", err)
 		}

@@ -253,7 +253,9 @@ func (p *pair) run(tasks []task.Task, name string) {
 
 func (p *pair) resume() {
 	for _, s := range p.shards {
-		must(s.ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{PauseVersion: s.Arbiter.Committed().State().Pauses.Version}))
+		version := s.Arbiter.Committed().State().Pauses.Version
+		must(s.ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{UncleanStop: true, PauseVersion: version}))
+		must(s.ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{Alarm: true, PauseVersion: version}))
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
-// ResumeCollector ends every pause, an alarm's too. With UncleanStop it only vouches for an unclean stop.
+// ResumeCollector ends every pause, if the request acknowledges the reason of each. With UncleanStop it only vouches for an unclean stop.
 func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
 	before, err := decide(ctx, s, func(tx *catalog.Tx) (schema.State, error) {
 		tx.RestsOnItself() // A deposed group does not know of a later pause.
@@ -52,8 +52,8 @@ func (s *Shard) vouchForStop(ctx context.Context, req *api.ResumeCollectorReques
 	return err
 }
 
-var errStoppedAnew = api.StoppedAnew.Errorf(api.InvalidArgument, "pause_version: deletion has been stopped since that version was read; "+
-	"see tidemark gc status, and resume again with the pause_version from GetCollector")
+var errStoppedAnew = api.StoppedAnew.Errorf(api.InvalidArgument, "pause_version: deletion has been stopped since the command began, or since that version was read; "+
+	"see tidemark status, and then run gc resume again, or call again with the pause_version from GetCollector")
 
 func (s *Shard) resume(ctx context.Context, req *api.ResumeCollectorRequest, before schema.State) error {
 	if before.MayLackHolds() {

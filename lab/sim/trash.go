@@ -38,7 +38,7 @@ type recycled struct {
 func (w *world) loseDisksUnderResumes() {
 	var resumes []clientCall
 	for _, c := range w.shards {
-		req := &api.ResumeCollectorRequest{Alarm: true, PauseVersion: c.state().Pauses.Version}
+		req := &api.ResumeCollectorRequest{UncleanStop: true, PauseVersion: c.state().Pauses.Version}
 		resumes = append(resumes, clientCall{c.id, saying("a late ResumeCollector"), func(n *node, _ moment) error {
 			_, err := n.ResumeCollector(context.Background(), req)
 			return err

@@ -39,27 +39,25 @@ func InheritPauses(tx *catalog.Tx, operatorsPause string, salvaged bool) {
 	}
 }
 
-// MayResume returns nil unless a pause needs an acknowledgement that the operator has not given.
+// MayResume returns nil unless deletion is stopped for a reason that the operator has not acknowledged.
+// Each acknowledgement covers only its own reason. An operator's pause and an accepted loss need none.
 func MayResume(s *schema.State, alarm, salvage bool) error {
 	switch {
-	case salvage:
-	case s.Pauses.Has(schema.PausedBySalvage):
+	case s.Pauses.Has(schema.PausedBySalvage) && !salvage:
 		return errors.New("the catalog was salvaged; read docs/how-to/salvage.md, and use gc resume --restored")
-	case alarm, !s.PausedTwice():
-	case s.Doubt.NeedsOperator:
-		return errors.New("it waits after an unclean stop, and is paused by an operator too; see tidemark status, and use gc resume --unclean-stop first")
-	default:
-		return fmt.Errorf("it is paused by an alarm as well as by an operator (%s); deal with that, and then use gc resume --alarm", s.WhyPaused())
+	case s.HasUncleanStop():
+		return errors.New("it waits after an unclean stop; see tidemark status, and use gc resume --unclean-stop first")
+	case s.HasAlarm() && !alarm:
+		return fmt.Errorf("it is paused by an alarm (%s); deal with that, and then add --alarm to gc resume", s.WhyPaused())
 	}
 	return nil
 }
 
-// Resume ends every pause and the alarms for missing objects, and vouches for any unclean stop. No drop may be under way.
+// Resume ends every pause and the alarms for missing objects. MayResume must have allowed it, and no drop may be under way.
 func Resume(tx *catalog.Tx) {
 	tx.RestsOnItself() // A deposed history may find nothing to change.
 	tx.State.Pauses = schema.Pauses{}
 	tx.State.Drop = schema.Drop{Version: tx.State.Drop.Version}
-	doubt.Vouch(tx)
 	dismissAlarms(tx)
 }
 

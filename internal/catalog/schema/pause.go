@@ -21,13 +21,18 @@ type Pauses struct {
 	Operator, Alarm string
 	// Version is the serial of the last pause, alarm or unclean stop. A resume names the one that its sender saw.
 	Version uint64
+	// At is when Version last changed, in Unix milliseconds. It is 0 if that was before format 12.
+	At int64
 }
 
-func (p *Pauses) fields(c *codec) {
+func (p *Pauses) fields(c *codec, format int) {
 	number(c, &p.Reasons)
 	c.text(&p.Operator)
 	c.text(&p.Alarm)
 	number(c, &p.Version)
+	if format >= 12 {
+		number(c, &p.At)
+	}
 }
 
 // NoteStop records that deletion is stopped anew, with any reasons that the rest of the state does not show.
@@ -35,6 +40,7 @@ func (p *Pauses) fields(c *codec) {
 func (tx *Tx) NoteStop(reasons PauseReason) {
 	tx.State.Pauses.Reasons |= reasons
 	tx.State.Pauses.Version = tx.NewSerial()
+	tx.State.Pauses.At = tx.Env.Now
 }
 
 // Has reports whether any of some reasons applies.
@@ -45,11 +51,12 @@ func (s State) MayLackHolds() bool {
 	return s.Pauses.Has(PausedBySalvage | PausedByAcceptedLoss | PausedByEarlierVersion)
 }
 
-// PausedTwice reports whether deletion is stopped both by an operator and for another reason.
-// Whoever ends the operator's pause, perhaps a script, may not know of the other.
-func (s *State) PausedTwice() bool {
-	otherwise := s.Pauses.Has(^PausedByOperator) || s.Losses.Alarms > 0 || s.Doubt.NeedsOperator
-	return s.Pauses.Has(PausedByOperator) && otherwise
+// HasAlarm reports whether an alarm stops deletion.
+func (s *State) HasAlarm() bool { return s.Pauses.Has(PausedByAlarm) || s.Losses.Alarms > 0 }
+
+// HasUncleanStop reports whether deletion waits for an operator to vouch for an unclean stop.
+func (s *State) HasUncleanStop() bool {
+	return s.Doubt.NeedsOperator || s.Pauses.Has(PausedByEarlierVersion)
 }
 
 // WhyPaused says why nothing may be condemned or deleted, or returns "".

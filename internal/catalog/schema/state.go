@@ -145,7 +145,7 @@ func (s *State) fields(c *codec) {
 	}
 	number(c, &s.Trail)
 	s.modeField(c)
-	s.Pauses.fields(c)
+	s.Pauses.fields(c, s.Version)
 	s.Drop.fields(c)
 	s.Ownership.fields(c)
 	s.Migration.fields(c)

@@ -127,6 +127,18 @@ func lockDir(dir string) (*os.File, error) {
 	return lock, nil
 }
 
+// withNoWaitAfterSalvage spares a test the wait for lost hosts, unless it has set that itself.
+func withNoWaitAfterSalvage(configure func(int, *config.Node)) func(int, *config.Node) {
+	return func(i int, c *config.Node) {
+		if configure != nil {
+			configure(i, c)
+		}
+		if c.Hosts.WaitAfterSalvage == 0 {
+			c.Hosts.WaitAfterSalvage = time.Millisecond
+		}
+	}
+}
+
 // Start starts a cluster that ends with the test, filling in Binary and Dir.
 // Unless NodeBinary is set, a node runs the product, or tidemark-lab if it has [testing] settings.
 // The test fails if a process crashes or reports a data race.
@@ -135,6 +147,7 @@ func Start(t testing.TB, o local.Options) *local.Cluster {
 	o.Binary = Binary(t)
 	AwaitRoom(t)
 	if o.NodeBinary == nil {
+		o.Configure = withNoWaitAfterSalvage(o.Configure)
 		o.NodeBinary = func(c config.Node) string {
 			if c.Testing != (config.Testing{}) {
 				return LabBinary(t)
