@@ -102,13 +102,18 @@ func (c *Client) Raw() *route.Router { return c.rpc }
 // Register returns the holder for one boot of one host. Calling it again with the same host and
 // bootID returns the same holder.
 func (c *Client) Register(ctx context.Context, host, bootID string) (*Host, error) {
-	req := &api.RegisterHostRequest{Host: host, BootId: bootID}
+	holder, _, err := c.RegisterWith(ctx, &api.RegisterHostRequest{Host: host, BootId: bootID})
+	return holder, err
+}
+
+// RegisterWith is Register with the whole request. It also reports whether the holder is fenced.
+func (c *Client) RegisterWith(ctx context.Context, req *api.RegisterHostRequest) (_ *Host, fenced bool, _ error) {
 	resp, err := c.rpc.RegisterHost(ctx, req)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	c.registrations.Store(resp.Holder, req)
-	return c.Host(resp.Holder), nil
+	c.registrations.Store(resp.Holder, &api.RegisterHostRequest{Host: req.Host, BootId: req.BootId})
+	return c.Host(resp.Holder), resp.Fenced, nil
 }
 
 // Host returns the Host of a holder that was registered earlier.

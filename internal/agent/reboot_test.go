@@ -3,7 +3,6 @@ package agent_test
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -91,7 +90,7 @@ func TestACopiedStateDirectoryFencesNobody(t *testing.T) {
 			holder := original.Status().Holder
 			original.open("vm", w.push(content))
 			clone := w.newHost("--host", "twin")
-			w.check(exec.Command("cp", "-a", original.State, clone.State).Run())
+			clone.cloneDiskPerfectly(original)
 			if c.originalIsSilent {
 				original.KillAll() // its VMs could run on, from their page cache
 			}
@@ -192,7 +191,7 @@ func TestACloneFencesNobodyAfterAStallOfTheCatalog(t *testing.T) {
 	status := original.Status()
 	original.open("vm", w.push(files{"disk": noise(page)}))
 	clone := w.newHost("--host", "twin")
-	w.check(exec.Command("cp", "-a", original.State, clone.State).Run())
+	clone.cloneDiskPerfectly(original)
 	clone.boot(card)
 
 	w.check(syscall.Kill(int(status.ServerPid), syscall.SIGSTOP))

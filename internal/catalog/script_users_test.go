@@ -107,7 +107,7 @@ func (s *script) watchCommand(tx *catalog.Tx, command string) (string, error) {
 		_, err := registry.Register(tx, "host", "second boot")
 		return "ok", err
 	}
-	_, fenceable := registry.Fenceable(tx, s.holder.Number)
+	_, fenceable := registry.Fenceable(tx, s.holder.Number, func(schema.Holder) string { return "" })
 	w, watched := tx.Watched(s.holder.Number)
 	return fmt.Sprintf("%v, watched=%v suspect=%v %.59q", fenceable, watched, w.SuspectSince != 0, w.NotFenced), nil
 }

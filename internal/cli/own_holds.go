@@ -18,7 +18,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/life"
-	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/kvfile"
 )
 
@@ -29,9 +28,6 @@ import (
 
 // cleanupTimeout limits how long a run spends on releasing the holds of dead runs.
 const cleanupTimeout = 5 * time.Second
-
-// registerTimeout is how long a run waits for shard 0 if it remembers its holder.
-const registerTimeout = 2 * time.Second
 
 // addOwnHolderFlag gives cmd the flags that r.ownHost needs.
 func (r *remote) addOwnHolderFlag(cmd *cobra.Command) {
@@ -92,39 +88,6 @@ func (r *remote) startJournal(ctx context.Context, dir string) (err error) {
 			return err
 		}
 	}
-}
-
-// registerCLI returns the holder of this boot's commands. It remembers the
-// answer, because only shard 0 can give it, and holds on other shards must not
-// depend on that one. It still asks, in case the catalog has been restored.
-func (r *remote) registerCLI(ctx context.Context, dir string) (*client.Host, error) {
-	name, err := r.machineName()
-	if err != nil {
-		return nil, err
-	}
-	// Without a boot ID all boots share a holder. That is safe, because the journals decide which
-	// holds to release.
-	boot := cmp.Or(kvfile.BootID(), "unknown")
-	life := name + " " + boot + " "
-	path := dir + ".holder"
-	text, _ := os.ReadFile(path) // without it, the run waits for shard 0
-	remembered, known := strings.CutPrefix(string(text), life)
-	if known {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, registerTimeout)
-		defer cancel()
-	}
-	host, err := r.Register(ctx, name+"/cli", boot)
-	if known && api.ReasonOf(err).Retryable() {
-		return r.Host(remembered), nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	if host.ID() != remembered {
-		_ = dirs.WriteFile(path, []byte(life+host.ID())) // the next run tries again
-	}
-	return host, nil
 }
 
 // journalDir returns the directory of this machine's journals. Each machine has its own, because a

@@ -43,6 +43,7 @@ type remote struct {
 	grant          string
 	cited          []string
 	journal        *client.Journal // set by ownHost
+	holderOfRun    *client.Host    // set if no other run uses this one's holder
 	takesTickets   bool            // set by a command that stays to answer roll calls
 	yes            bool
 }
@@ -76,6 +77,7 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 
 // disconnect closes the client even after Ctrl-C, so that an interrupted request leaves no hold.
 func (r *remote) disconnect(ctx context.Context) error {
+	r.retireHolder(ctx)
 	closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
 	defer cancel()
 	err := r.Close(closing)

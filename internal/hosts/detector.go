@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -47,15 +48,20 @@ type Detector struct {
 	waitAfterSalvage time.Duration
 	firstRollCall    func() time.Duration // when TimeForLostHosts was first called
 
+	beatsStored time.Duration // when storeBeats last wrote all holders' numbers
+
 	mu          sync.Mutex
 	heard       map[uint32]time.Duration
-	lastChecked time.Duration // when the last check proved that this node leads
-	lastDeaf    time.Duration // the last time at which this node may have been unable to hear heartbeats
-	lastStalled time.Duration // the last time at which that was because this node had stood still
+	beats       map[uint32]uint64 // the highest number that each holder's heartbeats have carried
+	lastChecked time.Duration     // when the last check proved that this node leads
+	lastDeaf    time.Duration     // the last time at which this node may have been unable to hear heartbeats
+	lastStalled time.Duration     // the last time at which that was because this node had stood still
 	questions   map[uint32]question
 
 	// problems has the kinds that each holder gave in its last heartbeat, if it gave any.
 	problems map[uint32][]string
+	// mustRenew names the hosts whose certificates end soon.
+	mustRenew string
 
 	// The machine of each holder that was watched at the last check. The map is replaced, never
 	// changed.
@@ -69,7 +75,7 @@ func New(a arbiter.Arbiter, c clock.Clock, hosts config.Hosts, log *slog.Logger)
 		arbiter: a, clock: c, log: log, interval: hosts.SuspectAfter / missedBeats,
 		began: now, heard: map[uint32]time.Duration{}, lastChecked: now, lastDeaf: now,
 		waitAfterSalvage: cmp.Or(hosts.WaitAfterSalvage, config.DefaultWaitAfterSalvage), firstRollCall: sync.OnceValue(c.Monotonic),
-		problems: map[uint32][]string{}, questions: map[uint32]question{},
+		problems: map[uint32][]string{}, questions: map[uint32]question{}, beats: map[uint32]uint64{}, beatsStored: now,
 	}
 }
 
@@ -80,13 +86,19 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 	if err != nil {
 		return nil, api.Errorf(api.InvalidArgument, "holder: %v", err)
 	}
+	credential, err := credentialIn(req)
+	if err != nil {
+		return nil, err
+	}
 	reply := &api.HeartbeatResponse{IntervalMs: w.interval.Milliseconds()}
 	view := w.arbiter.Committed()
 	if row, watched := view.Watched(holder.Number); watched && view.KnowsAs([]byte(view.State().Secret), holder) {
 		// A node that may no longer be the leader must not accept heartbeats that the real leader
 		// needs. So it goes through the arbiter, which will tell it if it has been replaced.
-		isNews := row.SuspectSince != 0 || req.Agent && !doubt.ExpectsTicket(view.View, holder.Number)
-		if leads := w.hear(holder.Number, req.Problems); leads && !isNews {
+		isRenewed := credential.ID != "" && credential != row.Credential
+		needsTicket := req.Agent && !doubt.ExpectsTicket(view.View, holder.Number)
+		isNews := row.SuspectSince != 0 || isRenewed || needsTicket
+		if leads := w.hear(holder.Number, req); leads && !isNews {
 			return reply, nil
 		}
 	}
@@ -97,18 +109,20 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 			doubt.ExpectTicket(tx, holder.Number)
 		}
 		if err == nil {
-			w.hear(holder.Number, req.Problems)
+			registry.NoteCredential(tx, holder.Number, credential)
+			w.hear(holder.Number, req)
 		}
 		return reply, err
 	})
 }
 
-func (w *Detector) hear(holder uint32, problems []string) (leads bool) {
+func (w *Detector) hear(holder uint32, req *api.HeartbeatRequest) (leads bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.clock.Monotonic()
 	w.heard[holder] = now
-	w.noteProblems(holder, problems)
+	w.beats[holder] = max(w.beats[holder], req.Beat)
+	w.noteProblems(holder, req.Problems)
 	return !w.stalled(now)
 }
 
@@ -148,6 +162,10 @@ func (w *Detector) look(ctx context.Context) (time.Duration, error) {
 		return 0, view.Err()
 	}
 	trusted := w.review(all, machines)
+	w.noteEndingCredentials(all, machines)
+	if err := w.storeBeats(ctx, all); err != nil {
+		return 0, err
+	}
 	silent := func(holder uint32) bool { return w.silence(holder) > missedBeats*w.interval }
 	for some := range slices.Chunk(slices.DeleteFunc(trusted, func(h uint32) bool { return !silent(h) }), batch) {
 		if err := w.arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
@@ -229,6 +247,10 @@ func (w *Detector) review(all []schema.Watched, machines map[uint32]string) (tru
 		w.lastStalled = now
 	}
 	w.heard = heard
+	maps.DeleteFunc(w.beats, func(holder uint32, _ uint64) bool {
+		_, isWatched := heard[holder]
+		return !isWatched
+	})
 	w.lastChecked = now
 	w.machines = machines
 	w.forgetOldProblems(now)

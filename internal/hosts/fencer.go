@@ -32,6 +32,8 @@ type Fencer struct {
 	Fence    func(context.Context, *api.FenceHostRequest) (*api.FenceHostResponse, error)
 	// ConfirmGroup succeeds once shard 0 has written its head.
 	ConfirmGroup func(context.Context, *api.ConfirmGroupRequest) (*api.ConfirmGroupResponse, error)
+	// Revoked reports whether a credential or a root key is revoked. It is nil if the cluster has no credentials.
+	Revoked func(id string) bool
 
 	// These record the last round in which each suspect, and each machine, had a turn.
 	turns        map[uint32]int
@@ -87,7 +89,7 @@ func (f *Fencer) runRound(ctx context.Context) (ran int, err error) {
 func (f *Fencer) confirmSuspect(ctx context.Context, holder uint32) (*schema.Holder, error) {
 	look := func() (*schema.Holder, error) {
 		return arbiter.Decide(ctx, f.Detector.arbiter, arbiter.Background, func(tx *catalog.Tx) (*schema.Holder, error) {
-			return fenceable(tx, holder), nil
+			return f.fenceable(tx, holder), nil
 		})
 	}
 	if h, err := look(); h == nil { // A suspect that is spared costs no write.
@@ -135,8 +137,8 @@ var plainName = regexp.MustCompile(`^[[:alnum:]][\w.:-]*(/[[:alnum:]][\w.:-]*)*$
 
 // fenceable returns the holder if the agent may be run for it. A host chooses the
 // end of its name, and one like "a/../b" could make an agent power off another.
-func fenceable(tx *catalog.Tx, holder uint32) *schema.Holder {
-	h, ok := registry.Fenceable(tx, holder)
+func (f *Fencer) fenceable(tx *catalog.Tx, holder uint32) *schema.Holder {
+	h, ok := registry.Fenceable(tx, holder, f.whyMayLive)
 	if !ok {
 		return nil
 	}
@@ -145,6 +147,18 @@ func fenceable(tx *catalog.Tx, holder uint32) *schema.Holder {
 		return nil
 	}
 	return &h
+}
+
+// whyMayLive says why a suspect's silence is not enough to power its machine off, or returns "".
+func (f *Fencer) whyMayLive(suspect schema.Holder) string {
+	credential := suspect.Watch.Credential
+	if why := f.whyRefused(credential); why != "" {
+		return fmt.Sprintf("the credential %s of %v %s, so the host cannot be heard; renew it, or fence that holder by hand", credential.ID, suspect.ID, why)
+	}
+	if !f.due(suspect.ID.Number) {
+		return fmt.Sprintf("the host's holder %v has not been silent for long enough", suspect.ID)
+	}
+	return ""
 }
 
 func (f *Fencer) due(holder uint32) bool { return f.Detector.silence(holder) > f.Config.After }
@@ -172,7 +186,7 @@ func (f *Fencer) fence(ctx context.Context, h schema.Holder) {
 	log.Warn("fenced", "reason", reason)
 }
 
-// fenceBoot fences a holder, and the holders under the same host that share its boot ID, such as
+// fenceBoot fences a holder, and the holders under the same host that share its boot, such as
 // "web-17/cli". Those send no heartbeats, so nothing else would end their holds. They are fenced
 // first, because after a failure the agent is run again only if the suspect itself is still
 // unfenced.
@@ -182,7 +196,9 @@ func (f *Fencer) fenceBoot(ctx context.Context, h schema.Holder, reason string) 
 	if view.Err() != nil {
 		return view.Err()
 	}
-	parts = slices.DeleteFunc(parts, func(part schema.Holder) bool { return part.BootID != h.BootID || part.Fenced || part.Watched })
+	parts = slices.DeleteFunc(parts, func(part schema.Holder) bool {
+		return ids.BootOf(part.BootID) != ids.BootOf(h.BootID) || part.Fenced || part.Watched
+	})
 	var failed error
 	for _, holder := range append(parts, h) {
 		// An error may only mean that one shard is down, and the fence is recorded all the same.

@@ -54,10 +54,10 @@ func (w *Detector) forgetOldProblems(now time.Duration) {
 	}
 }
 
-// Problems returns one problem for each kind that any host's agent reports.
+// Problems returns one problem for each kind that any host's agent reports, and one for credentials that end soon.
 func (w *Detector) Problems() []*api.Problem {
 	hostsOf := w.hostsByKind()
-	var problems []*api.Problem
+	problems := w.credentialProblems()
 	for _, kind := range slices.Sorted(maps.Keys(hostsOf)) {
 		problems = append(problems, &api.Problem{
 			Kind:   kind,

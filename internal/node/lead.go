@@ -211,7 +211,7 @@ func (n *node) watchHosts(ctx context.Context, group *errgroup.Group, local *ser
 	if agent := hosts.NewAgent(hostList.FenceAgent); agent != nil {
 		fencer := &hosts.Fencer{
 			Detector: local.Detector, Config: hostList.FenceAgent, Node: n.config.URL, Agent: agent,
-			Fence: local.FenceHost, ConfirmGroup: local.ConfirmGroup,
+			Fence: local.FenceHost, ConfirmGroup: local.ConfirmGroup, Revoked: local.Collector.Revoked,
 		}
 		group.Go(func() error {
 			fencer.Run(ctx)

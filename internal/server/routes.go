@@ -252,6 +252,7 @@ func (l *Local) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 			unheard, everHeard := l.Detector.Unheard(id.Number)
 			h.UnheardMs = unheard.Milliseconds()
 			h.NotYetHeard = !everHeard
+			h.Beat = max(h.Beat, l.Detector.Beat(id.Number))
 		}
 	}
 	return reply, err

@@ -24,8 +24,18 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 	if f.err != nil {
 		return nil, f.err
 	}
-	holder, err := decide(ctx, s, early(func(tx *catalog.Tx) (ids.Holder, error) { return registry.Register(tx, host, boot) }))
-	return &api.RegisterHostResponse{Holder: holder.String()}, err
+	return decide(ctx, s, early(func(tx *catalog.Tx) (*api.RegisterHostResponse, error) {
+		if req.LeaveRoom {
+			if err := registry.LeavesRoom(tx, host, boot); err != nil {
+				return nil, err
+			}
+		}
+		holder, err := registry.Register(tx, host, boot)
+		if err != nil {
+			return nil, err
+		}
+		return &api.RegisterHostResponse{Holder: holder.String(), Fenced: tx.HolderRow(holder.Number).Fenced}, nil
+	}))
 }
 
 // checkNumber refuses a holder whose number another machine has. That happens after a rollback of

@@ -139,7 +139,7 @@ func TestNoMachineIsPoweredOffWhoseLaterBootWasForgotten(t *testing.T) {
 	fenceable := func(h ids.Holder) (fenceable bool) {
 		p.do(0, func(tx *catalog.Tx) {
 			registry.Suspect(tx, h.Number)
-			_, fenceable = registry.Fenceable(tx, h.Number)
+			_, fenceable = registry.Fenceable(tx, h.Number, func(schema.Holder) string { return "" })
 		})
 		return fenceable
 	}
@@ -181,7 +181,7 @@ func TestForgottenHoldersEndTheWatchesOnlyOnce(t *testing.T) {
 	p.do(0, func(tx *catalog.Tx) {
 		number := must(ids.ParseHolder(silent)).Number
 		registry.Suspect(tx, number)
-		if _, fenceable := registry.Fenceable(tx, number); !fenceable || len(tx.AllWatched()) != 3 {
+		if _, fenceable := registry.Fenceable(tx, number, func(schema.Holder) string { return "" }); !fenceable || len(tx.AllWatched()) != 3 {
 			t.Errorf("whether the silent host can be fenced is %v, and the watches are %v", fenceable, tx.AllWatched())
 		}
 	})
@@ -216,7 +216,7 @@ func TestOldDisksThatLackAnAcknowledgedDecisionStop(t *testing.T) {
 			start()
 			_, resuming := p.resumeAfterUncleanStop()
 			var fenceable bool
-			p.do(0, func(tx *catalog.Tx) { _, fenceable = registry.Fenceable(tx, holder.Number) })
+			p.do(0, func(tx *catalog.Tx) { _, fenceable = registry.Fenceable(tx, holder.Number, func(schema.Holder) string { return "" }) })
 			if doomed := p.collect(); doomed != 0 || fenceable {
 				t.Errorf("without %s, %d layers are doomed, and whether a machine may be powered off is %v", name, doomed, fenceable)
 			}

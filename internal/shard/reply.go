@@ -118,6 +118,7 @@ func holderReply(h schema.Holder) *api.Holder {
 		Id: h.ID.String(), Host: h.Host, BootId: h.BootID,
 		Fenced: h.Fenced, FenceReason: h.FencedFor, FencedUnixMs: h.FencedAt, FencedBy: stored[api.Actor](h.FencedBy),
 		Watched: h.Watched, Suspect: h.Watch.SuspectSince != 0, SuspectSinceUnixMs: h.Watch.SuspectSince, NotFencedBecause: h.Watch.NotFenced,
+		Beat: h.Watch.Beat,
 	}
 }
 

@@ -27,7 +27,7 @@ const (
 //
 // A record from another boot may have come with a copied state directory or a cloned disk, and its
 // life may still be running VMs elsewhere. So a life is fenced only if it ran on this same hardware
-// and the catalog has also stopped hearing from it.
+// and in this very directory, the directory has its last heartbeat, and the catalog has stopped hearing from it.
 func (l *Life) FenceEarlier(ctx context.Context) {
 	l.mu.Lock()
 	earlier := slices.Clone(l.record.Earlier)
@@ -48,11 +48,15 @@ func (l *Life) FenceEarlier(ctx context.Context) {
 // then returns true. It returns false if ctx ends first.
 func (l *Life) resolve(ctx context.Context, old identity) bool {
 	defer l.o.Health.Clear(old.Holder)
-	sameMachine := old.Machine.provablySame(l.identity().Machine)
+	sameDirectory := old.Directory == "" || old.Directory == l.directory
+	sameMachine := sameDirectory && old.Machine.provablySame(l.identity().Machine)
 	timesSilent := 0 // in a row
 	for timesHeard := 0; timesHeard < looksToProveAlive; {
 		interval := l.heartbeatInterval()
 		holder, err := l.find(ctx, old)
+		if holder.GetBeat() > old.LastBeat { // That life has run on since this disk was copied from its own.
+			sameMachine = false
+		}
 		switch {
 		case err != nil || interval == 0:
 			timesSilent = 0
@@ -110,7 +114,7 @@ func (l *Life) find(ctx context.Context, old identity) (*api.Holder, error) {
 func (l *Life) reportUnsure(old identity, holder string) {
 	l.o.Health.Set(old.Holder, health.Problem{
 		Kind:   "agent_earlier_life_unfenced",
-		What:   fmt.Sprintf("holder %s used this state directory and is silent, but nothing proves that it ran on this machine", holder),
+		What:   fmt.Sprintf("holder %s used this state directory and is silent, but the directory may be a copy from another machine", holder),
 		Advice: fmt.Sprintf("If that host can no longer run its VMs, run `tidemark fence %s`. Until then its layers are kept.", holder),
 	})
 }

@@ -44,7 +44,7 @@ func (l *Life) Confirm(ctx context.Context) (*client.Host, error) {
 		return nil, cause
 	}
 	present := l.identity()
-	err := l.heartbeat(ctx, present.Holder)
+	err := l.heartbeat(ctx, present.Holder, l.beats.next())
 	if errors.Is(err, api.NotFound) {
 		err = l.renew(ctx, present)
 	}
@@ -57,8 +57,8 @@ func (l *Life) Confirm(ctx context.Context) (*client.Host, error) {
 	return l.Host(), nil
 }
 
-func (l *Life) heartbeat(ctx context.Context, holder string) error {
-	req := &api.HeartbeatRequest{Holder: holder, Problems: l.o.Problems()}
+func (l *Life) heartbeat(ctx context.Context, holder string, beat uint64) error {
+	req := &api.HeartbeatRequest{Holder: holder, Beat: beat, Problems: l.o.Problems()}
 	resp, err := l.o.Client.Raw().Heartbeat(ctx, req)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/base/kvfile"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 const (
@@ -57,6 +59,10 @@ type identity struct {
 	// Repository is where the life registered, and Name is the boot ID that it registered under.
 	Repository string `json:"repository"`
 	Name       string `json:"name"`
+	// Directory is the dirs.Identity of the state directory. It is empty if an earlier version began the life.
+	Directory string `json:"directory,omitempty"`
+	// LastBeat is set for an earlier life. It is where the directory's beatCounter stood when the next life began.
+	LastBeat uint64 `json:"last_beat,omitempty"`
 }
 
 type record struct {
@@ -67,8 +73,10 @@ type record struct {
 
 // A Life is the agent's identity for the current boot. It is safe for concurrent use.
 type Life struct {
-	o       Options
-	renewed chan struct{}
+	o         Options
+	renewed   chan struct{}
+	directory string // the dirs.Identity of the state directory
+	beats     *beatCounter
 
 	mu       sync.Mutex
 	current  identity
@@ -85,7 +93,11 @@ func Begin(ctx context.Context, o Options) (*Life, error) {
 	if boot == "" {
 		return nil, errors.New("the agent needs /proc/sys/kernel/random/boot_id to tell a restart from a reboot")
 	}
-	l := &Life{o: o, renewed: make(chan struct{}, 1)}
+	directory, err := dirs.Identity(filepath.Dir(o.Path))
+	if err != nil {
+		return nil, err
+	}
+	l := &Life{o: o, renewed: make(chan struct{}, 1), directory: directory, beats: openBeatCounter(filepath.Dir(o.Path))}
 	l.load()
 	if l.record.Current != nil && l.record.Current.Boot == boot {
 		l.current = *l.record.Current
@@ -96,6 +108,7 @@ func Begin(ctx context.Context, o Options) (*Life, error) {
 		return nil, err
 	}
 	if l.record.Current != nil {
+		l.record.Current.LastBeat = l.beats.saved.Load() // Registering counts no beat.
 		l.record.Earlier = append(l.record.Earlier, *l.record.Current)
 	}
 	l.current = registered
@@ -149,19 +162,21 @@ func (l *Life) register(ctx context.Context, boot string) (identity, error) {
 	if err != nil {
 		return identity{}, err
 	}
-	name := boot
-	for number := 2; ; number++ {
+	for number := 1; ; number++ {
+		name := ids.Life{Boot: boot, Number: number}.String()
 		host, err := l.o.Client.Register(ctx, l.o.Host, name)
 		if err == nil {
-			err = l.heartbeat(ctx, host.ID())
+			err = l.heartbeat(ctx, host.ID(), 0)
 		}
 		if err == nil {
-			return identity{Host: l.o.Host, Boot: boot, Holder: host.ID(), Machine: thisMachine(), Repository: topology.Repository, Name: name}, nil
+			return identity{
+				Host: l.o.Host, Boot: boot, Holder: host.ID(), Machine: thisMachine(),
+				Repository: topology.Repository, Name: name, Directory: l.directory,
+			}, nil
 		}
 		if !errors.Is(err, api.HolderFenced) {
 			return identity{}, err
 		}
-		name = fmt.Sprintf("%s.%d", boot, number)
 	}
 }
 
@@ -181,7 +196,7 @@ func (l *Life) renew(ctx context.Context, old identity) error {
 	if err != nil {
 		return err
 	}
-	err = l.heartbeat(ctx, host.ID())
+	err = l.heartbeat(ctx, host.ID(), l.beats.saved.Load())
 	if errors.Is(err, api.NotFound) {
 		return api.Errorf(api.Unavailable, "the catalog has lost this host's new holder too, so it must register once more")
 	}

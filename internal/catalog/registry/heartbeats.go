@@ -21,13 +21,13 @@ func Heard(tx *catalog.Tx, holder ids.Holder) error {
 		return err
 	}
 	tx.RecallHolder(holder)
-	_, watched := tx.Watched(holder.Number)
+	before, watched := tx.Watched(holder.Number)
 	// A catalog that was rolled back with its bucket has lost a registration, and kept the watches. A salvage ends them.
 	forgotten := !watched && tx.HolderRow(holder.Number).Host == ""
 	if forgotten && !tx.State.Pauses.Has(schema.PausedBySalvage) {
 		unwatchNamed(tx)
 	}
-	tx.PutRow(schema.WatchedKey(holder.Number), &schema.Watched{})
+	tx.PutRow(schema.WatchedKey(holder.Number), &schema.Watched{Credential: before.Credential, Beat: before.Beat})
 	return nil
 }
 
@@ -50,6 +50,22 @@ func Suspect(tx *catalog.Tx, holder uint32) {
 	}
 }
 
+// NoteCredential records the credential of a watched holder's heartbeats.
+func NoteCredential(tx *catalog.Tx, holder uint32, credential schema.Credential) {
+	if w, found := tx.Watched(holder); found && credential.ID != "" {
+		w.Credential = credential
+		tx.PutRow(schema.WatchedKey(holder), &w)
+	}
+}
+
+// NoteBeat records a number that a watched holder's heartbeat has carried.
+func NoteBeat(tx *catalog.Tx, holder uint32, beat uint64) {
+	if w, found := tx.Watched(holder); found && beat > w.Beat {
+		w.Beat = beat
+		tx.PutRow(schema.WatchedKey(holder), &w)
+	}
+}
+
 // NotFenced records why a suspect has not been fenced.
 func NotFenced(tx *catalog.Tx, holder uint32, why string) {
 	if w, _ := tx.Watched(holder); w.SuspectSince != 0 && w.NotFenced != why {
@@ -59,8 +75,9 @@ func NotFenced(tx *catalog.Tx, holder uint32, why string) {
 }
 
 // Fenceable returns a holder if the fence agent may be run for it. It must be
-// a suspect, and its machine must have no other life that the agent would end too.
-func Fenceable(tx *catalog.Tx, holder uint32) (schema.Holder, bool) {
+// a suspect, and its machine must have no other life that the agent would end too. The agent powers the
+// whole machine off, so whyMayLive is asked about each of its watched holders, and must return "" for all.
+func Fenceable(tx *catalog.Tx, holder uint32, whyMayLive func(schema.Holder) string) (schema.Holder, bool) {
 	if w, _ := tx.Watched(holder); w.SuspectSince == 0 || tx.State.Serving() != nil {
 		return schema.Holder{}, false
 	}
@@ -75,9 +92,17 @@ func Fenceable(tx *catalog.Tx, holder uint32) (schema.Holder, bool) {
 	}
 	for _, other := range holdersOfMachine(tx, h.Host) {
 		// A silent holder of the same boot shows nothing, since commands never send heartbeats.
-		laterBoot := other.ID.Number > holder && other.BootID != h.BootID
-		if !other.Fenced && other.Watch.SuspectSince == 0 && (other.Watched || laterBoot) {
-			NotFenced(tx, holder, "the agent was not run, because the host has another life, "+other.ID.String())
+		laterBoot := other.ID.Number > holder && ids.BootOf(other.BootID) != ids.BootOf(h.BootID)
+		var why string
+		switch {
+		case other.Fenced:
+		case other.Watch.SuspectSince != 0:
+			why = whyMayLive(other)
+		case other.Watched, laterBoot:
+			why = "the host has another life, " + other.ID.String()
+		}
+		if why != "" {
+			NotFenced(tx, holder, "the agent was not run, because "+why)
 			return schema.Holder{}, false
 		}
 	}

@@ -69,6 +69,16 @@ func Register(tx *catalog.Tx, host, bootID string) (ids.Holder, error) {
 	return id, nil
 }
 
+// LeavesRoom refuses a new holder of a machine that has used half of its quota of holders.
+func LeavesRoom(tx *catalog.Tx, host, bootID string) error {
+	if tx.Has(schema.Table(schema.TableBoot).Text(host).Text(bootID)) {
+		return nil
+	}
+	account := tenants.Host(host)
+	asManyAgain := tenants.Amounts{tenants.Holders: tx.Tenants().Used(account)[tenants.Holders] + 1}
+	return policy.WithinQuota(&tx.Tx, asManyAgain, account)
+}
+
 // homeOfMachine returns the home of an earlier holder of the same machine. They all share one,
 // because a token is decided once on each shard. With many, a host could start as many chains with one grant.
 func homeOfMachine(tx *catalog.Tx, host string) (home ids.Shard, found bool) {

@@ -87,13 +87,30 @@ type Watched struct {
 	Number       uint32
 	SuspectSince int64  // Unix milliseconds, or 0
 	NotFenced    string // what came of the fence agent's last turn
+	// Credential is that of its latest heartbeat, and Beat is a number that one of them has carried.
+	Credential Credential
+	Beat       uint64
+}
+
+// A Credential is a certificate or an API key.
+type Credential struct {
+	ID      string
+	Root    string // the root key that signed an API key
+	Expires int64  // Unix milliseconds
 }
 
 func (w *Watched) fields(c *codec) {
 	number(c, &w.SuspectSince)
 	c.text(&w.NotFenced)
-	if c.optional(false) { // Format 10 has a flag here, which is no longer used.
+	hasMore := w.Credential != Credential{} || w.Beat != 0
+	if c.optional(hasMore) { // Format 10 has a flag here, which is no longer used.
 		c.flags(new(bool))
+	}
+	if c.optional(hasMore) {
+		c.text(&w.Credential.ID)
+		c.text(&w.Credential.Root)
+		number(c, &w.Credential.Expires)
+		number(c, &w.Beat)
 	}
 }
 

@@ -183,6 +183,8 @@ func setCaller(request any, who *certs.Identity) {
 		req.Caller = callerOf(who)
 	case *api.FenceHostsRequest:
 		req.Caller = callerOf(who)
+	case *api.HeartbeatRequest:
+		req.Credential = &api.HeartbeatCredential{Id: who.ID, Root: who.Root, ExpiresUnixMs: who.Expires.UnixMilli()}
 	default:
 		setSandboxCaller(request, who)
 	}

@@ -1,0 +1,25 @@
+# A clone with the same identifiers fenced its original
+
+- **Status:** fixed, except for a copy that cannot be told from a reboot
+- **Tests:** `TestACloneWithTheSameIdentifiersFencesNoSilentOriginal` in `internal/agent`, `TestTheNumberOfTheLastHeartbeatOutlastsAFailover` in `internal/hosts`. `TestACloneOfASilentHostsDiskFencesNobody` is expected to fail.
+- **Cost:** An agent syncs eight bytes before each heartbeat. Shard 0 writes each agent's row every ten minutes. A state directory that was copied into place needs a fence by hand.
+- **Found by:** A model that tested cb26539d.
+
+## How it showed
+
+A machine image had an idle host's state directory. Its clone started while the original could not reach the nodes, and fenced it after 11 s. The original's open volume gave `EIO`.
+
+## What caused it
+
+Equal identifiers and silence were taken for a reboot. Nothing told the state directory from a copy of it.
+
+## How it was fixed
+
+A life records its directory's inode and time of birth, which give away a copy of the files. For a copy of the whole disk, each heartbeat carries a number that was synced first. If the catalog has heard a higher one than the disk had, the original has run on. In both cases the agent leaves the fence to an operator.
+
+The number alone was the first plan. It misses a copy that is less than one heartbeat older than the silence. A heartbeat waits at most 100 ms for the disk, so that a stuck disk gets no host powered off.
+Shard 0 stores a number once its holder has missed two heartbeats, and otherwise every ten minutes. Storing each would make every heartbeat a commit.
+
+## What is left
+
+A copy of the whole disk that is newer than the last heartbeat which the catalog remembers, on a machine with the same UUID and cards, has exactly the state of a reboot. Only never fencing after a reboot would close that.
