@@ -11,7 +11,7 @@ import (
 
 const resumePlan = `Every layer that the salvaged catalog knows and does not keep will be deleted for good.
 That includes those that were kept only by holds and snapshots that the salvage lost.
-Stop every VM that has not pinned its layers again.
+Stop every VM that has not pinned its layers again, as on a host that "tidemark holders" does not show.
 Retention goes on too, with the rules, expiries and names that it brought back: see "retention plan".`
 
 // resumeTimeout outlasts the time that a salvaged catalog gives hosts to come back.

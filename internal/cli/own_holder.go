@@ -5,8 +5,8 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
-	"fmt"
 	"os"
 	"strings"
 	"time"
@@ -66,7 +66,7 @@ func (r *remote) registerCLI(ctx context.Context, dir string) (*client.Host, err
 func (r *remote) identityOfCommands(dir string) (host string, _ ids.Life, _ error) {
 	machine, errOfMachine := r.machineName()
 	hostname, errOfHostname := os.Hostname()
-	directory, errOfDirectory := dirs.Identity(dir)
+	directory, errOfDirectory := directoryTag(dir)
 	if err := cmp.Or(errOfMachine, errOfHostname, errOfDirectory); err != nil {
 		return "", ids.Life{}, err
 	}
@@ -75,8 +75,14 @@ func (r *remote) identityOfCommands(dir string) (host string, _ ids.Life, _ erro
 	}
 	// Without a boot ID all boots share a holder. That is safe, because the journals decide which holds to release.
 	boot := cmp.Or(kvfile.BootID(), "unknown")
-	sum := sha256.Sum256([]byte(directory))
-	return machine + "/cli", ids.Life{Boot: boot, Directory: fmt.Sprintf("%s-%x", hostname, sum[:6]), Number: 1}, nil
+	return machine + "/cli", ids.Life{Boot: boot, Directory: hostname + "-" + directory, Number: 1}, nil
+}
+
+// directoryTag returns a short word that tells a directory from any other, and from a copy of its files.
+func directoryTag(dir string) (string, error) {
+	identity, err := dirs.Identity(dir)
+	sum := sha256.Sum256([]byte(identity))
+	return hex.EncodeToString(sum[:6]), err
 }
 
 // registerForOneRun is for a machine whose lasting holders take half of its quota, as when

@@ -78,7 +78,7 @@ func (r *remote) startJournal(ctx context.Context, dir string) (err error) {
 	for {
 		// Retry if the new journal is in use. Another run may mistake it for a dead run's journal
 		// and lock it before we do.
-		r.journal, err = r.OpenJournal(ctx, filepath.Join(dir, newJournalName()))
+		r.journal, err = r.OpenJournal(ctx, filepath.Join(dir, newJournalName(dir)))
 		if err == nil && r.takesTickets {
 			r.journal.WithoutEarlyGrants()
 		} else if err == nil {
@@ -116,23 +116,32 @@ func (r *remote) journalDir(ctx context.Context) (string, error) {
 	return dir, nil
 }
 
-// newJournalName returns a name that says on which hardware and in which boot a journal was begun.
-func newJournalName() string {
+// newJournalName returns a name that says on which hardware, in which boot and in which directory a journal was begun.
+func newJournalName(dir string) string {
 	name := rand.Text() + ".journal"
 	machine := life.MachineFingerprint()
 	boot := kvfile.BootID()
-	if machine == "" || boot == "" {
+	directory, err := directoryTag(dir)
+	if machine == "" || boot == "" || err != nil {
 		return name
 	}
-	return machine + "." + boot + "." + name
+	return machine + "." + boot + "." + directory + "-" + name
 }
 
 // isFromEarlierBoot reports whether a journal was begun on this very hardware, in a boot that has
-// ended. Its run has then died, wherever the file has been since.
+// ended. Its run has then died. A clone may have the same identifiers, so a copy of the file does not count.
 func isFromEarlierBoot(path string) bool {
 	fields := strings.Split(filepath.Base(path), ".")
 	boot := kvfile.BootID()
-	return len(fields) == 4 && boot != "" && fields[1] != boot && fields[0] == life.MachineFingerprint()
+	if len(fields) != 4 || fields[0] != life.MachineFingerprint() {
+		return false
+	}
+	if begunIn, _, says := strings.Cut(fields[2], "-"); says { // The journals of earlier versions do not say.
+		if here, _ := directoryTag(filepath.Dir(path)); here != begunIn {
+			return false
+		}
+	}
+	return boot != "" && fields[1] != boot
 }
 
 // journalsIn lists the journals whose owner matches. A journal in which no hold has an owner is

@@ -216,7 +216,9 @@ func TestOldDisksThatLackAnAcknowledgedDecisionStop(t *testing.T) {
 			start()
 			_, resuming := p.resumeAfterUncleanStop()
 			var fenceable bool
-			p.do(0, func(tx *catalog.Tx) { _, fenceable = registry.Fenceable(tx, holder.Number, func(schema.Holder) string { return "" }) })
+			p.do(0, func(tx *catalog.Tx) {
+				_, fenceable = registry.Fenceable(tx, holder.Number, func(schema.Holder) string { return "" })
+			})
 			if doomed := p.collect(); doomed != 0 || fenceable {
 				t.Errorf("without %s, %d layers are doomed, and whether a machine may be powered off is %v", name, doomed, fenceable)
 			}

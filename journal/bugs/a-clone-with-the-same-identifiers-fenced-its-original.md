@@ -20,6 +20,8 @@ A life records its directory's inode and time of birth, which give away a copy o
 The number alone was the first plan. It misses a copy that is less than one heartbeat older than the silence. A heartbeat waits at most 100 ms for the disk, so that a stuck disk gets no host powered off.
 Shard 0 stores a number once its holder has missed two heartbeats, and otherwise every ten minutes. Storing each would make every heartbeat a commit.
 
+Commands made the same mistake with the journals of an earlier boot, whose holds they release. A journal's name now has its directory too (`TestACopiedJournalIsNotFromAnEarlierBoot` in `internal/cli`). They send no heartbeats, so a copy of a whole disk, taken while a command runs, still passes.
+
 ## What is left
 
 A copy of the whole disk that is newer than the last heartbeat which the catalog remembers, on a machine with the same UUID and cards, has exactly the state of a reboot. Only never fencing after a reboot would close that.
