@@ -44,7 +44,7 @@ type copyJob struct {
 }
 
 // Copy publishes a snapshot of one repository in another, with the same layers, byte for byte, and the same labels.
-// It sends only the layers that its base lacks. A repeat returns the same copy, unless that has an expiry.
+// It sends only the layers that its base lacks, and reads the others back. A repeat returns the same copy, unless that has an expiry.
 //
 // It returns both a snapshot and an error only if it could not yet release a hold of its own.
 func Copy(ctx context.Context, from, to *client.Host, snapshot string, o CopyOptions) (_ Copied, err error) {
@@ -64,7 +64,7 @@ func Copy(ctx context.Context, from, to *client.Host, snapshot string, o CopyOpt
 		// An old snapshot may be copied after a newer one, and retention must not then keep it in that one's place.
 		Writer: "copy-" + ids.NewToken().String(), Step: 1, Fork: true,
 	}
-	base, err := j.holdBase(ctx, o.Base)
+	base, shared, err := j.holdBase(ctx, o.Base)
 	if err != nil {
 		return Copied{}, fmt.Errorf("looking for layers that the destination has: %w", err)
 	}
@@ -73,7 +73,6 @@ func Copy(ctx context.Context, from, to *client.Host, snapshot string, o CopyOpt
 	}
 	defer func() { err = errors.Join(err, base.Release(ctx)) }()
 	j.host = to.Citing(base.ID())
-	shared := commonLayers(base.Chain(), hold.Chain())
 	if len(shared) < len(hold.Chain()) {
 		return j.send(ctx, shared)
 	}

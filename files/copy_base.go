@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"strings"
 
@@ -42,41 +43,70 @@ func isGone(err error) bool {
 	return errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound)
 }
 
-// holdBase returns a hold on the destination's snapshot whose layers may be shared, or nil.
-func (j *copyJob) holdBase(ctx context.Context, named string) (*client.Hold, error) {
+// holdBase returns a hold on a snapshot of the destination, and those of its layers that the copy can share. Both may be nil.
+func (j *copyJob) holdBase(ctx context.Context, named string) (*client.Hold, []*api.Layer, error) {
 	if named != "" {
-		return j.host.Pin(ctx, named)
+		return j.tryBase(ctx, named)
 	}
-	found, err := j.findBase(ctx)
-	if found == "" {
-		return nil, err
+	candidates, err := j.findBases(ctx)
+	for i, candidate := range candidates {
+		hold, shared, err := j.tryBase(ctx, candidate)
+		if isGone(err) || api.MissingLayer.In(err) {
+			continue
+		}
+		if err != nil || len(shared) == len(j.original.Chain()) || i == len(candidates)-1 {
+			return hold, shared, err
+		}
+		if err := hold.Release(ctx); err != nil {
+			return nil, nil, err
+		}
 	}
-	hold, err := j.host.Pin(ctx, found)
-	if isGone(err) {
-		return nil, nil
-	}
-	return hold, err
+	return nil, nil, err
 }
 
-// findBase returns the earlier copy that claims the most of the original's layers, or "".
-func (j *copyJob) findBase(ctx context.Context) (best string, _ error) {
+// tryBase reads back the layers that a snapshot has in common with the original, and returns those before the first
+// bad one. The destination may not know of its damage, and whoever has copied a snapshot may delete the original.
+func (j *copyJob) tryBase(ctx context.Context, snapshot string) (*client.Hold, []*api.Layer, error) {
+	hold, err := j.host.Pin(ctx, snapshot)
+	if err != nil {
+		return nil, nil, err
+	}
+	shared := commonLayers(hold.Chain(), j.original.Chain())
+	for i := range shared {
+		err := hold.Copy(ctx, io.Discard, i)
+		if errors.Is(err, client.ErrCorrupt) || errors.Is(err, client.ErrMissing) {
+			return hold, shared[:i], nil
+		}
+		if err != nil {
+			return nil, nil, errors.Join(err, hold.Release(ctx))
+		}
+	}
+	return hold, shared, nil
+}
+
+// findBases returns the earlier copies that claim to be finished, or else the one that claims the most of the original's layers.
+func (j *copyJob) findBases(ctx context.Context) (finished []string, _ error) {
+	var best []string
 	hints := hintsOf(j.original.Chain())
 	var most, seen int
 	for s, err := range j.host.Client().Find(ctx, client.Query{Namespace: j.options.Namespace, Labels: map[string]string{CopyRootLabel: hints[0]}}) {
 		if err != nil {
-			return "", err
+			return nil, err
 		}
 		if j.isFinished(s, s.Head) {
-			return s.Id, nil
+			finished = append(finished, s.Id)
 		}
 		common := commonPrefix(strings.Split(s.Labels[CopyLayersLabel], "."), hints, func(a, b string) bool { return a == b })
 		if common > most && !s.Missing {
-			best, most = s.Id, common
+			best, most = []string{s.Id}, common
 		}
 		seen++
 		if seen == maxCandidates {
 			break
 		}
+	}
+	if len(finished) > 0 {
+		return finished, nil
 	}
 	return best, nil
 }

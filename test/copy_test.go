@@ -3,6 +3,7 @@ package test
 import (
 	"crypto/rand"
 	"flag"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +24,7 @@ func TestCopy(t *testing.T) {
 	t.Run("MissingLayers", func(t *testing.T) { aCopySendsOnlyMissingLayers(enter(t, source), enter(t, destination)) })
 	t.Run("Command", func(t *testing.T) { aTenantCopiesWithItsOwnKey(enter(t, source), enter(t, destination)) })
 	t.Run("WrongBytes", func(t *testing.T) { aCopyTrustsOnlyChecksums(enter(t, source), enter(t, destination)) })
+	t.Run("DamagedCopy", func(t *testing.T) { aRepeatedCopyReplacesADamagedOne(enter(t, source), enter(t, destination)) })
 }
 
 // copyTo wants so many layers to be sent, and the copy to have the original's bytes. Those include the VMM's record.
@@ -98,4 +100,13 @@ func aCopyTrustsOnlyChecksums(w, to *world) {
 	rotten := w.publishInParts()
 	w.rot(rotten.layers[0])
 	w.wantError(failure(files.Copy(w.ctx, w.host, to.host, rotten.Id, files.CopyOptions{})), client.ErrCorrupt)
+}
+
+func aRepeatedCopyReplacesADamagedOne(w, to *world) {
+	s := w.publish("", 3)
+	damaged := w.copyTo(to, s.Id, files.CopyOptions{}, 3)
+	layer := ask(to, to.sdk.Raw().GetSnapshot, &api.GetSnapshotRequest{Snapshot: damaged.Id}).Chain[1]
+	w.check(os.WriteFile(objectPath(to.store, layer.Key), make([]byte, layer.Spec.Size), 0o600))
+	repaired := w.copyTo(to, s.Id, files.CopyOptions{}, 2)
+	w.expect(w.copyTo(to, s.Id, files.CopyOptions{}, 0).Id == repaired.Id, "a repeat to pass over the repaired copy")
 }
