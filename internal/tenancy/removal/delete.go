@@ -23,6 +23,8 @@ const pageSize = 1000
 // so a forged page token deletes nothing that its sender could not delete anyway.
 type Cluster interface {
 	ListSandboxes(context.Context, *api.ListSandboxesRequest) (*api.ListSandboxesResponse, error)
+	GetSandbox(context.Context, *api.GetSandboxRequest) (*api.SandboxResponse, error)
+	PlanDeletion(context.Context, *api.PlanDeletionRequest) (*api.PlanDeletionResponse, error)
 	ListSnapshots(context.Context, *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error)
 	ListNames(context.Context, *api.ListNamesRequest) (*api.ListNamesResponse, error)
 	DeleteSandbox(context.Context, *api.DeleteSandboxRequest) (*api.SandboxResponse, error)
@@ -56,6 +58,9 @@ func Delete(ctx context.Context, cluster Cluster, req *api.DeleteNamespaceReques
 	if err != nil {
 		return nil, err
 	}
+	if err := refusePattern(ctx, cluster, req); err != nil {
+		return nil, err
+	}
 	d := &deletion{cluster: cluster, req: req, emptiesTrash: page.Stage <= liveSandboxes, reply: &api.DeleteNamespaceResponse{}}
 	if err := forEach(page.Sandboxes, func(box *api.DeleteSandboxRequest) error { return d.deleteSandbox(ctx, box) }); err != nil {
 		return nil, err
@@ -77,6 +82,19 @@ func Delete(ctx context.Context, cluster Cluster, req *api.DeleteNamespaceReques
 	encoded, err := proto.Marshal(page)
 	d.reply.NextPageToken = base64.RawURLEncoding.EncodeToString(encoded)
 	return d.reply, err
+}
+
+// refusePattern refuses "team-*", unless a namespace really has that name. API keys take
+// patterns, so the caller would believe that "team-a" was deleted.
+func refusePattern(ctx context.Context, cluster Cluster, req *api.DeleteNamespaceRequest) error {
+	if req.PageToken != "" || !strings.HasSuffix(req.Namespace, "*") {
+		return nil
+	}
+	plan, err := cluster.PlanDeletion(ctx, &api.PlanDeletionRequest{Namespace: req.Namespace})
+	if err == nil && plan.Snapshots+plan.Sandboxes == 0 {
+		return api.Errorf(api.InvalidArgument, "namespace: nothing is in %q, and a deletion takes no pattern; name each namespace", req.Namespace)
+	}
+	return err
 }
 
 func openPage(req *api.DeleteNamespaceRequest) (*api.NamespaceDeletionPage, error) {
@@ -140,29 +158,57 @@ func (d *deletion) findSnapshots(ctx context.Context, page *api.NamespaceDeletio
 	listed, err := d.cluster.ListSnapshots(ctx, &api.ListSnapshotsRequest{
 		Namespace: page.Namespace, Trashed: trashed, PageSize: pageSize, PageToken: page.ListingToken,
 	})
-	for _, s := range listed.GetSnapshots() {
-		if goesWithSandbox := s.Sandbox != "" && !trashed; !goesWithSandbox {
-			page.Snapshots = append(page.Snapshots, &api.Snapshot{Id: s.Id, Undeletions: s.Undeletions})
+	if err != nil {
+		return "", err
+	}
+	page.NameSums = map[string]uint64{}
+	return listed.NextPageToken, forEach(listed.Snapshots, func(s *api.Snapshot) error {
+		if trashed {
+			d.add(page, s, nil)
+			return nil
 		}
-	}
-	if err == nil && !trashed {
-		err = d.sumNames(ctx, page)
-	}
-	return listed.GetNextPageToken(), err
+		return d.sortLive(ctx, page, s)
+	})
 }
 
-// sumNames notes in a page which names its snapshots have now. The page may be sent at any later time, and takes no others.
-func (d *deletion) sumNames(ctx context.Context, page *api.NamespaceDeletionPage) error {
-	page.NameSums = map[string]uint64{}
-	return forEach(page.Snapshots, func(s *api.Snapshot) error {
-		names, err := d.namesOf(ctx, s.Id)
-		if len(names) > 0 {
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			page.NameSums[s.Id] = sumOf(names)
+// sortLive puts a live snapshot into a page, unless its sandbox decides what becomes of it.
+func (d *deletion) sortLive(ctx context.Context, page *api.NamespaceDeletionPage, s *api.Snapshot) error {
+	if s.Sandbox != "" && !s.SandboxDeleted {
+		found, err := d.cluster.GetSandbox(ctx, &api.GetSandboxRequest{Sandbox: s.Sandbox})
+		outlivesSandbox := found.GetSandbox().GetDeleted() || api.ReasonOf(err) == api.NotFound
+		if !outlivesSandbox {
+			return err
 		}
+	}
+	names, err := d.namesOf(ctx, s.Id)
+	if err != nil {
 		return err
-	})
+	}
+	if !s.SandboxDeleted {
+		d.add(page, s, names)
+		return nil
+	}
+	// A name keeps a checkpoint beyond its sandbox. The last stage lists the names that begin with the namespace.
+	for _, name := range names {
+		if !d.ownsName(name) {
+			d.leave(s.Id, api.LeftNamed)
+			break
+		}
+		if !strings.Contains(name, "/") {
+			d.leave(name, api.LeftName)
+		}
+	}
+	return nil
+}
+
+// add notes a snapshot with the names that it has now. The page may be sent at any later time, and takes no others.
+func (d *deletion) add(page *api.NamespaceDeletionPage, s *api.Snapshot, names []string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	page.Snapshots = append(page.Snapshots, &api.Snapshot{Id: s.Id, Undeletions: s.Undeletions})
+	if len(names) > 0 {
+		page.NameSums[s.Id] = sumOf(names)
+	}
 }
 
 func (d *deletion) namesOf(ctx context.Context, snapshot string) (names []string, _ error) {
