@@ -30,7 +30,6 @@ type Settings struct {
 	Crowding     func() engine.Crowding // likewise
 	TokenWindow  time.Duration
 	FullMarkOnly bool
-	Others       schema.OthersPolicy
 	// ShardsInUse is for schema.Env. It may be nil.
 	ShardsInUse *atomic.Int32
 	// Rest is stirred by each decision that changes anything, except housekeeping. It may be nil.
@@ -111,7 +110,6 @@ func (o *Order) decide(decide func(*catalog.Tx), answer func(error)) {
 		Window:       o.settings.TokenWindow.Milliseconds(),
 		FullMarkOnly: o.settings.FullMarkOnly,
 		Crowding:     o.crowding(),
-		Others:       o.settings.Others,
 		ShardsInUse:  o.shardsInUse(),
 	})
 	decide(tx)

@@ -25,8 +25,6 @@ func (tx *Tx) restOnGrant(stamp uint64, caller Caller) {
 	case caller.Durable:
 		tx.RestsOn(stamp)
 	case caller.HasTicket, !tx.IsEarly(), tx.State.Shipped(stamp):
-	case tx.Env.Others == schema.OthersNeverEarly:
-		tx.RestsOn(stamp)
 	default: // Whatever history survives must know that an operator is needed (H1).
 		tx.AdmitOthers(true)
 		tx.RestsOn(tx.State.Doubt.Others.Stamp)
@@ -41,7 +39,6 @@ func (tx *Tx) mayBeRestoredUnshipped(serial uint64) bool {
 // AdmitOthers sets or clears the flag that lets callers with no ticket have early grants.
 func (tx *Tx) AdmitOthers(admitted bool) {
 	others := &tx.State.Doubt.Others
-	others.Seen = tx.State.Horizon
 	if others.Admitted != admitted {
 		others.Admitted = admitted
 		others.Stamp = tx.Stamp()

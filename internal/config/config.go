@@ -70,22 +70,16 @@ type Node struct {
 	ReplaceAfter time.Duration `toml:"replace_after"`
 	// ShedWhenSlow has a node hand over the shards that it leads while it is much slower than the others.
 	ShedWhenSlow bool `toml:"shed_when_slow"`
-	// WaitForStore says whether a shard answers only once the bucket's ownership record names the
-	// commit. If it is empty, those shards wait that have fewer than three voters or use PostgreSQL.
+	// WaitForStore says which answers about holds wait until the bucket has them. If it is empty, only ticket holders
+	// are answered early, and only by shards that have three or more voters and do not use PostgreSQL.
 	//
-	// WaitAlways makes a replicated shard stop when its disks have been rolled back, where it would otherwise
-	// forget about the last second of holds, and spares it the pause of deletion after an unclean
-	// stop. It is off because every call then waits for a write to each bucket, and fails while one is down. Use
-	// it if the disks of most replicas could be rolled back together, or if no operator is at hand after a crash.
-	// See journal/bugs/all-disks-of-a-replicated-shard-go-back.md.
+	// WaitAlways makes ticket holders wait too, which spares the shard its doubt after an unclean stop. It is off
+	// because every call then waits for the bucket. Use it if the disks of most replicas could be rolled back
+	// together. See journal/bugs/all-disks-of-a-replicated-shard-go-back.md.
 	//
-	// WaitNever takes that write out of the calls of the shards that wait by default, so that pins and releases go
-	// on without the bucket. It is off because one old disk or one lagging standby then gives wrong answers, and
-	// every unclean stop needs an operator. Use it only where latency matters more than that, as in a benchmark. See
-	// journal/bugs/old-disks-deleted-what-was-confirmed.md. Neither entry has a measurement of either value.
-	//
-	// WaitOthers spares a replicated shard the operator after every unclean stop. It is off because the pins of callers
-	// with no ticket then wait for the bucket, and fail while it is down. Use it once all hosts have tickets. See journal/doubt.md.
+	// WaitNever answers every caller early, so that pins and releases go on without the bucket. It is off because
+	// old or lost disks then lose answered holds, and every unclean stop needs an operator. Use it only where
+	// latency matters more than that, as in a benchmark. See journal/bugs/an-answered-hold-was-lost-without-a-ticket.md.
 	WaitForStore string `toml:"wait_for_store,omitempty"`
 	// CacheMiB bounds the cache for the rows that are not kept in memory.
 	CacheMiB int `toml:"cache_mib"`
@@ -122,7 +116,7 @@ type Node struct {
 const (
 	WaitAlways = "always"
 	WaitNever  = "never"
-	// WaitOthers makes only the callers with no ticket wait.
+	// WaitOthers means the same as no value.
 	WaitOthers = "others"
 )
 

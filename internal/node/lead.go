@@ -51,8 +51,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	settings := arbiter.Settings{
 		Shard: id, Clock: &n.clock, StoreTime: n.layers.Time, StoreLag: n.layers.TimeLag,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
-		Others: othersPolicies[n.config.WaitForStore], Rest: new(task.Rest), CatchUp: n.sleepers.tellLoads,
-		ShardsInUse: &n.shardsInUse,
+		Rest: new(task.Rest), CatchUp: n.sleepers.tellLoads, ShardsInUse: &n.shardsInUse,
 	}
 	if replicated, ok := rows.(engine.Crowdable); ok {
 		settings.Crowding = replicated.Crowding
@@ -91,6 +90,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			ColdStart: rows.ColdStart(), KeptSince: rows.KeptSince(), Announce: owner.EnsureRecord,
 			StoreTime: n.layers.EarliestTime, Admission: shard.OpenAdmission(), SideBySide: task.SideBySide,
 			Batches: n.batches, Sleep: clock.Sleep, Rest: settings.Rest,
+			EarlyWithoutTicket: n.config.WaitForStore == config.WaitNever,
 		},
 		Loop: loop, Owner: owner,
 		Collector: &collector.Collector{
@@ -134,9 +134,6 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	err = group.Wait()
 	return cmp.Or(context.Cause(epoch), err)
 }
-
-// othersPolicies has the values of wait_for_store that fix the flag for callers with no ticket.
-var othersPolicies = map[string]schema.OthersPolicy{config.WaitNever: schema.OthersAlwaysEarly, config.WaitOthers: schema.OthersNeverEarly}
 
 // awaitDuring returns a function that waits for a channel to be closed, unless the epoch ends first.
 func awaitDuring(epoch context.Context) func(context.Context, <-chan struct{}) error {

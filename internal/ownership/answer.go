@@ -233,6 +233,9 @@ func (o *Owner) need(record recovery.RecordWrite) *Attempt {
 	} else if record.Number <= o.vouched {
 		return nil
 	}
+	if record.Urgent() {
+		o.urgent = max(o.urgent, record.Number)
+	}
 	if record.Number > o.needed.Number {
 		o.needed = record
 	}

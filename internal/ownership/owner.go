@@ -141,6 +141,7 @@ type Owner struct {
 
 	needed           recovery.RecordWrite // the latest committed record for which an answer has waited
 	mustWrite        uint64               // the number of the latest of those for which a read will not do
+	urgent           uint64               // that of the latest which must not wait for nextWrite
 	vouched          uint64               // that of the latest after whose commit the records were read, and were unchanged
 	final            recovery.RecordWrite // the first final record of this epoch that was committed
 	written          uint64               // the number of the latest record that this epoch has put in the head

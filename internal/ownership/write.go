@@ -23,11 +23,12 @@ func (o *Owner) writeForAnswers(ctx context.Context, untilRound time.Duration) (
 	due := waiting && o.failure == nil
 	inBucket := o.inBucket
 	untilWrite := o.nextWrite - o.Clock.Monotonic()
+	urgent := o.urgent > max(o.written, o.vouched)
 	o.mu.Unlock()
 	if !due {
 		return untilRound, nil
 	}
-	if untilWrite > 0 {
+	if untilWrite > 0 && !urgent {
 		return min(untilRound, untilWrite), nil
 	}
 	if !mustWrite && o.recordsAreUnchanged(ctx) {

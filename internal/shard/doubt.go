@@ -136,8 +136,6 @@ func (s *Shard) tidyAfterDoubt(ctx context.Context, batch int) (time.Duration, e
 		step = func(tx *catalog.Tx) { doubt.Tidy(tx, batch) }
 	case state.Doubt.VoidFrom != 0:
 		step = func(tx *catalog.Tx) { doubt.ReleaseVoid(tx, batch) }
-	case doubt.OthersHaveLeft(&state):
-		step = doubt.ApplyOthersPolicy
 	default:
 		return task.Idle(ctx, doubtInterval), view.Err()
 	}

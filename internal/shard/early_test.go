@@ -175,29 +175,6 @@ func TestAHolderHasOnlySoManyTickets(t *testing.T) {
 	must(0, take(doubt.MostTickets))
 }
 
-func TestTheFlagForOthersIsClearedAfterAWeek(t *testing.T) {
-	const day = 24 * 60 * 60 * 1000
-	s := newEarlyShard(t)
-	admittedAfter := func(days int64) (admitted bool) {
-		s.commit(func(tx *catalog.Tx) {
-			tx.State.Horizon += days * day
-			doubt.ApplyOthersPolicy(tx)
-			admitted = tx.State.Doubt.Others.Admitted
-		})
-		return admitted
-	}
-	if admittedAfter(0) {
-		t.Fatal("the flag does not start clear")
-	}
-	must(s.Pin(t.Context(), &api.PinRequest{Token: numberedToken(3).String(), Holder: s.holder, Target: &api.PinRequest_Snapshot{Snapshot: s.snapshot}}))
-	if !admittedAfter(6) {
-		t.Error("the flag is clear six days after an early pin")
-	}
-	if admittedAfter(2) {
-		t.Error("the flag is still set after eight days")
-	}
-}
-
 func TestANameMovesOnceItsMoveIsShipped(t *testing.T) {
 	s := newEarlyShard(t)
 	shown := func() string {

@@ -206,7 +206,7 @@ func (c *releaseCall) Decide(tx *catalog.Tx) error {
 	if c.receipt != nil {
 		tx.ReleaseToken(*c.receipt)
 	}
-	if c.req.Durable {
+	if c.s.caller(c.req.Durable, len(c.req.Ticket) > 0).Durable {
 		tx.StandsInOutage = true
 		tx.RestsOn(max(tx.LastWrite(), hold.Serial)) // A deposed group finds nothing to release of a later one's hold.
 	}
@@ -237,7 +237,7 @@ func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHolds
 	if err := s.checkNumber(ctx, holder); err != nil {
 		return nil, err
 	}
-	return lookAtHolds(ctx, s, func(view catalog.Committed) (*api.ListHoldsResponse, error) {
+	list := func(view catalog.Committed) (*api.ListHoldsResponse, error) {
 		if !holder.SignedBy([]byte(view.State().Secret)) {
 			return nil, schema.UnknownHolder
 		}
@@ -250,5 +250,11 @@ func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHolds
 			reply.Holds = append(reply.Holds, holdReply(h, req.Holder))
 		}
 		return reply, nil
+	}
+	return lookAnd(ctx, s, list, func(tx *catalog.Tx) {
+		tx.AllowEarly()
+		if !s.EarlyWithoutTicket { // A listing has no ticket, and gives no receipts.
+			tx.RestsOn(max(tx.LastWrite(), tx.State.Shipping.Hold))
+		}
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/catalog/doubt"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -26,7 +25,7 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 	ready, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (bool, error) {
 		recovery.NoteColdStart(tx, s.ColdStart, s.KeptSince)
 		recovery.SkipSerials(tx)
-		doubt.ApplyOthersPolicy(tx)
+		tx.AdmitOthers(s.EarlyWithoutTicket)
 		s.noteForeignLosses(tx)
 		return tx.State.Ready, nil
 	})

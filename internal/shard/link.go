@@ -139,7 +139,7 @@ func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 		return nil, f.err
 	}
 	asked := catalog.LinkRequest{
-		LinkPin: pin, Caller: catalog.Caller{Durable: !req.MayBeEarly, HasTicket: req.HasTicket},
+		LinkPin: pin, Caller: s.caller(!req.MayBeEarly, req.HasTicket),
 		ForChild: req.ForChild, Dying: req.Dying, EarlyHold: req.EarlyHold,
 	}
 	hold, err := decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) { return tx.AnswerLink(asked) }))

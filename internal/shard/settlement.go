@@ -36,13 +36,17 @@ type settleable interface {
 	GetDurable() bool
 }
 
-// callerOf checks a request's ticket, if it has one.
+// caller says how early a request may be answered. Only a ticket holder can restore a lost answer,
+// so every other caller is treated as if it had set durable (H1).
+func (s *Shard) caller(durable, hasTicket bool) catalog.Caller {
+	mayBeEarly := hasTicket || s.EarlyWithoutTicket
+	return catalog.Caller{Durable: durable || !mayBeEarly, HasTicket: hasTicket}
+}
+
+// callerOf is caller for a request, whose ticket it checks.
 func (s *Shard) callerOf(holder uint32, req settleable) (catalog.Caller, error) {
-	caller := catalog.Caller{Durable: req.GetDurable(), HasTicket: len(req.GetTicket()) > 0}
+	caller := s.caller(req.GetDurable(), len(req.GetTicket()) > 0)
 	if !caller.HasTicket {
-		// Nobody would miss an unwanted grant, so its loss needs no operator either.
-		repeat, ok := req.(interface{ GetUnwanted() bool })
-		caller.HasTicket = ok && repeat.GetUnwanted()
 		return caller, nil
 	}
 	_, err := s.openTicket(holder, req.GetTicket())

@@ -38,7 +38,7 @@ func TestALinksPinIsEarlyOnlyIfItsShardAsksForThat(t *testing.T) {
 	if !s.waits(func() { must(s.PinForLink(t.Context(), ofLastRelease)) }) {
 		t.Error("a link that will never repeat its pin got an early hold")
 	}
-	tentative := &api.PinForLinkRequest{Token: ids.LinkTokenAt(1<<41, 1, 2).String(), Layer: head, ForChild: true, MayBeEarly: true}
+	tentative := &api.PinForLinkRequest{Token: ids.LinkTokenAt(1<<41, 1, 2).String(), Layer: head, ForChild: true, MayBeEarly: true, HasTicket: true}
 	if s.waits(func() { must(s.PinForLink(t.Context(), tentative)) }) {
 		t.Error("a link that can be tentative has waited for the bucket")
 	}

@@ -110,14 +110,19 @@ func (w *world) end(r *ref) clientCall {
 		w.ownershipChecker.endAsked[r.name] = true
 	}
 	release := &api.ReleaseRequest{Hold: r.name, Receipt: r.receipt, Durable: w.chance(0.2)}
+	if r.holder != nil {
+		release.Ticket = r.holder.ticket
+	}
+	mayBeEarly := release.Ticket != nil || w.neverWaits()
+	waits := release.Durable || !mayBeEarly
 	return clientCall{shardOf(r.name), saying("the end of %s", r.name), func(n *node, _ moment) (err error) {
 		if r.holder != nil {
 			_, err = n.Release(context.Background(), release)
-			r.endShipped = r.endShipped || err == nil && release.Durable
+			r.endShipped = r.endShipped || err == nil && waits
 		} else {
 			_, err = n.DeleteSnapshot(context.Background(), &api.DeleteSnapshotRequest{Snapshot: r.name})
 		}
-		isEarly := w.answersEarly && r.holder != nil && !release.Durable
+		isEarly := w.answersEarly && r.holder != nil && !waits
 		isLost := isEarly && n.shardHistory.deposed != 0
 		if reasonOf(err) == api.SnapshotNamed && r.nameAsked {
 			w.reach(refusedNamed)

@@ -14,7 +14,7 @@ import (
 // do not protect callers with no ticket.
 type earlyChecker struct {
 	w *world
-	// noOperator says that every caller has a ticket or sets durable, and that no operator vouches.
+	// noOperator says that no operator vouches.
 	noOperator bool
 	// forgotten has the tokens whose records were lost. A late copy of such a request is decided
 	// anew, and its sender acts only on the first outcome.
@@ -29,7 +29,7 @@ func newEarlyChecker(w *world) *earlyChecker {
 // prepare decides how early a new request may be answered.
 func (e *earlyChecker) prepare(r *request) {
 	r.ticket = r.holder.ticket
-	r.durable = e.w.chance(0.1) || e.noOperator && r.ticket == nil
+	r.durable = e.w.chance(0.1)
 }
 
 // mayBeStale reports whether a history may answer as if it had not been deposed.
@@ -89,7 +89,7 @@ func (e *earlyChecker) accepts(r *request, hold *api.Hold, asked moment) bool {
 		return true
 	}
 	r.arrived = min(r.arrived, deposed)
-	if r.durable {
+	if !e.mayBeEarly(r) {
 		return true
 	}
 	e.forgotten[r.token] = true
@@ -154,6 +154,9 @@ func lostTokens(last, kept *commit) map[ids.Token]bool {
 
 // mayBeEarly reports whether a request's success may leave before it is shipped.
 func (e *earlyChecker) mayBeEarly(r *request) bool {
+	if r.ticket == nil && !e.w.neverWaits() {
+		return false
+	}
 	return e.w.answersEarly && r.verb != publish && !r.durable
 }
 

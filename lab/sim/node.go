@@ -155,6 +155,7 @@ func (n *node) start() (err error) {
 	}
 	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, ColdStart: n.replica.ColdStart()}
 	n.KeptSince = n.replica.KeptSince()
+	n.EarlyWithoutTicket = w.neverWaits()
 	n.owner = ownership.New(ownership.Options{
 		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Clock: n, Log: slog.New(slog.DiscardHandler),
 		Period: w.period(), Spacing: w.period() / 10, Epoch: n.name, EndEpoch: n.stop,

@@ -177,7 +177,7 @@ func (t *tenure) getHold() clientCall {
 func (t *tenure) release(durable bool) clientCall {
 	t.holdSettled = t.holdSettled && t.hold.endAsked
 	t.w.oracle.endAsked(t.hold)
-	req := &api.ReleaseRequest{Hold: t.held.Id, Receipt: t.held.Settlement.GetReceipt(), Durable: durable}
+	req := &api.ReleaseRequest{Hold: t.held.Id, Receipt: t.held.Settlement.GetReceipt(), Ticket: t.holder.ticket, Durable: durable}
 	return clientCall{shardOf(t.held.Id), saying("the end of %s", t.held.Id), func(n *node, _ moment) error {
 		_, err := n.Release(context.Background(), req)
 		if t.w.expect("Release", err) && durable {

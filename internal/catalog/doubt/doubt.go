@@ -65,24 +65,6 @@ func Tidy(tx *catalog.Tx, limit int) {
 	}
 }
 
-// othersLinger is how many milliseconds the flag for others stays set after their last early grant.
-const othersLinger = 7 * 24 * 60 * 60 * 1000
-
-// ApplyOthersPolicy comes at the start of each epoch, and makes the flag for others agree with the node's settings (H1).
-func ApplyOthersPolicy(tx *catalog.Tx) {
-	switch {
-	case tx.Env.Others == schema.OthersAlwaysEarly:
-		tx.AdmitOthers(true)
-	case tx.Env.Others == schema.OthersNeverEarly, OthersHaveLeft(tx.State):
-		tx.AdmitOthers(false)
-	}
-}
-
-// OthersHaveLeft reports whether the flag for others is set, and has not been needed for a week.
-func OthersHaveLeft(s *schema.State) bool {
-	return s.Doubt.Others.Admitted && s.Horizon-s.Doubt.Others.Seen > othersLinger
-}
-
 // UnvoidedGaps returns the next gaps in which the shard may have lost links. Their holds may be all that
 // keeps the parents of lost layers, so it returns none until the doubt has ended (L4).
 func UnvoidedGaps(tx *catalog.Tx, limit int) []schema.Gap {

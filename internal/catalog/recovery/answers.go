@@ -14,8 +14,10 @@ func RecordForAnswer(tx *catalog.Tx, w Writer, stamp uint64) RecordWrite {
 		return RecordWrite{}
 	}
 	allShipped := tx.State.Shipped(max(stamp, tx.LastWrite(), tx.State.Shipping.Hold))
+	urgent := tx.IsEarly()
 	tx.Housekeeping()
 	record := prepareRecord(tx, w)
+	record.urgent = urgent
 	record.addsNothing = allShipped
 	return record
 }
@@ -32,3 +34,6 @@ func (w RecordWrite) Covers() uint64 { return w.covers }
 // AddsNothing reports that the bucket already has every decision before the record. Its answer then waits only
 // for proof that no other history has the head, and a read which finds the head unchanged is enough for that.
 func (w RecordWrite) AddsNothing() bool { return w.addsNothing }
+
+// Urgent reports that the record is for one of W2's calls, such as a pin, for which a VM may be waiting.
+func (w RecordWrite) Urgent() bool { return w.urgent }

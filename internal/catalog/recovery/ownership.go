@@ -137,6 +137,7 @@ type RecordWrite struct {
 	Record
 	covers      uint64
 	addsNothing bool
+	urgent      bool
 }
 
 // JudgeRecords decides whether the records belong to this history. If they do,

@@ -28,7 +28,6 @@ type Doubt struct {
 type Others struct {
 	Admitted bool
 	Stamp    uint64 // of the last change of Admitted
-	Seen     int64  // the horizon at the last such grant
 }
 
 func (d *Doubt) fields(c *codec) {
@@ -36,7 +35,7 @@ func (d *Doubt) fields(c *codec) {
 	for _, serial := range []*uint64{&d.Group, &d.From, &d.Unvoided, &d.VoidFrom, &d.Others.Stamp} {
 		number(c, serial)
 	}
-	number(c, &d.Others.Seen)
+	number(c, new(int64)) // Format 11 dated the last grant to others here.
 }
 
 // InDoubt reports whether the shard may lack early grants that their holders can still restore.
@@ -53,18 +52,6 @@ func (s *State) Spares(serial uint64) bool {
 	fromEarlierGroup := s.Serials.Inherited || serial < s.Doubt.Group
 	return s.InDoubt() && fromEarlierGroup
 }
-
-// An OthersPolicy says how the flag Others is kept.
-type OthersPolicy uint8
-
-const (
-	// OthersOnDemand sets the flag at their first grant, and clears it after a week without one.
-	OthersOnDemand OthersPolicy = iota
-	// OthersAlwaysEarly keeps it set.
-	OthersAlwaysEarly
-	// OthersNeverEarly keeps it clear.
-	OthersNeverEarly
-)
 
 // A Receipt has all that is needed to make a lost grant again. Its holder keeps it, signed.
 type Receipt struct {

@@ -32,7 +32,7 @@ func (s *State) raiseFormat() {
 		s.Migration = Migration{From: s.Version}
 		// Those formats did not record what the bucket lacked, and none of their callers had a ticket.
 		s.Shipping.Watermark = s.Serials.Next
-		s.Doubt.Others = Others{Admitted: true, Seen: s.Horizon}
+		s.Doubt.Others = Others{Admitted: true}
 	}
 	s.Version = FormatVersion
 }

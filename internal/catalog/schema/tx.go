@@ -32,8 +32,6 @@ type Env struct {
 	ShardsInUse int
 
 	FullMarkOnly bool // dropping a hold or a head proposes nothing
-
-	Others OthersPolicy
 }
 
 // A Tx is one decision. If its Err is not nil afterwards, its writes and its
