@@ -6,31 +6,28 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
-// An early open gives its holder the writer's place, and that can be lost like a hold. This file
-// says what an answer that shows a place waits for, and gives a lost place back (S1, S2).
+// Every answer about a writer's place waits for the bucket (S1). A leader of the last release answers
+// opens early, so during an upgrade a place can still be lost. This file gives such a place back (S2).
 
-// RestOnPlace says what an answer that shows a generation waits for. It returns the stamp with which that is shipped.
-func (tx *Tx) RestOnPlace(generation uint64, caller Caller) (stamp uint64) {
-	stamp = generation
+// RestOnPlace makes an answer that shows a generation wait until that is shipped.
+func (tx *Tx) RestOnPlace(generation uint64) {
+	tx.RestsOn(generation)
 	if generation < tx.State.Doubt.Group { // It may have been restored, and is then newer than its serial.
-		stamp = max(stamp, tx.State.Shipping.Restored)
+		tx.RestsOn(tx.State.Shipping.Restored)
 	}
-	tx.restOnGrant(stamp, caller)
-	return stamp
 }
 
-// GivePlace makes an open's holder the writer. The sandbox keeps its stamp, so the next open does not wait for this one.
+// GivePlace makes an open's holder the writer.
 func (tx *Tx) GivePlace(box schema.Sandbox, o schema.Opening) {
 	box.Generation = o.Generation
 	box.Writer = o.Writer
-	tx.PutRowKeepingStamp(schema.SandboxKey(box.ID.Serial), &box)
-	tx.State.Shipping.Hold = tx.State.NextSerial()
+	tx.PutRow(schema.SandboxKey(box.ID.Serial), &box)
 }
 
-// FreePlace leaves a sandbox with no writer. It keeps the stamp too.
+// FreePlace leaves a sandbox with no writer.
 func (tx *Tx) FreePlace(box schema.Sandbox) {
 	box.Writer = ""
-	tx.PutRowKeepingStamp(schema.SandboxKey(box.ID.Serial), &box)
+	tx.PutRow(schema.SandboxKey(box.ID.Serial), &box)
 }
 
 // MayRegainPlace reports whether a generation may be that of a lost open, which no later one has overtaken.

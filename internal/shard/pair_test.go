@@ -27,7 +27,7 @@ import (
 )
 
 // A pair is two shards, which write their records only when an answer or a test asks for that.
-// Parents are on shard 0, and their children on shard 1.
+// Parents are on shard 0, and their children on shard 1. Every caller is answered early, so that a test can lose its holds.
 type pair struct {
 	api.PeerServiceClient
 	t          *testing.T
@@ -176,7 +176,7 @@ func (p *pair) start(id int, rows *memory.Shard) {
 	loop := arbiter.NewLoop(must(arbiter.Begin(p.t.Context(), rows, arbiter.Settings{Shard: ids.Shard(id), Clock: slowClock{p, p.slow[id]}, TokenWindow: time.Hour})))
 	go loop.Run(p.t.Context())
 	p.rows[id] = rows
-	p.shards[id] = &shard.Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p}
+	p.shards[id] = &shard.Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p, EarlyWithoutTicket: true}
 	log := slog.New(slog.DiscardHandler)
 	owner := ownership.New(ownership.Options{
 		Shard: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Clock: p, Log: log,

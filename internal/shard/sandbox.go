@@ -124,7 +124,6 @@ func (s *Shard) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*ap
 }
 
 // showSandbox answers a read, which waits for the bucket only if the sandbox itself has just changed (S3).
-// The generation and the writer that it shows may be provisional.
 func showSandbox(tx *catalog.Tx, box schema.Sandbox, err error) (*api.Sandbox, error) {
 	tx.AllowEarly() // An anchor's pointer is followed early too.
 	if err != nil {

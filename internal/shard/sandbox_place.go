@@ -10,7 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// This file has the calls about the place that an open has taken (S2, S5).
+// This file has the calls about the place that an open has taken (S1, S2).
 
 type placeRequest interface {
 	GetSandbox() string
@@ -50,34 +50,22 @@ func (s *Shard) receiptOfOpen(id ids.Sandbox, holder ids.Holder, signed []byte) 
 	return &receipt, nil
 }
 
-// openedReply describes an open, and says whether its place can still be lost.
-func (s *Shard) openedReply(req *api.PinRequest, opened sandbox.Opened) (*api.OpenedSandbox, error) {
-	reply := &api.OpenedSandbox{Id: req.GetSandbox(), Generation: opened.Generation, Sequence: opened.Sequence, Head: opened.Head.String()}
+// openedReply describes an open, which is shipped. The repeat of one that has lost its place is
+// called provisional, so that its caller asks ConfirmSandbox.
+func (s *Shard) openedReply(req *api.PinRequest, opened sandbox.Opened) *api.OpenedSandbox {
+	reply := &api.OpenedSandbox{
+		Id: req.GetSandbox(), Generation: opened.Generation, Sequence: opened.Sequence, Head: opened.Head.String(), Provisional: opened.Ended,
+	}
 	if opened.Name.Own != "" {
 		reply.Name = opened.Name.String()
 	}
-	settlement := s.settlement(opened.Stamp)
 	if len(req.Ticket) > 0 {
-		reply.Settlement = settlement
+		reply.Settlement = s.settlement(opened.Generation)
 	}
-	unshipped := settlement.Progress[0].Awaits != 0
-	if unshipped {
-		s.Owner.Ask() // P2
-	}
-	mayBeLost := unshipped || opened.Generation < s.Owner.Group()
-	reply.Provisional = mayBeLost || opened.Ended
-	if !mayBeLost || opened.Hold.Released {
-		return reply, nil
-	}
-	signer, err := s.signer()
-	if err != nil {
-		return nil, err
-	}
-	reply.Receipt = signer.Receipt(schema.Receipt{Hold: opened.Hold})
-	return reply, nil
+	return reply
 }
 
-// ConfirmSandbox says whether a writer's place is promised.
+// ConfirmSandbox says whether a writer still has its place.
 func (s *Shard) ConfirmSandbox(ctx context.Context, req *api.ConfirmSandboxRequest) (*api.ConfirmSandboxResponse, error) {
 	place, err := s.parsePlace(req)
 	if err != nil {
@@ -90,26 +78,19 @@ func (s *Shard) ConfirmSandbox(ctx context.Context, req *api.ConfirmSandboxReque
 	return &api.ConfirmSandboxResponse{Provisional: provisional}, nil
 }
 
-// CloseSandbox frees a writer's place. The answer is early only with a ticket, since nobody else would repeat a lost close.
+// CloseSandbox frees a writer's place.
 func (s *Shard) CloseSandbox(ctx context.Context, req *api.CloseSandboxRequest) (*api.CloseSandboxResponse, error) {
 	place, err := s.parsePlace(req)
 	if err != nil {
 		return nil, err
 	}
-	caller, err := s.callerOf(place.Holder.Number, req)
-	if err != nil {
-		return nil, err
-	}
-	stamp, err := decide(ctx, s, early(func(tx *catalog.Tx) (uint64, error) {
+	err = s.do(ctx, func(tx *catalog.Tx) {
 		tx.StandsInOutage = true
 		sandbox.Close(tx, place)
-		if caller.Durable || !caller.HasTicket {
-			sandbox.RestOnClose(tx, place)
-		}
-		return tx.LastWrite(), nil
-	}))
-	if err != nil || !caller.HasTicket {
+		sandbox.RestOnClose(tx, place)
+	})
+	if err != nil || len(req.Ticket) == 0 {
 		return &api.CloseSandboxResponse{}, err
 	}
-	return &api.CloseSandboxResponse{Settlement: s.settlement(stamp)}, nil
+	return &api.CloseSandboxResponse{Settlement: s.settlement(0)}, nil
 }

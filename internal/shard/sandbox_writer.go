@@ -72,7 +72,7 @@ func (c *openCall) Prepare(ctx context.Context) (err error) {
 }
 
 func (c *openCall) Decide(tx *catalog.Tx) (err error) {
-	tx.AllowEarly()
+	tx.AllowEarly() // It waits for its own place, and a repeat for nothing else (S1).
 	c.opened, err = sandbox.Open(tx, c.open)
 	return err
 }
@@ -85,8 +85,8 @@ func (c *openCall) Reply(ctx context.Context, decided error) (proto.Message, err
 	if err != nil {
 		return nil, err
 	}
-	reply.Opened, err = c.s.openedReply(c.req, c.opened)
-	return reply, err
+	reply.Opened = c.s.openedReply(c.req, c.opened)
+	return reply, nil
 }
 
 // holdReply describes the open's hold, which another shard may have to grant first.

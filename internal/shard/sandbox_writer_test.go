@@ -10,7 +10,6 @@ import (
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/shard"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (p *pair) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
@@ -73,21 +72,21 @@ func TestARepeatedOpenThatIsRefusedItsBaseFreesNoPlaceInUse(t *testing.T) {
 }
 
 func TestALostOpenThatWasNeverAnsweredLeavesNoHold(t *testing.T) {
-	bug := knownbug.Open(t, "lost-open-holds-base")
 	p, ctx := newPair(t), t.Context()
 	box := p.sandbox()
-	loseOpen := p.remember(1)
-	open := p.opening(box, p.holder)
-	unheard := must(p.shards[1].Pin(ctx, open)).Hold
+	open := p.opening(box, p.register("opener"))
+	open.Ticket = must(p.shards[0].TakeTicket(ctx, &api.TakeTicketRequest{Token: p.token(), Holder: open.Holder})).Ticket
+	loseOpen := p.oldDisks(1)
+	p.shards[1].Owner.Await = func(context.Context, <-chan struct{}) error { return errNoRecord }
+	_, _ = p.shards[1].Pin(ctx, open) // Its caller hears no answer.
 	loseOpen()
 	must(p.shards[1].Pin(ctx, p.opening(box, p.register("rival"))))
 	if _, err := p.shards[1].Pin(ctx, open); api.ReasonOf(shard.Explain(err)) != api.SandboxTaken {
 		t.Fatalf("the retry should have been refused: %v", err)
 	}
-	p.resume()
-	p.collect()
-	if !must(p.shards[0].GetHold(ctx, &api.GetHoldRequest{Hold: unheard.Id})).Hold.Released {
-		bug.Errorf("an open that was refused has the hold %s", unheard.Id)
+	listing := &api.ListShardHoldsRequest{Request: &api.ListHoldsRequest{Holder: open.Holder}}
+	if holds := must(p.shards[0].ListShardHolds(ctx, listing)).Holds; len(holds) > 0 {
+		t.Errorf("an open that was refused has the holds %v", holds)
 	}
 }
 

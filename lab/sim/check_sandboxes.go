@@ -41,10 +41,6 @@ type opening struct {
 	generation, sequence uint64
 	hold                 *ref
 	done, ended          moment
-
-	receipt []byte
-	// A provisional place may be lost to a rival, and in no other way (S5).
-	provisional, rivalled bool
 }
 
 type boxCheckpoint struct {
@@ -91,9 +87,6 @@ func (b *boxHistory) acknowledged(before moment) (sequence uint64) {
 
 // mustHavePlace reports whether nobody has asked for anything that would end an opening.
 func (o *opening) mustHavePlace() bool {
-	if o.provisional && o.rivalled {
-		return false
-	}
 	return o.generation != 0 && !o.box.mayEnd[o.generation] && !o.holder.fenceAsked
 }
 

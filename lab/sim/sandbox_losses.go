@@ -35,11 +35,6 @@ func (w *world) lostOpens() {
 	w.keepOneCluster()
 	w.endTenures()
 	w.removeSandboxes()
-	for _, t := range w.sandboxChecker.tenures {
-		if t.mayHaveStrayHold() {
-			w.retryUntilAnswered(t.releaseStrayHold())
-		}
-	}
 	w.fenceUnknownHolds()
 	w.resolveOpenCalls()
 	w.empty()

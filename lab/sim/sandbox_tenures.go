@@ -2,22 +2,19 @@ package sim
 
 import (
 	"context"
-	"slices"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A tenure is an early open by a holder with a ticket, with all that follows until its close is shipped.
+// A tenure is an open by a holder with a ticket, with all that follows until its close is shipped.
 type tenure struct {
 	opening
 	w      *world
 	token  string
 	opened *api.OpenedSandbox // the first answer, or nil
 	held   *api.Hold
-	// deciders are the histories that a copy of the open has reached.
-	deciders []*shardHistory
 
 	closing bool
 	// These are about the close and the release, once those have been asked for.
@@ -27,19 +24,12 @@ type tenure struct {
 func (w *world) newTenure(h *holder, seen *api.Sandbox) *tenure {
 	c := w.sandboxChecker
 	t := &tenure{
-		opening: opening{box: c.box(seen.Id), holder: h, takeOver: oneOf(w, 0, seen.Generation), provisional: true},
+		opening: opening{box: c.box(seen.Id), holder: h, takeOver: oneOf(w, 0, seen.Generation)},
 		w:       w, token: w.newToken().String(),
 	}
 	t.box.mayEnd[t.takeOver] = true
 	c.tenures = append(c.tenures, t)
 	return t
-}
-
-// contest notes that a request is being served which could overtake the lost opens of others.
-func (c *sandboxChecker) contest(by *opening) {
-	for _, t := range c.tenures {
-		t.rivalled = t.rivalled || &t.opening != by
-	}
 }
 
 func isSettled(s *api.Settlement) bool { return s != nil && s.Progress[0].Awaits == 0 }
@@ -52,53 +42,17 @@ func (t *tenure) shipped() (schema.Sandbox, bool) {
 }
 
 func (t *tenure) open() clientCall {
-	c := t.w.sandboxChecker
 	req := &api.PinRequest{
 		Token: t.token, Holder: t.holder.name, Target: &api.PinRequest_Sandbox{Sandbox: t.box.id}, TakeOver: t.takeOver,
-		Ticket: t.holder.ticket, Receipt: t.receipt,
+		Ticket: t.holder.ticket,
 	}
 	return clientCall{shardOf(t.box.id), saying("an open over %d, under %s", t.takeOver, t.token), func(n *node, asked moment) error {
-		contest := func() {
-			c.contest(&t.opening)
-			isLateCopy := t.opened != nil && req.Receipt == nil
-			t.rivalled = t.rivalled || isLateCopy
-		}
-		t.deciders = append(t.deciders, n.shardHistory)
-		contest()
 		reply, err := n.Pin(context.Background(), req)
-		contest()
 		if t.w.deposedSource() != 0 { // B10
 			return errNoReply
 		}
 		if err == nil && t.opened == nil {
 			t.begin(reply, asked)
-		}
-		return err
-	}}
-}
-
-// mayHaveStrayHold reports whether a lost copy of the open may have pinned a base on another shard, of which its
-// holder has never heard. That is the open bug lost-open-holds-base.
-func (t *tenure) mayHaveStrayHold() bool {
-	own := shardOf(t.box.id)
-	baseIsElsewhere := t.box.base != nil && t.box.base.layer.id.Shard != own
-	knowsThatHold := t.held != nil && shardOf(t.held.Id) != own
-	if !baseIsElsewhere || knowsThatHold {
-		return false
-	}
-	return slices.ContainsFunc(t.deciders, func(c *shardHistory) bool { return c.deposed != 0 })
-}
-
-// releaseStrayHold ends only that hold, as an operator would. A fence would hide the holder's other leaks too.
-func (t *tenure) releaseStrayHold() clientCall {
-	base := t.box.base.layer.id.Shard
-	list := &api.ListShardHoldsRequest{Shard: uint32(base), Request: &api.ListHoldsRequest{Holder: t.holder.name}}
-	return clientCall{base, saying("the end of any stray hold of %s", t.token), func(n *node, _ moment) error {
-		listed, err := n.ListShardHolds(context.Background(), list)
-		for _, hold := range listed.GetHolds() {
-			if hold.Token == t.token {
-				_, err = n.Release(context.Background(), &api.ReleaseRequest{Hold: hold.Id, Durable: true})
-			}
 		}
 		return err
 	}}
@@ -111,8 +65,6 @@ func (t *tenure) begin(reply *api.PinResponse, asked moment) {
 	t.held = reply.Hold
 	t.generation = t.opened.Generation
 	t.sequence = t.opened.Sequence
-	t.receipt = t.opened.Receipt
-	t.provisional = t.opened.Provisional
 	t.placeSettled = isSettled(t.opened.Settlement)
 	t.holdSettled = isSettled(t.held.Settlement)
 	head, _ := ids.ParseLayer(t.held.Layer)
@@ -124,7 +76,7 @@ func (t *tenure) begin(reply *api.PinResponse, asked moment) {
 }
 
 func (t *tenure) confirm() clientCall {
-	req := &api.ConfirmSandboxRequest{Sandbox: t.box.id, Generation: t.generation, Holder: t.holder.name, Receipt: t.receipt}
+	req := &api.ConfirmSandboxRequest{Sandbox: t.box.id, Generation: t.generation, Holder: t.holder.name}
 	return clientCall{shardOf(t.box.id), saying("ConfirmSandbox %d", t.generation), func(n *node, asked moment) error {
 		reply, err := n.ConfirmSandbox(context.Background(), req)
 		if reasonOf(err).Retryable() {
@@ -135,7 +87,9 @@ func (t *tenure) confirm() clientCall {
 			t.w.sandboxChecker.checkpointRefused(&t.opening, err)
 			return err
 		}
-		t.provisional = t.provisional && reply.Provisional
+		if reply.Provisional {
+			t.w.breach("acknowledged decision lost: the place of generation %d is provisional", t.generation)
+		}
 		next := t.box.checkpoints[t.sequence+1]
 		overtaken := next != nil && next.generation != t.generation && next.done.before(asked)
 		if overtaken && t.w.deposedSource() == 0 {
@@ -150,7 +104,7 @@ func (t *tenure) close(durable bool) clientCall {
 	t.placeSettled = t.placeSettled && t.closing
 	t.closing = true
 	req := &api.CloseSandboxRequest{
-		Sandbox: t.box.id, Generation: t.generation, Holder: t.holder.name, Receipt: t.receipt, Ticket: t.holder.ticket, Durable: durable,
+		Sandbox: t.box.id, Generation: t.generation, Holder: t.holder.name, Ticket: t.holder.ticket, Durable: durable,
 	}
 	return clientCall{shardOf(t.box.id), saying("CloseSandbox %d", t.generation), func(n *node, _ moment) error {
 		reply, err := n.CloseSandbox(context.Background(), req)

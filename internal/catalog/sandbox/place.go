@@ -53,32 +53,18 @@ func RestOnClose(tx *catalog.Tx, p Place) {
 	}
 }
 
-// Confirm refuses a place that is lost for good. Otherwise its answer waits until the open is shipped. The place
-// is then promised, unless it is from before an unfinished doubt, in which a later open may still be restored (S5).
+// Confirm refuses a place that is lost for good. A place is provisional if a receipt, which the request lacks, may yet restore it (S2).
 func Confirm(tx *catalog.Tx, p Place) (provisional bool, err error) {
 	restore(tx, p.Receipt)
 	box, err := Live(&tx.View, p.Sandbox, nil)
 	if err == nil && isWriter(box, p.Holder, p.Generation) {
-		return confirmWriter(tx, p)
+		tx.RestOnPlace(p.Generation)
+		return false, tx.AdmitHolder(p.Holder)
 	}
 	needsReceipt := err == nil && p.Receipt == nil
 	if needsReceipt && tx.MayRegainPlace(box, p.Generation) {
 		return true, nil
 	}
-	tx.RestsOnItself() // The rival may be provisional too.
+	tx.RestsOnItself() // A deposed group knows none of its successors' opens.
 	return false, schema.SandboxTaken
-}
-
-func confirmWriter(tx *catalog.Tx, p Place) (provisional bool, err error) {
-	if err := tx.AdmitHolder(p.Holder); err != nil {
-		return false, err
-	}
-	tx.RestOnPlace(p.Generation, catalog.Caller{Durable: true})
-	if tx.State.Spares(p.Generation) {
-		return true, nil
-	}
-	if p.Generation < tx.State.Doubt.Group {
-		tx.RestsOnItself() // The end of the doubt must be shipped too.
-	}
-	return false, nil
 }

@@ -15,8 +15,7 @@ type Opened struct {
 	schema.Opening
 	Name  ids.SandboxName // zero if nothing is left of the sandbox
 	Hold  schema.Hold
-	Stamp uint64 // the place is shipped once this is
-	Ended bool   // this answers a repeat, and the open no longer has the place
+	Ended bool // this answers a repeat, and the open no longer has the place
 
 	// BaseIsElsewhere says that Hold has only what a receipt needs. The caller must get the hold with PinBase, on the shard of Layer.
 	BaseIsElsewhere bool
@@ -66,12 +65,9 @@ func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
 	if rec.Opening.Generation == 0 {
 		return Opened{}, schema.TokenMismatch
 	}
-	box, found := tx.Sandbox(req.Sandbox.Serial)
-	if !found || hasExpired(tx, box) { // A deposed leader may have deleted it (S4).
-		tx.RestsOn(rec.Opening.Generation)
-	}
-	tx.RestsOn(min(box.Stamp, rec.Opening.Generation)) // Either covers the sequence that the answer shows (S3).
-	opened := Opened{Opening: rec.Opening, Name: box.Name, Stamp: tx.RestOnPlace(rec.Opening.Generation, req.Caller)}
+	box, _ := tx.Sandbox(req.Sandbox.Serial)
+	tx.RestOnPlace(rec.Opening.Generation) // That covers the sequence which the answer shows too (S3).
+	opened := Opened{Opening: rec.Opening, Name: box.Name}
 	opened.Ended = !isWriter(box, req.Holder, rec.Opening.Generation)
 	if rec.Outcome == schema.OutcomeForwarded {
 		opened.Hold = schema.Hold{
