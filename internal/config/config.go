@@ -77,9 +77,10 @@ type Node struct {
 	// because every call then waits for the bucket. Use it if the disks of most replicas could be rolled back
 	// together. See journal/bugs/all-disks-of-a-replicated-shard-go-back.md.
 	//
-	// WaitNever answers every caller early, so that pins and releases go on without the bucket. It is off because
-	// old or lost disks then lose answered holds, and every unclean stop needs an operator. Use it only where
-	// latency matters more than that, as in a benchmark. See journal/bugs/an-answered-hold-was-lost-without-a-ticket.md.
+	// WaitNever answers every caller early and with no lease, so that pins, releases and reads go on without the
+	// bucket. It is off because old or lost disks then lose answered holds, nodes that a recovery has replaced give
+	// stale answers, and every unclean stop needs an operator. Use it only where service during an outage matters
+	// more than that. See journal/bugs/an-answered-hold-was-lost-without-a-ticket.md and journal/bugs/deposed-nodes-went-on-answering.md.
 	WaitForStore string `toml:"wait_for_store,omitempty"`
 	// CacheMiB bounds the cache for the rows that are not kept in memory.
 	CacheMiB int `toml:"cache_mib"`

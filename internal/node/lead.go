@@ -75,7 +75,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	defer shipper.Close()
 	claimer, claims := rows.(engine.Claimer)
 	owner := ownership.New(ownership.Options{
-		AwaitPoll: n.question.await, AskQuestion: heads{n}.Ask, Claimed: claims && claimer.Claimed(),
+		AwaitPoll: n.question.await, LastPoll: n.leasePolls(id), AskQuestion: heads{n}.Ask, Claimed: claims && claimer.Claimed(),
 		Shipper: shipper, AnswerSpacing: n.config.Log.OrDefaults().Spacing,
 		Shard: id, Arbiter: loop, Store: n.layers, Clock: &n.clock, Log: log,
 		Period: cmp.Or(n.config.Testing.RecordEvery, ownership.DefaultPeriod), Epoch: name, EndEpoch: endEpoch,
@@ -133,6 +133,14 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	})
 	err = group.Wait()
 	return cmp.Or(context.Cause(epoch), err)
+}
+
+// leasePolls returns a shard's ownership.Options.LastPoll.
+func (n *node) leasePolls(id ids.Shard) func() ownership.Poll {
+	if n.config.WaitForStore == config.WaitNever {
+		return nil
+	}
+	return func() ownership.Poll { return n.question.lastPoll(id) }
 }
 
 // awaitDuring returns a function that waits for a channel to be closed, unless the epoch ends first.

@@ -99,7 +99,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	n.question = newQuestionPoll(n.layers.ReadQuestion, cmp.Or(c.Testing.RecordEvery, pollEvery), &n.clock)
+	n.question = newQuestionPoll(n.layers.PollQuestion, n.layers.Buckets(), cmp.Or(c.Testing.RecordEvery, pollEvery), &n.clock)
 	mux := http.NewServeMux()
 	rejoined, err := n.openEngine(mux)
 	if err != nil {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // pollEvery is how often a node reads the question.
@@ -30,21 +32,23 @@ type respondent interface {
 
 // A questionPoll has this node's leaders respond to those who are about to claim a head (G3). A node
 // that has stood still may have missed a question, so it holds their answers back until they have
-// looked at their heads (G19).
+// looked at their heads (G19). Its polls also extend their leases (G22).
 type questionPoll struct {
-	read  func(context.Context) (string, error)
+	read  func(ctx context.Context, bucket int) (string, error)
 	every time.Duration
 	clock clock.Clock
 
-	awakeAt atomic.Int64 // by the monotonic clock; since then the node has missed no poll
+	awakeAt atomic.Int64                     // by the monotonic clock; since then the node has missed no poll
+	polls   []atomic.Pointer[ownership.Poll] // for each bucket, the last that found a question
 
 	mu      sync.Mutex
 	leading map[ids.Shard]respondent
 	awake   chan struct{} // closed when awakeAt next changes
 }
 
-func newQuestionPoll(read func(context.Context) (string, error), every time.Duration, c clock.Clock) *questionPoll {
+func newQuestionPoll(read func(context.Context, int) (string, error), buckets int, every time.Duration, c clock.Clock) *questionPoll {
 	q := &questionPoll{read: read, every: every, clock: c, leading: map[ids.Shard]respondent{}, awake: make(chan struct{})}
+	q.polls = make([]atomic.Pointer[ownership.Poll], buckets)
 	q.awakeAt.Store(int64(c.Monotonic()))
 	return q
 }
@@ -74,19 +78,23 @@ func (q *questionPoll) leaders() []respondent {
 	return slices.Collect(maps.Values(q.leading))
 }
 
-// run works until ctx ends. A poll that hangs or fails has not been missed, so an outage of the bucket holds up no answer.
+// run works until ctx ends. A poll that hangs or fails has not been missed.
+// Each bucket is polled by itself, so that the outage of one ends no lease on a head in another.
 func (q *questionPoll) run(ctx context.Context) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
-	polls.Go(func() { q.poll(ctx) })
+	for bucket := range q.polls {
+		polls.Go(func() { q.poll(ctx, bucket) })
+	}
 	for clock.SleepUntilNext(ctx, q.every/8) {
 		q.stayAwake(ctx)
 	}
 }
 
-func (q *questionPoll) poll(ctx context.Context) {
+func (q *questionPoll) poll(ctx context.Context, bucket int) {
 	ticker := time.NewTicker(q.every)
 	defer ticker.Stop()
+	var since time.Duration // when the node first saw the last question
 	for last := ""; ; {
 		select {
 		case <-ticker.C:
@@ -96,24 +104,38 @@ func (q *questionPoll) poll(ctx context.Context) {
 		if len(q.leaders()) == 0 { // a new leader ships at once anyway
 			continue
 		}
-		question, err := q.readInTime(ctx)
+		began := q.clock.Monotonic()
+		question, err := q.readInTime(ctx, bucket)
 		if err != nil {
 			// A question may have been asked, and the heads may be in other buckets. If those are down too, the shards learn of that now.
 			q.respond()
-		} else if question != last {
-			last = question
+			continue
+		}
+		if question != last {
+			last, since = question, q.clock.Monotonic()
 			q.respond()
+		}
+		if question != "" {
+			q.polls[bucket].Store(&ownership.Poll{Since: since, Until: began})
 		}
 	}
 }
 
+// lastPoll returns what is known of the question in the bucket that has a shard's head.
+func (q *questionPoll) lastPoll(id ids.Shard) ownership.Poll {
+	if poll := q.polls[store.LogBucket(id, len(q.polls))].Load(); poll != nil {
+		return *poll
+	}
+	return ownership.Poll{}
+}
+
 // readInTime reads the question. If that takes a whole period, the leaders respond without waiting for it.
-func (q *questionPoll) readInTime(ctx context.Context) (string, error) {
+func (q *questionPoll) readInTime(ctx context.Context, bucket int) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
 	defer cancel()
 	late := time.AfterFunc(q.every, q.respond)
 	defer late.Stop()
-	return q.read(ctx)
+	return q.read(ctx, bucket)
 }
 
 func (q *questionPoll) respond() {

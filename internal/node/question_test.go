@@ -36,8 +36,8 @@ func TestLeadersRespondOnceToEachQuestion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var question atomic.Value
 		question.Store("")
-		read := func(context.Context) (string, error) { return question.Load().(string), nil }
-		q, leader := newQuestionPoll(read, time.Second, &jumpingClock{began: time.Now()}), new(fakeRespondent)
+		read := func(context.Context, int) (string, error) { return question.Load().(string), nil }
+		q, leader := newQuestionPoll(read, 1, time.Second, &jumpingClock{began: time.Now()}), new(fakeRespondent)
 		defer q.lead(3, leader)()
 		go q.run(t.Context())
 		for want, text := range []string{"", "first", "second"} {
@@ -51,12 +51,12 @@ func TestLeadersRespondOnceToEachQuestion(t *testing.T) {
 }
 
 func TestLeadersRespondIfTheQuestionCannotBeRead(t *testing.T) {
-	for name, read := range map[string]func(context.Context) (string, error){
-		"fails": func(context.Context) (string, error) { return "", errors.New("denied") },
-		"hangs": func(ctx context.Context) (string, error) { <-ctx.Done(); return "", ctx.Err() },
+	for name, read := range map[string]func(context.Context, int) (string, error){
+		"fails": func(context.Context, int) (string, error) { return "", errors.New("denied") },
+		"hangs": func(ctx context.Context, _ int) (string, error) { <-ctx.Done(); return "", ctx.Err() },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			q, leader := newQuestionPoll(read, time.Second, &jumpingClock{began: time.Now()}), new(fakeRespondent)
+			q, leader := newQuestionPoll(read, 1, time.Second, &jumpingClock{began: time.Now()}), new(fakeRespondent)
 			defer q.lead(3, leader)()
 			go q.run(t.Context())
 			time.Sleep(2500 * time.Millisecond)
@@ -69,9 +69,9 @@ func TestLeadersRespondIfTheQuestionCannotBeRead(t *testing.T) {
 
 func TestOnlyANodeThatHasStoodStillHoldsBackItsAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		hangs := func(ctx context.Context) (string, error) { <-ctx.Done(); return "", ctx.Err() }
+		hangs := func(ctx context.Context, _ int) (string, error) { <-ctx.Done(); return "", ctx.Err() }
 		c := &jumpingClock{began: time.Now()}
-		q, leader := newQuestionPoll(hangs, time.Second, c), new(fakeRespondent)
+		q, leader := newQuestionPoll(hangs, 1, time.Second, c), new(fakeRespondent)
 		defer q.lead(3, leader)()
 		go q.run(t.Context())
 		time.Sleep(time.Minute)
@@ -81,6 +81,38 @@ func TestOnlyANodeThatHasStoodStillHoldsBackItsAnswers(t *testing.T) {
 		c.jumped.Add(int64(2 * time.Second))
 		if err := q.await(t.Context()); err != nil || leader.rechecked.Load() != 1 {
 			t.Fatalf("after a freeze an answer left with %v, and the head was read %d times", err, leader.rechecked.Load())
+		}
+	})
+}
+
+func TestAPollVouchesOnlyForAQuestionThatItHasFoundUnchanged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const takes = 100 * time.Millisecond
+		var question atomic.Value
+		read := func(ctx context.Context, bucket int) (string, error) {
+			if bucket == 1 {
+				<-ctx.Done()
+				return "", ctx.Err()
+			}
+			clock.Sleep(ctx, takes)
+			return question.Load().(string), nil
+		}
+		q := newQuestionPoll(read, 2, time.Second, &jumpingClock{began: time.Now()})
+		defer q.lead(0, new(fakeRespondent))()
+		go q.run(t.Context())
+		time.Sleep(time.Second / 2)
+		for _, step := range []struct {
+			question     string
+			since, until time.Duration // in seconds
+		}{{"first", 1, 1}, {"first", 1, 2}, {"", 1, 2}, {"", 1, 2}, {"second", 5, 5}, {"second", 5, 6}} {
+			question.Store(step.question)
+			time.Sleep(time.Second)
+			if got := q.lastPoll(0); got.Since != step.since*time.Second+takes || got.Until != step.until*time.Second {
+				t.Fatalf("after the question %q, the last poll is %+v", step.question, got)
+			}
+		}
+		if got := q.lastPoll(1); got.Until != 0 {
+			t.Errorf("a bucket that hangs has the poll %+v", got)
 		}
 	})
 }

@@ -16,7 +16,7 @@ import (
 // Answer runs a decision whose result leaves the shard. It refuses every such decision, even a
 // read, unless this history may own the shard. It returns only once the buckets have a record that
 // names all on which the result rests. Unless the decision says otherwise, that is the watermark (W1).
-// Disks that lack any of it then find a foreign record, and stop (I15).
+// Disks that lack any of it then find a foreign record, and stop (I15). With no lease, it waits for a new record (G22).
 //
 // With a nil owner it waits for no record, which suits tests that have no bucket.
 func Answer[T any](ctx context.Context, a arbiter.Arbiter, o *Owner, priority arbiter.Priority, f func(*catalog.Tx) (T, error)) (T, error) {

@@ -90,6 +90,8 @@ type Options struct {
 	Await func(ctx context.Context, closed <-chan struct{}) error
 	// AwaitPoll holds answers back while the node may have missed a question (G19). It may be nil.
 	AwaitPoll func(ctx context.Context) error
+	// LastPoll extends the lease (G22). It is called in decisions, so it must not block. If it is nil, answers need no lease.
+	LastPoll func() Poll
 	// HasLog reports whether the bucket has a head from which this cluster could load the shard. It may be nil.
 	HasLog func(ctx context.Context, shard ids.Shard) (bool, error)
 	// AskQuestion has every running leader write its head, after a cold start that began with no claim. It may be nil.
@@ -117,6 +119,7 @@ type Owner struct {
 	outage        atomic.Pointer[error]                // why the last attempt failed, if several have in a row
 	shipped       atomic.Uint64                        // see ShippedBelow
 	group         atomic.Uint64                        // see Group
+	headPrepared  atomic.Pointer[time.Duration]        // when the record of its latest head was prepared; see lacksLease
 	unnoted       atomic.Pointer[recovery.RecordWrite] // the last complete record that was written; see noteShipped
 
 	// These say when tend last had its turn, and last found a read of the records due. Only it uses them.
@@ -366,7 +369,11 @@ func (o *Owner) confirm(ctx context.Context, write recovery.RecordWrite) (catalo
 
 // writer returns what this epoch now says of itself in a record.
 func (o *Owner) writer() recovery.Writer {
-	return recovery.Writer{Epoch: o.Epoch, Generation: o.Store.Generation(), Buckets: o.Store.Buckets(), Complete: o.WaitsForStore()}
+	now := o.Clock.Monotonic()
+	return recovery.Writer{
+		Epoch: o.Epoch, Generation: o.Store.Generation(), Buckets: o.Store.Buckets(),
+		Complete: o.WaitsForStore(), LacksLease: o.lacksLease(now), Now: now,
+	}
 }
 
 // noteStaleness remembers what the verdict on the records has shown about this node's buckets. The

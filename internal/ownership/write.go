@@ -66,6 +66,7 @@ func (o *Owner) write(ctx context.Context, old []store.Record, record recovery.R
 		o.nextWrite = began + o.spacingAfter(record.Record)
 		o.written, o.inBucket = record.Number, written
 		o.headAt, o.shippedAt = began, began
+		o.renewLease(record)
 	}
 	if everywhere && record.Number > o.everywhere.Number {
 		o.everywhere = record

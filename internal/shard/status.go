@@ -33,11 +33,12 @@ func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesReque
 	})
 }
 
-// lookForWhy is look, but in an outage it shows what is not shipped. An operator needs `tidemark why` most when the store is failing.
+// lookForWhy is look, but in an outage it needs neither a record nor a lease, as status does not.
+// An operator needs `tidemark why` most when the store is failing.
 func lookForWhy[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
 	return lookAnd(ctx, s, read, func(tx *catalog.Tx) {
 		if s.Owner.Outage() != nil {
-			tx.AllowEarly()
+			tx.Housekeeping()
 		}
 	})
 }
@@ -94,7 +95,7 @@ func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer, room *int)
 
 // FindHolds reads holds whose holders are not known.
 func (s *Shard) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.FindHoldsResponse, error) {
-	return lookAtHolds(ctx, s, func(view catalog.Committed) (*api.FindHoldsResponse, error) {
+	return lookForWhy(ctx, s, func(view catalog.Committed) (*api.FindHoldsResponse, error) {
 		reply := &api.FindHoldsResponse{}
 		secret := view.State().Secret
 		for _, h := range inspect.FindHolds(view.View, req.Serials) {

@@ -54,7 +54,7 @@ func TestAQuestionCountsAsAskedOnlyIfItHasChanged(t *testing.T) {
 	seen := map[string]bool{"": true}
 	for range 3 {
 		err := layers.AskQuestion(t.Context())
-		question, readErr := layers.ReadQuestion(t.Context())
+		question, readErr := layers.PollQuestion(t.Context(), 0)
 		if err != nil || readErr != nil || seen[question] {
 			t.Fatalf("the question is %q after %v, %v", question, err, readErr)
 		}

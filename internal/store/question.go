@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
@@ -14,12 +13,14 @@ import (
 // Each bucket has a question, because a copy of the cluster may share only some of its original's buckets.
 const questionName = "question"
 
-// ReadQuestion returns the questions of all buckets as one text, which is "" if none has been asked.
-func (l *Layers) ReadQuestion(ctx context.Context) (string, error) {
-	questions := make([]string, len(l.buckets))
-	errs := make([]error, len(l.buckets))
-	inParallel(len(l.buckets), func(i int) { questions[i], _, errs[i] = l.readQuestion(ctx, i) })
-	return strings.Join(questions, ""), errors.Join(errs...)
+// PollQuestion returns one bucket's question, or "" if it finds none. A 404 may be false, and so never shows that
+// nobody has asked (G22). It therefore gives a bucket its first question, which the next poll will find.
+func (l *Layers) PollQuestion(ctx context.Context, bucket int) (string, error) {
+	question, _, err := l.readQuestion(ctx, bucket)
+	if err == nil && question == "" {
+		_ = l.buckets[bucket].Create(ctx, l.ownKey(questionName), []byte(rand.Text())) // The next poll tries again.
+	}
+	return question, err
 }
 
 func (l *Layers) readQuestion(ctx context.Context, bucket int) (question, version string, err error) {

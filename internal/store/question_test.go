@@ -27,11 +27,32 @@ func TestTheOriginalHearsACopyThatSharesAnyOfItsBuckets(t *testing.T) {
 			if err := asker.AskQuestion(t.Context()); err != nil {
 				t.Fatal(err)
 			}
-			question, err := original.ReadQuestion(t.Context())
+			question, err := original.PollQuestion(t.Context(), 1-copied)
 			if err != nil || question == last {
 				t.Fatalf("with bucket %d copied, the original hears no question (%v)", copied, err)
 			}
 			last = question
 		}
+	}
+}
+
+func TestAPollCreatesAMissingQuestionAndChangesNoOther(t *testing.T) {
+	bucket := newMemoryBucket()
+	layers := checkedLayers(t, found(t, bucket), bucket)
+	poll := func() string {
+		question, err := layers.PollQuestion(t.Context(), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return question
+	}
+	poll()
+	first := poll()
+	honest := layers.guards[0].Bucket
+	layers.guards[0].Bucket = readDenier{bucket}
+	poll()
+	layers.guards[0].Bucket = honest
+	if last := poll(); first == "" || last != first {
+		t.Errorf("the question was %q, and after a false 404 it is %q", first, last)
 	}
 }

@@ -10,8 +10,8 @@ import (
 
 // The earlyChecker tells the oracle which early grants and releases a shard has lost. Even a lost grant goes on protecting
 // its chain, until its holder has had it made again or, if that has no ticket, until an operator gives it up.
-// Only one other thing is excused: a deposed history that could not reach the bucket gives stale reads, and its grants
-// do not protect callers with no ticket.
+// Only one other thing is excused, and only if the nodes never wait: a deposed history that could not reach the bucket
+// gives stale reads, and its grants do not protect callers with no ticket.
 type earlyChecker struct {
 	w *world
 	// noOperator says that no operator vouches.
@@ -34,6 +34,9 @@ func (e *earlyChecker) prepare(r *request) {
 
 // mayBeStale reports whether a history may answer as if it had not been deposed.
 func (w *world) mayBeStale(c *shardHistory) bool {
+	if !w.neverWaits() { // G22
+		return false
+	}
 	hasMissedBucket := c.wasCutOff || !w.punctual
 	return c.deposed != 0 && w.answersEarly && hasMissedBucket
 }

@@ -88,6 +88,7 @@ func (w *world) afterLoss() {
 // stopShipping makes every later request for a history's records fail.
 func (w *world) stopShipping(c *shardHistory) {
 	w.logf("%s is cut off from the bucket", c.name)
+	c.lastPoll = w.poll(c)
 	c.noBucket, c.wasCutOff = true, true
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 	"github.com/tidemark/tidemark/internal/engine/memory"
+	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -119,6 +120,7 @@ func (n *node) question(stored store.Record) error {
 
 // ask changes the question. Each leader that reaches the bucket sees that at its next poll.
 func (w *world) ask() {
+	w.askedAt = w.now
 	for _, c := range w.histories {
 		if n := c.leader(); n.serving && !c.noBucket {
 			w.after(w.upTo(w.period()), func() {
@@ -127,6 +129,21 @@ func (w *world) ask() {
 			})
 		}
 	}
+}
+
+// poll is the best that a node could know of the question, and so gives the longest leases.
+func (w *world) poll(c *shardHistory) ownership.Poll {
+	if c.noBucket {
+		return c.lastPoll
+	}
+	return ownership.Poll{Since: w.askedAt, Until: w.now}
+}
+
+func (n *node) leasePolls() func() ownership.Poll {
+	if n.w.neverWaits() {
+		return nil
+	}
+	return func() ownership.Poll { return n.w.poll(n.shardHistory) }
 }
 
 func (n *node) writeClaim(old store.Record, claimed bucketlog.Head) error {

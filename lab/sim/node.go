@@ -38,8 +38,9 @@ type shardHistory struct {
 	claimed   bool   // its group began with a claim
 	keptSince uint64 // the group for whose commits the engine vouches at the next start, or 0
 
-	noBucket, wasCutOff bool // it cannot reach its records, or could not at some time
-	idle                bool // its background tasks wait
+	noBucket, wasCutOff bool           // it cannot reach its records, or could not at some time
+	lastPoll            ownership.Poll // from before it was cut off
+	idle                bool           // its background tasks wait
 	frozenUntil         time.Duration
 
 	// The ownership checker uses the rest.
@@ -159,7 +160,7 @@ func (n *node) start() (err error) {
 	n.owner = ownership.New(ownership.Options{
 		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Clock: n, Log: slog.New(slog.DiscardHandler),
 		Period: w.period(), Spacing: w.period() / 10, Epoch: n.name, EndEpoch: n.stop,
-		Claimed: n.shardHistory.claimed, AwaitPoll: n.awaitPoll,
+		Claimed: n.shardHistory.claimed, AwaitPoll: n.awaitPoll, LastPoll: n.leasePolls(),
 		AskQuestion: func(context.Context) error {
 			w.ask()
 			return nil

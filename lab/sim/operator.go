@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -48,7 +49,9 @@ func (w *world) recoverAll() {
 // deletion. The call does not cross the network, where a late copy of it could end a later doubt too.
 func (w *world) vouch(c *shardHistory) {
 	n := c.leader()
-	if !c.state().Doubt.NeedsOperator || !n.serving || !c.grants() {
+	state := c.state()
+	isAsked := state.Doubt.NeedsOperator || state.Pauses.Has(schema.PausedByEarlierVersion)
+	if !isAsked || !n.serving || !c.grants() {
 		return
 	}
 	if w.early.noOperator || c != w.ownershipChecker.owners[c.id] {

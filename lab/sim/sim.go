@@ -139,6 +139,7 @@ type world struct {
 	histories []*shardHistory // every history of every shard, running or not
 	sites     []*site         // the copies that run beside the original cluster
 	groups    uint64          // how many have been numbered
+	askedAt   time.Duration   // when the question last changed
 	// vouched has the cold starts that full disks have caused, each with the one before it. It is nil
 	// in the families whose disks never fill.
 	vouched map[uint64]uint64

@@ -1,16 +1,21 @@
 package recovery
 
-import "github.com/tidemark/tidemark/internal/catalog"
+import (
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+)
 
 // RecordForAnswer ends each decision whose result leaves the shard, given the stamp on which that
 // result rests. It returns the record that must be in the buckets before the result may be told,
 // unless a later one is there. The record's number is 0 if the answer need not wait.
 func RecordForAnswer(tx *catalog.Tx, w Writer, stamp uint64) RecordWrite {
 	allWait := w.Complete || tx.State.Ownership.AllAnswersWait()
+	needsLease := w.LacksLease && !allWait
 	if tx.IsHousekeeping() { // Shards exchange loads all the time, and an idle one must not write for that (P3).
-		allWait = false
+		allWait, needsLease = false, false
 	}
-	if !allWait && tx.State.Shipped(stamp) {
+	if needsProof := allWait || needsLease; !needsProof && tx.State.Shipped(stamp) {
 		return RecordWrite{}
 	}
 	allShipped := tx.State.Shipped(max(stamp, tx.LastWrite(), tx.State.Shipping.Hold))
@@ -18,7 +23,7 @@ func RecordForAnswer(tx *catalog.Tx, w Writer, stamp uint64) RecordWrite {
 	tx.Housekeeping()
 	record := prepareRecord(tx, w)
 	record.urgent = urgent
-	record.addsNothing = allShipped
+	record.addsNothing = allShipped && !needsLease // Only a write brings the lease back.
 	return record
 }
 
@@ -37,3 +42,6 @@ func (w RecordWrite) AddsNothing() bool { return w.addsNothing }
 
 // Urgent reports that the record is for one of W2's calls, such as a pin, for which a VM may be waiting.
 func (w RecordWrite) Urgent() bool { return w.urgent }
+
+// PreparedAt returns a time of the writer's monotonic clock at which the record was not yet committed.
+func (w RecordWrite) PreparedAt() time.Duration { return w.preparedAt }

@@ -105,6 +105,10 @@ type Writer struct {
 	Buckets    int
 	// Complete says that its answers wait for its records.
 	Complete bool
+	// LacksLease says that it may have been deposed, so every answer waits for a record too (G22).
+	LacksLease bool
+	// Now is the time on its monotonic clock.
+	Now time.Duration
 }
 
 // A Reading is what a leader has read from the buckets, and what it knows of itself.
@@ -136,6 +140,7 @@ func (r Reading) IsStale(bucket int, record Record) bool {
 type RecordWrite struct {
 	Record
 	covers      uint64
+	preparedAt  time.Duration
 	addsNothing bool
 	urgent      bool
 }
@@ -210,7 +215,7 @@ func prepareRecord(tx *catalog.Tx, w Writer) RecordWrite {
 		o.LastComplete = o.Number
 	}
 	tx.NewSerial() // Later decisions get higher stamps than the earlier ones.
-	return RecordWrite{Record: next, covers: tx.State.NextSerial()}
+	return RecordWrite{Record: next, covers: tx.State.NextSerial(), preparedAt: w.Now}
 }
 
 // inHistory reports whether this history contains the commit that prepared a record.

@@ -112,6 +112,7 @@ var models = map[string]func() Result{
 	"irreversible":      besideDead(regroupShape{holds: true, failovers: 1, fewFaults: true, consentShape: final}),
 	"largeIrreversible": decided(regroupShape{nodes: 3, recoverOn: 0b111, faults: 2, badDisks: 1, failovers: 1, holds: true}, plain).check,
 
+	"lease":       checkLease,
 	"question":    questionShape{outages: true}.check,
 	"loneLeader":  questionShape{outages: true, noQuorum: true}.check,
 	"frozen":      questionShape{freezes: true}.check,
@@ -262,6 +263,15 @@ var cases = []struct{ model, variant, want string }{
 	{"removedOfThree", "trustsARunningRemovedVoter", "commit lost"},
 	{"removedOld", "excusesAnyVoter", "commit lost"},
 
+	// G22.
+	{"lease", "", ""},
+	{"lease", "noLease", "stale read"},
+	{"lease", "leaseOutlastsTheWait", "stale read"},
+	{"lease", "aPollAloneCounts", "stale read"},
+	{"lease", "aMissingQuestionCounts", "stale read"},
+	{"lease", "aPollCountsFromItsReply", "stale read"},
+	{"lease", "aWriteCountsFromItsReply", "stale read"},
+
 	// G18's fence.
 	{"fenceTwo", "", ""},
 	{"fenceThree", "", ""},
@@ -274,7 +284,7 @@ var large = flag.Bool("large", false, "also explore the shapes that take minutes
 // small has the shapes that take about a second or less.
 var small = []string{
 	"honest", "oneOldOfThree", "rowsAhead", "duel", "question", "loneLeader", "frozenReads",
-	"others", "othersSoundDisks", "empty", "grow",
+	"others", "othersSoundDisks", "empty", "grow", "lease",
 }
 
 func TestModels(t *testing.T) {
