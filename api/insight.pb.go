@@ -616,9 +616,10 @@ type Relative struct {
 	Layer         *Layer                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // the snapshots whose head it is, with those in the trash
 	Holds         []*Hold                `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
-	More          bool                   `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`           // it has children, snapshots or holds that were left out
-	Deletion      *Deletion              `protobuf:"bytes,5,opt,name=deletion,proto3" json:"deletion,omitempty"`    // once it is condemned
-	Sandboxes     []*Sandbox             `protobuf:"bytes,61,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"` // those that keep it as their base, until their first checkpoint
+	More          bool                   `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`                      // it has children, snapshots or holds that were left out
+	Deletion      *Deletion              `protobuf:"bytes,5,opt,name=deletion,proto3" json:"deletion,omitempty"`               // once it is condemned
+	Sandboxes     []*Sandbox             `protobuf:"bytes,61,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`            // those that keep it as their base, until their first checkpoint
+	InDoubt       bool                   `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"` // its shard has stopped uncleanly, and holders may have yet to restore holds on it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +694,13 @@ func (x *Relative) GetSandboxes() []*Sandbox {
 		return x.Sandboxes
 	}
 	return nil
+}
+
+func (x *Relative) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 // Lists what one shard has deleted and not yet forgotten, oldest first.
@@ -940,14 +948,15 @@ const file_insight_proto_rawDesc = "" +
 	"\x14ExplainLayerResponse\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\tR\x05layer\x123\n" +
 	"\trelatives\x18\x02 \x03(\v2\x15.tidemark.v1.RelativeR\trelatives\x12-\n" +
-	"\aholders\x18\x03 \x03(\v2\x13.tidemark.v1.HolderR\aholders\"\x8d\x02\n" +
+	"\aholders\x18\x03 \x03(\v2\x13.tidemark.v1.HolderR\aholders\"\xa8\x02\n" +
 	"\bRelative\x12(\n" +
 	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\x123\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12'\n" +
 	"\x05holds\x18\x03 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x121\n" +
 	"\bdeletion\x18\x05 \x01(\v2\x15.tidemark.v1.DeletionR\bdeletion\x122\n" +
-	"\tsandboxes\x18= \x03(\v2\x14.tidemark.v1.SandboxR\tsandboxes\"\x8c\x01\n" +
+	"\tsandboxes\x18= \x03(\v2\x14.tidemark.v1.SandboxR\tsandboxes\x12\x19\n" +
+	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\"\x8c\x01\n" +
 	"\x14ListDeletionsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\x1b\n" +

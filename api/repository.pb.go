@@ -1951,6 +1951,7 @@ type PinRequest struct {
 	// as its head. It is not compared when the token is retried.
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
 	// Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it.
+	// A request with no ticket waits anyway, unless the nodes have wait_for_store = "never".
 	Durable bool   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`
 	Ticket  []byte `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"` // from TakeTicket; a retry may change it
 	// Says that the sender has given the request up, and repeats it only to release its hold.
@@ -3016,6 +3017,9 @@ type ListHoldsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holds         []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// These shards have stopped uncleanly, and not every holder with a ticket has restored its holds yet. If any page names one,
+	// the listing may lack such a holder's latest holds there, or show some that it has released. `tidemark status` names those holders.
+	ShardsInDoubt []uint32 `protobuf:"varint,3,rep,packed,name=shards_in_doubt,json=shardsInDoubt,proto3" json:"shards_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3062,6 +3066,13 @@ func (x *ListHoldsResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListHoldsResponse) GetShardsInDoubt() []uint32 {
+	if x != nil {
+		return x.ShardsInDoubt
+	}
+	return nil
 }
 
 // Stacks open layers on `parent`, in order, and grants a hold on the last of them.
@@ -3871,9 +3882,9 @@ type OpenedSandbox struct {
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Sequence   uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Head       string                 `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"` // as in Sandbox
-	// The place is not yet promised. If the catalog now loses its disks, a rival may get it. See ConfirmSandbox.
+	// Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended, or a node of the last release, says this.
 	Provisional bool `protobuf:"varint,160,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// Send this with each later request about the place. It gets a provisional place back, if that is lost and has had no rival.
+	// Only from a node of the last release. Send it with each later request about the place. It gets a provisional place back, if that is lost and has had no rival.
 	Receipt       []byte      `protobuf:"bytes,161,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Settlement    *Settlement `protobuf:"bytes,162,opt,name=settlement,proto3" json:"settlement,omitempty"` // of the place; only with a ticket
 	Deposed       bool        `protobuf:"varint,163,opt,name=deposed,proto3" json:"deposed,omitempty"`      // only from an agent: it has learnt that the volume is no longer the writer
@@ -5567,10 +5578,11 @@ const file_repository_proto_rawDesc = "" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"d\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\x8c\x01\n" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xf6\x03\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12&\n" +
+	"\x0fshards_in_doubt\x18\x03 \x03(\rR\rshardsInDoubt\"\xf6\x03\n" +
 	"\x10AddLayersRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x16\n" +

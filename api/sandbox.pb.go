@@ -38,7 +38,6 @@ type Sandbox struct {
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // its namespace, a slash, and a name of its own, as in "acme/box"
 	Namespace string                 `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// It rises with every open, push, rollback and deletion, by any amount. It never repeats.
-	// Like `writer`, it may be that of a provisional open.
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Sequence   uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"` // the number of its last checkpoint, or 0 if it has had none
 	// The snapshot that an open starts from. Until the first checkpoint, it is the one from which the sandbox
@@ -646,7 +645,7 @@ func (x *ConfirmSandboxRequest) GetReceipt() []byte {
 
 type ConfirmSandboxResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The shard has crashed since the open, and a later open may still be restored, so ask again. Otherwise the place is promised.
+	// The shard has lost a provisional open, which its receipt may still restore, so ask again. Otherwise the place is promised.
 	Provisional   bool `protobuf:"varint,1,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -696,9 +695,9 @@ type CloseSandboxRequest struct {
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Holder     string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`     // the one that opened it
 	Receipt    []byte                 `protobuf:"bytes,160,opt,name=receipt,proto3" json:"receipt,omitempty"` // from the open, if it had one
-	// As in PinRequest. Without one, the place is freed at once too, but the reply waits until the bucket has that.
+	// As in PinRequest. The reply waits until the bucket has the close, whatever these two fields say.
 	Ticket        []byte `protobuf:"bytes,161,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Durable       bool   `protobuf:"varint,162,opt,name=durable,proto3" json:"durable,omitempty"` // as in PinRequest
+	Durable       bool   `protobuf:"varint,162,opt,name=durable,proto3" json:"durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -153,7 +153,7 @@ func (x *Progress) GetAwaits() uint64 {
 }
 
 // A ticket shows that a holder journals its receipts and answers the roll call. Its grants are then answered
-// early, and no operator is needed after a crash. A ticket that does not answer holds up deletion, until it is
+// early, before the bucket has them. A ticket that does not answer holds up deletion, until it is
 // returned or its holder is fenced. A holder has at most 64. Journal the token before you send this.
 type TakeTicketRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"iter"
 	"math/rand/v2"
 	"time"
 
@@ -129,14 +128,6 @@ func (c *Client) newDraft(n *note, req *api.AddLayersRequest, resp *api.AddLayer
 		held: held{c: c, note: n, hold: resp.Hold, layers: resp.Layers, key: req.EncryptionKey, urls: urls{layers: resp.Layers}},
 		req:  req, sources: sources, uploaded: make([]bool, len(sources)),
 	}
-}
-
-// Holds lists the holder's active holds, on all shards.
-func (h *Host) Holds(ctx context.Context) iter.Seq2[*api.Hold, error] {
-	return pages(func(token string) ([]*api.Hold, string, error) {
-		resp, err := h.c.rpc.ListHolds(ctx, &api.ListHoldsRequest{Holder: h.id, PageSize: pageSize, PageToken: token})
-		return resp.GetHolds(), resp.GetNextPageToken(), err
-	})
 }
 
 // KeepAlive sends heartbeats, through any outage, until ctx ends or one is

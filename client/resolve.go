@@ -94,7 +94,7 @@ func abandon[Req any, Resp granted](ctx context.Context, c *Client, n *note, sen
 	return err
 }
 
-// asUnwanted returns the request, marked as a repeat that a batch of cancellations may answer.
+// asUnwanted returns the request, marked so that its hold can be found and released while the bucket is down.
 func asUnwanted[Req any](req *Req) *Req {
 	marked := proto.Clone(any(req).(proto.Message))
 	switch m := marked.(type) {

@@ -46,7 +46,7 @@ func TestThreeOldDisksForgetNoAcknowledgedDecision(t *testing.T) {
 
 func TestResumesByNameGoOnWhileTheBucketIsDown(t *testing.T) {
 	t.Parallel()
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2})
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2, Configure: neverWaitForStore})
 	family := w.popularOn(0)
 	template := family[0]
 	other := w.publishOnShard(1)

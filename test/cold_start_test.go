@@ -24,10 +24,10 @@ func TestDeletionResumesAfterACrashWhileLeadersKeepMoving(t *testing.T) {
 	crashWhileLeadersMove(t, config.WaitAlways)
 }
 
-// By default the shards must also come to agree in that time, so that an operator can end their pause.
+// Shards that never wait must also come to agree in that time, so that an operator can end their pause.
 func TestAnOperatorResumesDeletionWhileLeadersKeepMoving(t *testing.T) {
 	t.Parallel()
-	crashWhileLeadersMove(t, "")
+	crashWhileLeadersMove(t, config.WaitNever)
 }
 
 func crashWhileLeadersMove(t *testing.T, waitForStore string) {

@@ -13,7 +13,7 @@ import (
 func TestTheCollectorsStatusHidesNoPauseAfterACrash(t *testing.T) {
 	t.Parallel()
 	const shards, callersOfEach = 4, 4
-	w, _ := startRefusingRecords(t, local.Options{Nodes: 3, Shards: shards})
+	w, _ := startRefusingRecords(t, local.Options{Nodes: 3, Shards: shards, Configure: neverWaitForStore})
 	w.publishOnEveryShard()
 	w.killAll()
 	var callers sync.WaitGroup

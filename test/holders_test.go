@@ -31,7 +31,7 @@ func (w *world) enrolledHost() *client.Host {
 
 func TestALostDraftKeepsItsParentAndIsUploadedAgain(t *testing.T) {
 	t.Parallel()
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2})
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2, Configure: withoutLease})
 	var onShard [2][]saved
 	for len(onShard[0]) < 2 || len(onShard[1]) < 2 { // A new chain may begin on any shard.
 		published := w.publishDurably()
@@ -90,7 +90,7 @@ func TestALostReleaseIsRepeated(t *testing.T) {
 // A holder discards its receipt on this answer, which a group that cannot ship may have no right to give.
 func TestOnlyAGroupThatShipsSaysDurablyThatAHoldHasEnded(t *testing.T) {
 	t.Parallel()
-	w, lose := startDoubting(t)
+	w, lose := startDoubtingWith(t, neverWaitForStore)
 	base := w.publishDurably()
 	hold, err := w.enrolledHost().Pin(w.ctx, base.Id)
 	w.check(err)

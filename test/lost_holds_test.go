@@ -222,7 +222,7 @@ func TestAttachReplacesALostHoldThatItWasGiven(t *testing.T) {
 // A fence is for good. The pause after an unclean stop must not let a fenced holder's holds come back under another holder.
 func TestAFencedHoldIsNotTakenForALostOne(t *testing.T) {
 	t.Parallel()
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Secure: true}))
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Secure: true, Configure: neverWaitForStore}))
 	ada := w.newTenant()
 	snapshot := w.publishAs(ada)
 	m := w.newMachine()

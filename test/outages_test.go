@@ -150,7 +150,7 @@ func (w *world) logOf(p *local.Process) string {
 // made beside them on the same connection, with no retry, and none may be refused.
 func TestPublishesThatWaitForTheStoreLeaveRoomForPins(t *testing.T) {
 	t.Parallel()
-	w := enter(t, startCluster(t, 3, 1, time.Hour))
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: neverWaitForStore}))
 	base := w.publish("", 1)
 	draft := w.add("", randomLayers(1)...)
 	leader := w.leadingNode(0)

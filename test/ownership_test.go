@@ -123,7 +123,7 @@ func TestACopyOfTheCatalogDeletesNothing(t *testing.T) {
 
 func TestACopyOfACatalogThatDoesNotWaitDeletesNothing(t *testing.T) {
 	t.Parallel()
-	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2})
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2, Configure: neverWaitForStore})
 	w.runACopyOfTheCatalog(func() {
 		w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
 		w.cli(0, "gc", "resume", "--unclean-stop")
@@ -212,7 +212,7 @@ func TestOldDisksAreRecoveredOnlyOnAnOperatorsWord(t *testing.T) {
 
 func TestTheLossOfAMajorityOfDisksDeletesNothing(t *testing.T) {
 	t.Parallel()
-	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2})
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2, Configure: neverWaitForStore})
 	kept := w.publishOnEveryShard()
 	nodes := w.cluster.Nodes()
 	time.Sleep(time.Second) // so that the first node has them
@@ -361,7 +361,7 @@ func TestADeletedRecordStopsDeletionUntilASalvage(t *testing.T) {
 
 func TestPinsGoOnAfterAFailoverWithTheBucketDown(t *testing.T) {
 	t.Parallel()
-	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 1})
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 1, Configure: neverWaitForStore})
 	kept := w.publish("", 1)
 	bucket := w.cluster.Stores()[0]
 	bucket.Kill()

@@ -55,9 +55,9 @@ func twoNodesAreLost(w *world) {
 	w.wantText(w.cli(1, w.recoverArgs()...), "You vouch that", "nothing was changed")
 	w.wantText(w.recover(), "shard 0: recovered from the bucket")
 	w.restore(kept)
-	w.expect(w.collector(0).UncleanStop, w.collector(0))
+	w.expect(!w.collector(0).UncleanStop, w.collector(0))
 
-	w.wantText(w.cli(0, "gc", "resume", "--unclean-stop"), "running")
+	eventually(w, "the doubt ends with no operator", func() bool { return w.collector(0).Mode == api.ShardMode_SHARD_MODE_SERVING })
 	time.Sleep(time.Second)
 	w.expect(w.collector(0).Paused == "", w.collector(0))
 
@@ -88,7 +88,8 @@ func TestARecoveryPausesWhateverFollows(t *testing.T) {
 		c.Stores[0].URL = startTap(t, &storetap.Tap{Request: serve}, c.Stores[0].URL)
 	}}))
 	garbage := w.publish("", 1)
-	w.publish("", 1) // It ships the release of the first one's draft.
+	silent := &api.TakeTicketRequest{Token: token(), Holder: w.register("silent", "first").ID()}
+	ask(w, w.sdk.Raw().TakeTicket, silent)
 	survivor := w.killFollowers()
 	down.Store(true)
 	survivor.Kill()
@@ -103,12 +104,12 @@ func TestARecoveryPausesWhateverFollows(t *testing.T) {
 	w.restart(survivor)
 
 	w.delete(garbage)
-	w.expect(w.collector(0).UncleanStop, w.collector(0))
+	w.expect(w.collector(0).Mode == api.ShardMode_SHARD_MODE_DOUBTING, w.collector(0))
 	time.Sleep(time.Second)
 	w.expect(w.stored(garbage.layers[0]), "a layer was deleted")
 
-	// One resume is enough.
-	w.cli(0, "gc", "resume", "--unclean-stop")
+	// The ticket needs to answer only once.
+	ask(w, w.sdk.Raw().ReturnTicket, &api.ReturnTicketRequest{Holder: silent.Holder, Enrolment: silent.Token})
 	survivor.Kill()
 	w.restart(survivor)
 	w.waitUntilGone(garbage.layers...)

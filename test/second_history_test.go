@@ -214,7 +214,7 @@ func TestOneCopyAnswersNothingWithoutItsRecord(t *testing.T) {
 // Three replicas grant while the record cannot be written, so their old disks win it, and are in doubt.
 func TestThreeSlightlyOldDisksDeleteNothing(t *testing.T) {
 	t.Parallel()
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 1})
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 1, Configure: neverWaitForStore})
 	base := w.publish("", 2)
 	w.waitForStatus(0, "All is well")
 	w.stopRecords(refusing)
@@ -306,7 +306,7 @@ func TestASlowStopPausesNoDeletion(t *testing.T) {
 // their records, and then grant, but delete nothing older until an operator vouches for the caller with no ticket.
 func TestOnlyAnUncleanStopPausesDeletion(t *testing.T) {
 	t.Parallel()
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2})
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2, Configure: neverWaitForStore})
 	garbage := w.publishOnEveryShard()
 	for _, node := range w.cluster.Nodes() {
 		node.Stop()

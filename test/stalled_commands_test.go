@@ -53,9 +53,9 @@ func TestCtrlCLeavesNoHoldWhileTheBucketIsDown(t *testing.T) {
 		store.Freeze()
 		cmd := w.command(localtest.Binary(w), args...)
 		w.check(cmd.Start())
-		eventually(w, "the command has a hold", func() bool { return len(w.holds(w.host)) > 0 })
+		eventually(w, "the command has a hold", func() bool { return w.collector(0).Holds > 0 })
 		w.check(cmd.Process.Signal(os.Interrupt))
-		w.expect(cmd.Wait() != nil && len(w.holds(w.host)) == 0, "success, or a hold, after Ctrl-C")
+		w.expect(cmd.Wait() != nil && w.collector(0).Holds == 0, "success, or a hold, after Ctrl-C")
 		store.Thaw()
 	}
 }

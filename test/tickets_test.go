@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
@@ -13,7 +14,13 @@ import (
 
 // startDoubting returns a function that runs some calls, and then has the shard lose them.
 func startDoubting(t *testing.T) (_ *world, lose func(calls func())) {
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 1})
+	return startDoubtingWith(t, withoutLease)
+}
+
+func withoutLease(_ int, c *config.Node) { c.Testing.WithoutLease = true }
+
+func startDoubtingWith(t *testing.T, configure func(int, *config.Node)) (_ *world, lose func(calls func())) {
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 1, Configure: configure})
 	return w, func(calls func()) {
 		w.stopRecords(refusing)
 		w.copyRunningDirs(".old")
@@ -93,14 +100,13 @@ func TestAHolderWithATicketGetsItsLostGrantsBack(t *testing.T) {
 
 func TestACallerWithNoTicketGetsItsLostHoldBackWithItsProof(t *testing.T) {
 	t.Parallel()
-	w, lose := startDoubting(t)
+	w, lose := startDoubtingWith(t, neverWaitForStore)
 	base := w.publishDurably()
 	garbage := w.publishDurably()
 	pin := func() *api.PinResponse {
 		target := &api.PinRequest_Snapshot{Snapshot: base.Id}
 		return ask(w, w.sdk.Raw().Pin, &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: target, Presign: true})
 	}
-	ask(w, w.sdk.Raw().Release, &api.ReleaseRequest{Hold: pin().Hold.Id, Durable: true}) // The first pin sets the flag.
 	var pinned, second *api.PinResponse
 	lose(func() { pinned, second = pin(), pin() })
 

@@ -126,11 +126,12 @@ func (n *twinNetwork) moveClients() {
 	}
 }
 
-// The original cannot hear the copy's question, so the copy wins with no operator. The original goes on granting.
+// The original cannot hear the copy's question, so the copy wins with no operator. The original goes on granting with no lease.
 func TestAFleetOutlastsACopyThatDeposesARunningMajority(t *testing.T) {
 	tap, cutOff := startCuttingTap(t)
 	network := &twinNetwork{t: t}
 	f := startWorldWith(t, open, local.Options{Nodes: 3, Shards: 1, Front: network.front, Configure: func(_ int, c *config.Node) {
+		c.Testing.WithoutLease = true
 		c.Stores[0].URL, _ = tap.Start(c.Stores[0].URL) // The node would not start without a URL.
 	}}).startFleet()
 	for _, node := range f.cluster.File().Nodes {

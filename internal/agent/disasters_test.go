@@ -22,9 +22,13 @@ import (
 	"github.com/tidemark/tidemark/lab/torture/proxy"
 )
 
-func startReplicatedFleet(t *testing.T) *fleet {
-	return startWorldWith(t, open, local.Options{Nodes: 3, Shards: 2}).startFleet()
+func startReplicatedFleet(t *testing.T) *fleet { return startFleetWith(t, withoutLease) }
+
+func startFleetWith(t *testing.T, set func(*config.Node)) *fleet {
+	return startWorldWith(t, open, local.Options{Nodes: 3, Shards: 2, Configure: func(_ int, c *config.Node) { set(c) }}).startFleet()
 }
+
+func neverWaitForStore(c *config.Node) { c.WaitForStore = config.WaitNever }
 
 func (w *world) start(nodes ...*local.Process) {
 	for _, node := range nodes {
@@ -196,30 +200,38 @@ func TestAFleetLosesNothingIfTheOldClusterWakes(t *testing.T) {
 	}
 }
 
+// wantWaitingFor requires that the shard answers nothing while a node is absent.
+func (t *trial) wantWaitingFor(node *local.Process) {
+	t.awaitStatus(node.URL)
+	_, _, err := t.sdk.Snapshot(t.within(8*time.Second), t.snapshot) // A regrouping would take half of that.
+	t.wantError("a call to a shard that must wait", err, api.Unavailable)
+	t.awaitStatus("tidemark recover")
+}
+
 func TestARestartThatCouldLoseAHoldWaits(t *testing.T) {
-	f := startWorld(t, 3, open).startFleet()
+	f := startDoubting(t).startFleet()
 	nodes := f.cluster.Nodes()
-	wantWaiting := func(t *trial) {
-		t.awaitStatus(nodes[0].URL)
-		_, _, err := t.sdk.Snapshot(t.within(8*time.Second), t.snapshot) // A regrouping would take half of that.
-		t.wantError("a call to a shard that must wait", err, api.Unavailable)
-		t.awaitStatus("tidemark recover")
-	}
 	f.survive("OnAnEmptyDisk", func(t *trial) {
 		nodes[2].Kill()
 		t.awaitRounds()
 		t.startUnshippedVMs()
 		t.destroy(nodes[1])
 		t.start(nodes[1:]...)
-		wantWaiting(t)
+		t.wantWaitingFor(nodes[0])
 		t.run("recover", "--yes", "--without", nodes[0].URL)
 	})
 	f.start(nodes[0])
 	f.awaitStatus("All is well")
+	f.finish()
+}
+
+func TestARestartWaitsForEveryVoterIfCallersWithNoTicketAreAnsweredEarly(t *testing.T) {
+	f := startWorld(t, 3, open, neverWaitForStore).startFleet()
+	nodes := f.cluster.Nodes()
 	f.survive("WithACallerThatHasNoTicket", func(t *trial) {
 		other, err := t.sdk.Register(t.ctx, "other", "boot")
 		t.check(err)
-		first, err := other.Pin(t.ctx, t.template) // It waits until the bucket knows of such callers.
+		first, err := other.Pin(t.ctx, t.template)
 		t.check(err)
 		nodes[2].Kill()
 		t.awaitRounds()
@@ -230,7 +242,7 @@ func TestARestartThatCouldLoseAHoldWaits(t *testing.T) {
 		t.startUnshippedVMs()
 		t.rollBack(nodes[1])
 		t.start(nodes[1:]...)
-		wantWaiting(t)
+		t.wantWaitingFor(nodes[0])
 		t.start(nodes[0])
 		if holds := t.holds(other.ID()); holds != 2 {
 			t.Fatalf("the caller has %d of its 2 holds", holds)
@@ -255,7 +267,7 @@ func startCuttingTap(t *testing.T) (*storetap.Tap, *atomic.Bool) {
 	return tap, &cutOff
 }
 
-// The old nodes reach neither the bucket nor their successors, so they go on granting. No agent hears of the recovery meanwhile.
+// The old nodes reach neither the bucket nor their successors, and go on granting with no lease. No agent hears of the recovery meanwhile.
 func TestAFleetOutlastsARecoveryBesideARunningMajority(t *testing.T) {
 	tap, cutOff := startCuttingTap(t)
 	network := proxy.New(1, nil)
@@ -269,6 +281,7 @@ func TestAFleetOutlastsARecoveryBesideARunningMajority(t *testing.T) {
 		},
 		Configure: func(i int, c *config.Node) {
 			if i < 3 {
+				withoutLease(c)
 				c.Stores[0].URL, _ = tap.Start(c.Stores[0].URL) // The node would not start without a URL.
 			}
 		},
@@ -310,7 +323,7 @@ func TestAFleetOutlastsARecoveryBesideARunningMajority(t *testing.T) {
 func TestAFleetOutlastsAnOutageOfTheBucket(t *testing.T) { outlastOutage(t, 3*time.Second) }
 
 func outlastOutage(t *testing.T, length time.Duration) {
-	f := startReplicatedFleet(t)
+	f := startFleetWith(t, neverWaitForStore)
 	f.survive("Outage", func(t *trial) {
 		t.startVMs()
 		store := t.cluster.Stores()[0]

@@ -38,47 +38,39 @@ func (h host) openSandbox(name string, args ...string) {
 func TestSandboxesOutlastAnOutageAndTheLossOfAllDisks(t *testing.T) {
 	t.Parallel()
 	for name, serverDies := range map[string]bool{"TheServerLives": false, "TheServerDies": true} {
-		t.Run(name, func(t *testing.T) { loseEarlyOpens(startWorld(t, 3, open), serverDies) })
+		t.Run(name, func(t *testing.T) { loseDisksUnderWriters(startDoubting(t), serverDies) })
 	}
 }
 
-func loseEarlyOpens(w *world, serverDies bool) {
+func loseDisksUnderWriters(w *world, serverDies bool) {
 	original := files{"disk": noise(16 * page)}
 	template := w.push(original)
 	content := map[string]files{}
-	for _, name := range []string{"alone", "rivalled", "closed", "moved", "taken", "expiring"} {
+	for _, name := range []string{"alone", "rivalled", "closed", "moved", "taken", "unanswered"} {
 		w.run("sandbox", "create", "ml/"+name, template)
 		content[name] = original.clone()
 	}
 	h := w.startEnrolledHost("web-1")
 	other := w.startEnrolledHost("web-2")
-	h.openSandbox("closed")
 	other.openSandbox("moved")
 	other.openSandbox("taken", "--durable")
-	if other.place("taken").Provisional {
-		w.Error("a durable open is provisional")
+	other.close("moved")
+	w.eventually("the place is free", func() bool { return w.sandbox("ml/moved").Writer == "" })
+	for _, name := range []string{"closed", "alone", "rivalled", "moved"} {
+		h.openSandbox(name)
+	}
+	h.openSandbox("taken", "--take-over", fmt.Sprint(w.sandbox("ml/taken").Generation))
+	if listed := w.run(h.command("list")...); strings.Contains(listed, "(provisional)") {
+		w.Errorf("an open was answered before its place was promised:\n%s", listed)
 	}
 
 	server := h.Status().ServerPid
-	kept := []string{"alone", "moved", "taken", "expiring"}
+	kept := []string{"alone", "rivalled", "moved", "taken"}
 	w.loseDisks(true, func() {
 		h.close("closed")
-		other.close("moved")
-		w.wantRefusal(api.Unavailable, other.command("open", "moved", "--sandbox", "ml/moved", "--durable", "--timeout", "2s")...)
-		w.eventually("that volume is open", func() bool { return other.place("moved") != nil })
-		other.close("moved")
-		for _, name := range []string{"alone", "rivalled", "moved", "expiring"} {
-			h.openSandbox(name)
-		}
-		h.openSandbox("taken", "--take-over", fmt.Sprint(w.sandbox("ml/taken").Generation))
-		for _, name := range append(kept, "rivalled") {
+		w.wantRefusal(api.Unavailable, other.command("open", "unanswered", "--sandbox", "ml/unanswered", "--timeout", "2s")...)
+		for _, name := range kept {
 			h.scribble(name, content[name])
-		}
-		if listed := w.run(h.command("list")...); strings.Count(listed, "(provisional)") != 5 {
-			w.Errorf("while the bucket is down, every place should be provisional:\n%s", listed)
-		}
-		if box := w.sandbox("ml/closed"); box.Writer != "" {
-			w.Errorf("the sandbox was not closed while the bucket was down: %v", box)
 		}
 		w.check(syscall.Kill(int(server), syscall.SIGSTOP))
 		h.Signal(syscall.SIGSTOP)
@@ -86,12 +78,10 @@ func loseEarlyOpens(w *world, serverDies bool) {
 	defer h.Signal(syscall.SIGCONT)
 	w.startAndRecover()
 	w.awaitStatus(`host "web-1"`)
-	if w.sandbox("ml/alone").Writer != "" || w.sandbox("ml/closed").Writer == "" {
-		w.Fatal("the open and the close should have been lost")
+	if w.sandbox("ml/closed").Writer == "" {
+		w.Fatal("the close, which no node has answered, should have been lost")
 	}
-	w.run("sandbox", "expire", "ml/expiring", "--ttl", "1s")
-	other.openSandbox("rivalled")
-	other.awaitPromise("rivalled")
+	w.wantRefusal(api.SandboxTaken, other.command("open", "rivalled", "--sandbox", "ml/rivalled")...)
 
 	if serverDies {
 		w.check(syscall.Kill(int(server), syscall.SIGKILL))
@@ -106,19 +96,12 @@ func loseEarlyOpens(w *world, serverDies bool) {
 		h.checkpoint(name)
 		w.wantSnapshot(w.sandbox("ml/"+name).Head, content[name])
 	}
-	if box := w.sandbox("ml/closed"); box.Writer != "" {
-		w.Errorf("the close was not repeated: %v", box)
-	}
+	w.eventually("the close is repeated", func() bool { return w.sandbox("ml/closed").Writer == "" })
 	w.wantRefusal(api.SandboxTaken, other.command("checkpoint", "taken")...)
 	if !other.place("taken").Deposed {
 		w.Error("the volume does not say that it has been taken over")
 	}
-
-	w.eventually("the loser says so", func() bool { return h.place("rivalled").Deposed })
-	w.wantRefusal(api.SandboxTaken, h.command("checkpoint", "rivalled")...)
-	w.wantSnapshot(w.run(h.command("checkpoint", "rivalled", "--save-as", "ml/rescued")...), content["rivalled"])
-	h.awaitPromise("rivalled")
-	w.wantSnapshot(other.checkpoint("rivalled"), original)
+	w.wantSnapshot(w.run(other.command("checkpoint", "taken", "--save-as", "ml/rescued")...), original)
 	w.run("fsck")
 }
 

@@ -11,11 +11,15 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
+// withoutLease lets a test lose the answers from an outage of any length.
+func withoutLease(c *config.Node) { c.Testing.WithoutLease = true }
+
 func startDoubting(t *testing.T) *world {
-	return startWorld(t, 3, open)
+	return startWorld(t, 3, open, withoutLease)
 }
 
 // startEnrolledHost returns an agent that has its ticket, since a checkpoint is shipped after that.

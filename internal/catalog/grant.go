@@ -145,7 +145,7 @@ func (tx *Tx) holdOf(req Request, rec schema.TokenRecord, err error) (schema.Hol
 	h.Layer = tx.LayerID(rec.Layer)
 	h.Token = req.Token
 	h.Stamp = tx.LastWrite() // Its release may be as recent as that.
-	if req.Durable {
+	if req.Durable || req.Unwanted {
 		tx.RestsOn(h.Stamp)
 	}
 	return h, nil
@@ -263,6 +263,7 @@ func (tx *Tx) Add(req Add) (Added, error) {
 		if req.Durable {
 			tx.RestsOnItself()
 		}
+		tx.NeedsNoLease = req.Unwanted
 		return Added{Forwarded: true, To: rec.Shard}, nil
 	}
 	return tx.addedOf(req, rec, err)

@@ -24,6 +24,8 @@ func (tx *Tx) restOnGrant(stamp uint64, caller Caller) {
 	switch {
 	case caller.Durable:
 		tx.RestsOn(stamp)
+	case caller.Unwanted:
+		tx.NeedsNoLease = true
 	case caller.HasTicket, !tx.IsEarly(), tx.State.Shipped(stamp):
 	default: // Whatever history survives must know that an operator is needed (H1).
 		tx.AdmitOthers(true)

@@ -44,6 +44,8 @@ type Request struct {
 type Caller struct {
 	Durable   bool // not at all
 	HasTicket bool // it can have a lost grant restored, and answers the roll call
+	// Unwanted says that a caller with no ticket asks only for the ID of a hold that it will release.
+	Unwanted bool
 }
 
 // fingerprint shortens a request's digest to the eight bytes that its record

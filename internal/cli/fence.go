@@ -59,8 +59,8 @@ node waits for up to two of their intervals, or 20 s by default, to find out.`,
 }
 
 func (f *fencing) fenceOne(ctx context.Context, r *remote, holder string) error {
-	holds := 0
-	for _, err := range r.Host(holder).Holds(ctx) {
+	holds, inDoubt := 0, false
+	for page, err := range r.Host(holder).HoldPages(ctx) {
 		if errors.Is(err, api.HolderFenced) {
 			break // a fence may be repeated
 		} else if errors.Is(err, api.PermissionDenied) {
@@ -68,9 +68,13 @@ func (f *fencing) fenceOne(ctx context.Context, r *remote, holder string) error 
 		} else if err != nil {
 			return err
 		}
-		holds++
+		holds += len(page.Holds)
+		inDoubt = inDoubt || len(page.ShardsInDoubt) > 0
 	}
 	plan := fmt.Sprintf("This fences %s for good and ends its %s. If it still runs VMs, their layers can be deleted under them.", holder, english.Plural(holds, "hold", ""))
+	if inDoubt {
+		plan += " " + holdsInDoubt
+	}
 	if !r.yes {
 		plan += r.identify(ctx, holder)
 	}

@@ -90,9 +90,13 @@ func (r *remote) printReferences(tree *api.ExplainLayerResponse) {
 	for _, row := range rows {
 		r.row(row...)
 	}
+	inDoubt := slices.ContainsFunc(tree.Relatives, (*api.Relative).GetInDoubt)
+	if inDoubt {
+		r.row("It is kept for any holds that hosts have yet to restore after an unclean stop; see tidemark status.")
+	}
 	if slices.ContainsFunc(tree.Relatives, (*api.Relative).GetMore) {
 		r.row(fmt.Sprintf("There is more: this is from only %s of its family.", english.Plural(len(tree.Relatives), "layer", "")))
-	} else if len(rows) == 0 {
+	} else if len(rows) == 0 && !inDoubt {
 		waits := "It waits for the collector"
 		if n := len(tree.Relatives) - 1; n > 0 {
 			waits += ", behind " + english.Plural(n, "descendant", "")

@@ -229,6 +229,11 @@ type Testing struct {
 	// wait protects a running cluster from a copy of its disks. Set it only in tests. journal/product-and-lab.md
 	// says why the product refuses it, and no entry is about the setting itself.
 	RecordEvery time.Duration `toml:"record_every,omitzero"`
+	// WithoutLease lets leaders answer with no lease, as WaitNever does, but changes nothing else.
+	//
+	// A test can then lose ticket holders' answers from an outage of any length, with no race against the lease. It is off
+	// because deposed nodes then give stale answers. Set it only in tests. See journal/bugs/deposed-nodes-went-on-answering.md.
+	WithoutLease bool `toml:"without_lease,omitzero"`
 	// RequestLife replaces the 20 minutes for which a salvage waits for late DELETEs.
 	//
 	// A test of a salvage then takes seconds. It is off because a layer that the salvage has found could

@@ -137,7 +137,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 
 // leasePolls returns a shard's ownership.Options.LastPoll.
 func (n *node) leasePolls(id ids.Shard) func() ownership.Poll {
-	if n.config.WaitForStore == config.WaitNever {
+	if n.config.WaitForStore == config.WaitNever || n.config.Testing.WithoutLease {
 		return nil
 	}
 	return func() ownership.Poll { return n.question.lastPoll(id) }

@@ -57,7 +57,8 @@ func (o *Owner) problem(state api.OwnershipState, mode schema.Mode) *api.Problem
 	if o.failure != nil {
 		effect = "it deletes nothing, and answers only the calls that need no bucket"
 	}
-	if mode.Starting() || o.WaitsForStore() && o.failure != nil {
+	allWait := o.WaitsForStore() || o.lacksLease(o.Clock.Monotonic())
+	if mode.Starting() || allWait && o.failure != nil {
 		effect = "it answers no call and deletes nothing"
 	}
 	switch {

@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/server/auth"
@@ -15,13 +17,33 @@ func (c calls) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.L
 	if err != nil {
 		return nil, err
 	}
+	var inDoubt shardSet
 	holds, next, err := acrossShards(ctx, c.Router, most, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Hold, string, error) {
 		page, err := c.Peers().ListShardHolds(ctx, &api.ListShardHoldsRequest{
 			Shard: shard, Request: &api.ListHoldsRequest{Holder: req.Holder, PageSize: size, PageToken: after},
 		})
+		inDoubt.add(page.GetShardsInDoubt())
 		return page.GetHolds(), page.GetNextPageToken(), err
 	})
-	return &api.ListHoldsResponse{Holds: holds, NextPageToken: next}, err
+	return &api.ListHoldsResponse{Holds: holds, NextPageToken: next, ShardsInDoubt: inDoubt.sorted()}, err
+}
+
+// A shardSet is filled by the requests that a listing sends side by side.
+type shardSet struct {
+	mu     sync.Mutex
+	shards []uint32
+}
+
+func (s *shardSet) add(shards []uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shards = append(s.shards, shards...)
+}
+
+func (s *shardSet) sorted() []uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Compact(slices.Sorted(slices.Values(s.shards)))
 }
 
 func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {

@@ -209,6 +209,8 @@ func (c *releaseCall) Decide(tx *catalog.Tx) error {
 	if c.s.caller(c.req.Durable, len(c.req.Ticket) > 0).Durable {
 		tx.StandsInOutage = true
 		tx.RestsOn(max(tx.LastWrite(), hold.Serial)) // A deposed group finds nothing to release of a later one's hold.
+	} else {
+		tx.NeedsNoLease = true // The answer shows nothing, and its caller repeats the release until that is shipped.
 	}
 	c.stamp = tx.LastWrite()
 	return nil
@@ -242,6 +244,9 @@ func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHolds
 			return nil, schema.UnknownHolder
 		}
 		reply := &api.ListHoldsResponse{}
+		if state := view.State(); state.InDoubt() {
+			reply.ShardsInDoubt = []uint32{uint32(s.ID)}
+		}
 		holds, more := view.PageOfHolds(holder.Number, after.Serial, size)
 		if more {
 			reply.NextPageToken = holds[len(holds)-1].ID.String()

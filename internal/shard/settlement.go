@@ -46,11 +46,15 @@ func (s *Shard) caller(durable, hasTicket bool) catalog.Caller {
 // callerOf is caller for a request, whose ticket it checks.
 func (s *Shard) callerOf(holder uint32, req settleable) (catalog.Caller, error) {
 	caller := s.caller(req.GetDurable(), len(req.GetTicket()) > 0)
-	if !caller.HasTicket {
-		return caller, nil
+	if caller.HasTicket {
+		_, err := s.openTicket(holder, req.GetTicket())
+		return caller, err
 	}
-	_, err := s.openTicket(holder, req.GetTicket())
-	return caller, err
+	// Nobody would miss an unwanted grant. A command that is interrupted in an outage must still learn which hold to release.
+	if repeat, ok := req.(interface{ GetUnwanted() bool }); ok && repeat.GetUnwanted() {
+		return catalog.Caller{Durable: req.GetDurable(), Unwanted: true}, nil
+	}
+	return caller, nil
 }
 
 func (s *Shard) openTicket(holder uint32, signed []byte) (enrolment ids.Token, _ error) {

@@ -38,7 +38,8 @@ func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesReque
 func lookForWhy[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
 	return lookAnd(ctx, s, read, func(tx *catalog.Tx) {
 		if s.Owner.Outage() != nil {
-			tx.Housekeeping()
+			tx.AllowEarly()
+			tx.NeedsNoLease = true
 		}
 	})
 }
@@ -58,7 +59,8 @@ func (s *Shard) beforeShowingSnapshotsOf(layers []string) {
 // referencesReply leaves out snapshots once their labels have used up the room, which is in bytes.
 func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer, room *int) *api.References {
 	k := inspect.ReadReferences(view.View, id, maxReferences)
-	reply := &api.References{Relative: &api.Relative{More: k.More}, Holds: k.Holds}
+	state := view.State()
+	reply := &api.References{Relative: &api.Relative{More: k.More, InDoubt: state.Spares(id.Serial)}, Holds: k.Holds}
 	if l, err := view.Layer(id); err == nil {
 		reply.Relative.Layer = s.layerReply(l)
 		if l.State >= schema.Condemned {

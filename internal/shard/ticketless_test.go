@@ -23,11 +23,6 @@ var callsAboutHolds = map[string]func(s earlyShard, ticket []byte) (waited bool)
 	"Pin": func(s earlyShard, ticket []byte) bool {
 		return s.waits(func() { must(s.Pin(s.t.Context(), s.pinning(ticket))) })
 	},
-	"UnwantedPin": func(s earlyShard, ticket []byte) bool {
-		pin := s.pinning(ticket)
-		pin.Unwanted = true
-		return s.waits(func() { must(s.Pin(s.t.Context(), pin)) })
-	},
 	"AddLayers": func(s earlyShard, ticket []byte) bool {
 		specs := []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}}
 		add := &api.AddLayersRequest{Token: numberedToken(11).String(), Holder: s.holder, Layers: specs, Ticket: ticket}
@@ -105,5 +100,21 @@ func TestANewLeaderClearsTheFlagForOthers(t *testing.T) {
 	s.ship()
 	if state := s.Arbiter.Committed().State(); state.OthersMayHoldEarly() {
 		t.Error("an unclean stop would still need an operator")
+	}
+}
+
+// Its sender forgets the request on hearing that the hold has ended.
+func TestAnUnwantedPinIsEarlyOnlyWhileItsHoldLives(t *testing.T) {
+	s := newEarlyShard(t)
+	unwanted := s.pinning(nil)
+	unwanted.Unwanted = true
+	var hold *api.Hold
+	repeat := func() { hold = must(s.Pin(t.Context(), unwanted)).Hold }
+	if s.waits(repeat) {
+		t.Error("the hold cannot be found while the bucket is down")
+	}
+	must(s.Release(t.Context(), &api.ReleaseRequest{Hold: hold.Id}))
+	if !s.waitsForWhatIsUnshipped(repeat) {
+		t.Error("the repeat has shown a release that can be lost")
 	}
 }

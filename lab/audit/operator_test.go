@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -162,10 +163,7 @@ func TestStatus(t *testing.T) {
 	nodes[0].Kill()
 	nodes[1].Kill()
 	a.local(a.startAll(nil))
-	if *engine == config.EngineRaft {
-		unwell("most nodes have crashed under callers without tickets", "gc resume --unclean-stop")
-		a.mustRun("gc", "resume", "--unclean-stop")
-	}
+	says("nor does a crash under callers without tickets", 0, status, "All is well")
 	a.mustRun("gc", "pause", "--reason=an-audit")
 	unwell("deletion is paused", "an-audit")
 	a.mustRun("gc", "resume")
@@ -186,7 +184,7 @@ func TestStatus(t *testing.T) {
 	a.expect("status", "what the silent pin", suspects.PinnedBytes, strconv.Itoa(len(contents[0])))
 	says("what keeps a layer", 0, []string{"why", c.templates[0].head.id}, c.templates[0].id, draft.Hold.ID, "silent")
 
-	// A release needs no bucket, but a fence does.
+	// A release takes effect without the bucket, although it is not confirmed.
 	var other granted
 	var otherHead *link
 	for ok := false; !ok && a.ctx.Err() == nil; {
@@ -194,11 +192,13 @@ func TestStatus(t *testing.T) {
 	}
 	c.upload(other, contents)
 	a.cluster.Stores()[0].Kill()
-	c.release(other.Hold.ID)
+	var releasing sync.WaitGroup
+	releasing.Go(func() { c.release(other.Hold.ID) })
 	says("a layer waits", 0, []string{"why", otherHead.id}, "waits for the store")
 	out, _ := a.command(nil, "audit", "--timeout=2s")
 	a.expect("status", "a deletion is on record before the store confirms it", strings.Contains(out, otherHead.id), false)
 	a.local(a.cluster.Stores()[0].Start())
+	releasing.Wait()
 	says("that it went", 0, []string{"why", otherHead.id}, "deleted")
 	a.note(event{Op: "fence", Holder: j.holder})
 	a.mustRun("fence", j.holder, "--reason=it-burned", "--yes")

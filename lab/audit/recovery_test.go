@@ -108,6 +108,7 @@ func TestRecoveryElsewhere(t *testing.T) {
 func underLoad(t *testing.T, secure bool, operate func(*disaster)) {
 	a := &audit{storms: 4*time.Minute + *duration}
 	a.start(t, local.Options{Secure: secure, Configure: func(_ int, c *config.Node) {
+		c.WaitForStore = config.WaitNever // Otherwise these callers would lose nothing, and need no operator.
 		c.Collector.TokenWindow = *window
 	}})
 	a.throughDisaster(t, func(f *disaster) {

@@ -150,8 +150,6 @@ class Disasters(Faults):
         self.w.check_listed_chains()
         if not self.run.tickets and not self.run.postgres:
             self.load_does("renew their holds")
-            self.run.note("Vouching")
-            operator.vouch()
         self.load_does("checkpoint")
         open(self.run.path("recoveries"), "a").write("x")
 

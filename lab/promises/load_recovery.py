@@ -122,8 +122,6 @@ class Machine:
             self.host.release(pinned)
         if run.tickets:
             self.host.return_ticket()
-        elif not run.postgres:  # a recovery may have undone a release
-            Client(run).call("FenceHost", {"holder": self.host.id, "reason": "promise-check"})
 
 
 class Survivor(Sandbox):

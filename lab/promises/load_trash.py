@@ -129,5 +129,3 @@ guard(3600_000)
 run.loop(1, 0.5, undo_a_mistake)
 run.finish()
 purge_the_rest()
-if "recovery" in run.loads and not run.tickets:  # a recovery may have undone a release
-    host.c.call("FenceHost", {"holder": host.id, "reason": "promise-check"})

@@ -22,7 +22,6 @@ class LossFaults(Faults):
             self.w.start_without_disks([self.node, self.other])
             self.w.operator.recover()
             self.w.operator.insist("fsck", "--timeout", "3m")
-            self.w.operator.vouch()
         self.w.wait_until_well()
 
     def lost_under_rule(self):

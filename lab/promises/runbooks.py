@@ -82,9 +82,5 @@ class Operator:
         """Runs fsck, which exits with 5 if layers are missing."""
         return self.insist("fsck", "--timeout", "3m", codes=(0, 5))
 
-    def vouch(self):
-        """Says that every caller without a ticket has its holds again."""
-        self.insist("gc", "resume", "--unclean-stop")
-
     def dismiss_alarms(self):
         self.command("gc", "resume", "--alarm", "--yes", "--timeout", "5s")

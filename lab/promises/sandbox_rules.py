@@ -21,14 +21,6 @@ class Box:
             if fault["kind"] in ("fence_host", "reboot_host") and fault["host"] == e.get("host") and e["t0"] < fault["t1"]:
                 self.of["MayEnd"].append({"generation": e["generation"], "t0": fault["t0"]})
 
-    def note_losses(self, losses: list[Event]) -> None:
-        """An open that was provisional when the catalog lost its disks may lose to a rival, unless its writer has saved."""
-        savers = {e["generation"] for e in self.of["Saved"]}
-        for e in [e for e in self.of["Opened"] if e.get("provisional") and e["generation"] not in savers]:
-            if any(loss["t0"] < e["t1"] and e["t0"] < loss["t1"] for loss in losses):
-                self.of["Opened"].remove(e)
-                self.of["MayEnd"].append(e)
-
     def may_have_ended(self, generation: int, by: float) -> bool:
         return any(e["generation"] == generation and e["t0"] < by for e in self.of["MayEnd"])
 
@@ -79,7 +71,6 @@ def violations(of: Mapping[str, list[Event]]) -> Iterator[str]:
                 boxes[e["box"]].of[kind].append(e)
     for box in boxes.values():
         box.note_fences(of.get("Fault", []))
-        box.note_losses(of.get("Loss", []))
         yield from box.never_back()
         yield from box.one_writer()
         yield from box.keeps_its_name(of.get("Sandbox.Resolved", []))

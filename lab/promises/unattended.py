@@ -92,7 +92,7 @@ class PowerCuts(DiskFaults):
 
 
 class Outage(Faults):
-    """The store is dead for five minutes, and later frozen for one. Neither lasts longer than the run's time."""
+    """For nodes that never wait. The store is dead for five minutes, and later frozen for one. Neither lasts longer than the run's time."""
 
     OF_NODES = ["dead_bucket", "frozen_bucket"]
     OF_REPLICAS = []
@@ -127,13 +127,6 @@ class Outage(Faults):
             box.close()
             box.open(agent, *saved)
 
-        def open_by_name() -> None:
-            volume = {"name": "v" + token()}
-            agent.call("OpenVolume", {**volume, "token": token(), "sandbox": name})
-            agent.call("CloseVolume", volume)
-
-        name = "probe/" + token()
-        self.w.admin.call("CreateSandbox", {"token": token(), "name": name, "source": saved[0]})
         resume()  # which reads every byte into the cache
         begin()
         t0 = now()
@@ -141,13 +134,10 @@ class Outage(Faults):
             time.sleep(5)
             note_time(self.w, "pins without the bucket", probes.pin_all)
             note_time(self.w, "a cached resume without the bucket", resume)
-            note_time(self.w, "an open without the bucket", open_by_name)
             note_time(self.w, "a refusal without the bucket", self.try_a_decision)
         end()
         note_time(self.w, "deletion after an outage", probes.be_reclaimed)
         box.close()
-        named = self.w.admin.call("GetSandbox", {"sandbox": name})["sandbox"]
-        self.w.admin.call("DeleteSandbox", {"token": token(), "sandbox": named["id"], "expectedGeneration": named["generation"]})
 
     def try_a_decision(self) -> None:
         request = {"host": "outage-" + token(), "bootId": "1"}

@@ -4,7 +4,6 @@ import itertools
 from typing import Any
 
 Event = dict[str, Any]
-EARLY = ("Pin", "AddLayers", "Release", "GetHold", "ListHolds")
 
 
 def overlap(a: Event, b: Event) -> bool:
@@ -23,9 +22,9 @@ class Losses:
     def __init__(self, events: list[Event], settings: dict[str, Any]) -> None:
         self.losses = [e for e in events if e["op"] == "Loss"]
         self.depositions = [e for e in events if e["op"] == "Deposed"]
-        self.has_others = not settings.get("tickets")
+        self.has_tickets = bool(settings.get("tickets"))
         self.settled = {e["token"]: e for e in reversed(events) if e["op"] == "Settled"}  # the first for each pin
-        self.restored = {e["req"]["token"] for e in events if self.is_settled_pin(e) and self.at_risk(e)}
+        self.restored = {e["req"]["token"] for e in events if self.has_tickets and self.is_settled_pin(e) and self.at_risk(e)}
 
     def at_risk(self, e: Event) -> bool:
         return any(overlap(loss, e) for loss in self.losses)
@@ -41,14 +40,11 @@ class Losses:
             return False
         if e["op"] == "Pin" and e["req"]["token"] in self.restored:  # a duplicate may be decided anew before the receipt comes
             return bool(e["t0"] < self.settled[e["req"]["token"]]["t1"])
-        if e["op"].startswith(("Get", "List")) and self.is_from_deposed(e):
-            return True
-        is_early = e["op"] in EARLY and "ok" in e and not e["req"].get("durable")
-        lacks_receipt = self.has_others or e["op"] == "Pin" and "unheard" in e  # its holder never saw the reply
-        return lacks_receipt and is_early and self.at_risk(e)
+        is_early = self.has_tickets and e["op"] == "Pin" and "ok" in e and not e["req"].get("durable")
+        return is_early and "unheard" in e and self.at_risk(e)  # its holder never saw the reply
 
     def is_from_deposed(self, e: Event) -> bool:
-        """A majority that cannot reach the bucket, and that a mistaken `recover` has deposed, gives stale reads."""
+        """A majority that a mistaken `recover` deposes may have granted a pin under its last lease."""
         return any(overlap(deposed, e) and e.get("node") in deposed["nodes"] for deposed in self.depositions)
 
     def discarded_pins(self, tries: dict[str, list[Event]]) -> dict[str, str]:
@@ -63,16 +59,11 @@ class Losses:
                     found[hold] = later["ok"]["hold"]["id"]
         return found
 
-    def sums_up_undone_reads(self, e: Event) -> bool:
-        if e["op"] == "Listing" and e["of"] == "holds" and self.at_risk(e):
-            return True
-        return e["op"] in ("Listing", "Look") and any(overlap(deposed, e) for deposed in self.depositions)
-
     def as_it_stands(self, e: Event) -> Event:
         if self.is_undone(e):
             return as_unanswered(e)
-        if self.is_settled_pin(e) and self.is_from_deposed(e):  # the hold stands, but its snapshot may have been deleted before
-            return {**e, "req": {"token": e["req"]["token"], "holder": e["req"]["holder"], "layer": e["ok"]["hold"]["layer"]}}
+        if self.is_settled_pin(e):
+            return e
         if e["op"] == "Pin" and "receipt" in e.get("ok", {}).get("hold", {}).get("settlement", {}) and self.is_from_deposed(e):
             return as_unanswered(e)  # its holder knew a later group
         return e
@@ -83,4 +74,4 @@ def without_lost_answers(events: list[Event], settings: dict[str, Any]) -> list[
     losses = Losses(events, settings)
     if not losses.losses:
         return events
-    return [losses.as_it_stands(e) for e in events if not losses.sums_up_undone_reads(e)]
+    return [losses.as_it_stands(e) for e in events if not (losses.has_tickets and e.get("in_doubt"))]  # such a listing claims nothing

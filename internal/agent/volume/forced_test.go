@@ -48,6 +48,7 @@ func startReplicatedRepository(t *testing.T) (*repository, *atomic.Bool) {
 	r := startRepositoryWith(t, local.Options{Nodes: 3, Shards: 1, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Testing.RecordEvery = time.Second
+		c.Testing.WithoutLease = true
 		if tapURL == "" {
 			var err error
 			tapURL, err = tap.Start(c.Stores[0].URL)
@@ -159,7 +160,13 @@ func TestAReleaseThatARecoveryUndoesIsRepeated(t *testing.T) {
 
 	refusesHeads.Store(true)
 	must(t, closed.Close(h.ctx()))
-	h.awaitHolds(keptHead)
+	eventually(t, func() error { // A listing would wait for the bucket.
+		shard, err := r.sdk.Raw().GetCollector(t.Context(), &api.GetCollectorRequest{})
+		if err == nil && shard.Holds != 1 {
+			return fmt.Errorf("the shard has %d holds", shard.Holds)
+		}
+		return err
+	})
 	h.kill() // so that the test sees the hold come back
 	for _, node := range r.Nodes() {
 		node.Kill()

@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/backoff"
 )
 
-// A Standing says how sure a volume is of its place as a sandbox's writer (S5).
+// A Standing says how sure a volume is of its place as a sandbox's writer (S2).
 type Standing int
 
 // A place only moves down this list, unless a salvage is undone.

@@ -15,6 +15,9 @@ func RecordForAnswer(tx *catalog.Tx, w Writer, stamp uint64) RecordWrite {
 	if tx.IsHousekeeping() { // Shards exchange loads all the time, and an idle one must not write for that (P3).
 		allWait, needsLease = false, false
 	}
+	if tx.NeedsNoLease {
+		needsLease = false
+	}
 	if needsProof := allWait || needsLease; !needsProof && tx.State.Shipped(stamp) {
 		return RecordWrite{}
 	}

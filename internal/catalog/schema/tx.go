@@ -47,6 +47,8 @@ type Tx struct {
 	NoRoom *tenants.Exceeded
 	// StandsInOutage keeps the decision even if it cannot be answered, because the bucket is known to be down.
 	StandsInOutage bool
+	// NeedsNoLease says that nobody relies on the answer, so a deposed leader may give it too (G22).
+	NeedsNoLease bool
 
 	Env    Env
 	writes Rows

@@ -162,10 +162,11 @@ func (in *Injector) Unattended(ctx context.Context) bool {
 }
 
 // VouchForHosts is an operator who ends each doubt at once, so that deletion still meets faults. The hosts have no
-// tickets, so no doubt would end by itself. It runs until ctx ends. It leaves a doubt that has no reason, and
+// tickets, so if the nodes never wait, no doubt would end by itself.
+// It runs until ctx ends. It leaves a doubt that has no reason, and
 // Unattended then fails: answers wait for the store, or fewer than two nodes have been stopped.
 func (in *Injector) VouchForHosts(ctx context.Context) {
-	if in.WaitForStore == config.WaitAlways || in.WaitForStore == "" && len(in.databases) > 0 {
+	if in.WaitForStore != config.WaitNever {
 		return
 	}
 	for clock.Sleep(ctx, 500*time.Millisecond) {

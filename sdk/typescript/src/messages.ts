@@ -279,9 +279,8 @@ export interface CloseSandboxRequest {
   holder: string;
   /** from the open, if it had one */
   receipt: Uint8Array;
-  /** As in PinRequest. Without one, the place is freed at once too, but the reply waits until the bucket has that. */
+  /** As in PinRequest. The reply waits until the bucket has the close, whatever these two fields say. */
   ticket: Uint8Array;
-  /** as in PinRequest */
   durable: boolean;
 }
 
@@ -328,7 +327,7 @@ export interface ConfirmSandboxRequest {
 }
 
 export interface ConfirmSandboxResponse {
-  /** The shard has crashed since the open, and a later open may still be restored, so ask again. Otherwise the place is promised. */
+  /** The shard has lost a provisional open, which its receipt may still restore, so ask again. Otherwise the place is promised. */
   provisional: boolean;
 }
 
@@ -973,6 +972,9 @@ export interface ListHoldsRequest {
 export interface ListHoldsResponse {
   holds: Hold[];
   nextPageToken: string;
+  /** These shards have stopped uncleanly, and not every holder with a ticket has restored its holds yet. If any page names one,
+   * the listing may lack such a holder's latest holds there, or show some that it has released. `tidemark status` names those holders. */
+  shardsInDoubt: number[];
 }
 
 export interface ListNamesRequest {
@@ -1159,9 +1161,9 @@ export interface OpenedSandbox {
   sequence: bigint;
   /** as in Sandbox */
   head: string;
-  /** The place is not yet promised. If the catalog now loses its disks, a rival may get it. See ConfirmSandbox. */
+  /** Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended, or a node of the last release, says this. */
   provisional: boolean;
-  /** Send this with each later request about the place. It gets a provisional place back, if that is lost and has had no rival. */
+  /** Only from a node of the last release. Send it with each later request about the place. It gets a provisional place back, if that is lost and has had no rival. */
   receipt: Uint8Array;
   /** of the place; only with a ticket */
   settlement?: Settlement;
@@ -1239,7 +1241,8 @@ export interface PinRequest {
   /** The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
    * as its head. It is not compared when the token is retried. */
   encryptionKey: Uint8Array;
-  /** Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it. */
+  /** Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it.
+   * A request with no ticket waits anyway, unless the nodes have wait_for_store = "never". */
   durable: boolean;
   /** from TakeTicket; a retry may change it */
   ticket: Uint8Array;
@@ -1595,8 +1598,7 @@ export interface Sandbox {
   /** its namespace, a slash, and a name of its own, as in "acme/box" */
   name: string;
   namespace: string;
-  /** It rises with every open, push, rollback and deletion, by any amount. It never repeats.
-   * Like `writer`, it may be that of a provisional open. */
+  /** It rises with every open, push, rollback and deletion, by any amount. It never repeats. */
   generation: bigint;
   /** the number of its last checkpoint, or 0 if it has had none */
   sequence: bigint;
@@ -1855,7 +1857,7 @@ export interface SuspendVolumeResponse {
 }
 
 /** A ticket shows that a holder journals its receipts and answers the roll call. Its grants are then answered
- * early, and no operator is needed after a crash. A ticket that does not answer holds up deletion, until it is
+ * early, before the bucket has them. A ticket that does not answer holds up deletion, until it is
  * returned or its holder is fenced. A holder has at most 64. Journal the token before you send this. */
 export interface TakeTicketRequest {
   /** names this enrolment; never use it again once the ticket is returned */

@@ -814,6 +814,7 @@ const schema: Schema = {
   ListHoldsResponse: {
     holds: { type: "Hold", shape: "list" },
     nextPageToken: { type: "string" },
+    shardsInDoubt: { type: "number", shape: "list" },
   },
   ListNamesRequest: {
     prefix: { type: "string" },

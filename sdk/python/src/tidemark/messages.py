@@ -272,9 +272,8 @@ class CloseSandboxRequest:
     receipt: builtins.bytes = b""
     """from the open, if it had one"""
     ticket: builtins.bytes = b""
-    """As in PinRequest. Without one, the place is freed at once too, but the reply waits until the bucket has that."""
+    """As in PinRequest. The reply waits until the bucket has the close, whatever these two fields say."""
     durable: bool = False
-    """as in PinRequest"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -328,7 +327,7 @@ class ConfirmSandboxRequest:
 @dataclass(frozen=True, kw_only=True)
 class ConfirmSandboxResponse:
     provisional: bool = False
-    """The shard has crashed since the open, and a later open may still be restored, so ask again. Otherwise the place is promised."""
+    """The shard has lost a provisional open, which its receipt may still restore, so ask again. Otherwise the place is promised."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1038,6 +1037,9 @@ class ListHoldsRequest:
 class ListHoldsResponse:
     holds: list[Hold] = field(default_factory=list)
     next_page_token: str = ""
+    shards_in_doubt: list[int] = field(default_factory=list)
+    """These shards have stopped uncleanly, and not every holder with a ticket has restored its holds yet. If any page names one,
+    the listing may lack such a holder's latest holds there, or show some that it has released. `tidemark status` names those holders."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1244,9 +1246,9 @@ class OpenedSandbox:
     head: str = ""
     """as in Sandbox"""
     provisional: bool = False
-    """The place is not yet promised. If the catalog now loses its disks, a rival may get it. See ConfirmSandbox."""
+    """Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended, or a node of the last release, says this."""
     receipt: builtins.bytes = b""
-    """Send this with each later request about the place. It gets a provisional place back, if that is lost and has had no rival."""
+    """Only from a node of the last release. Send it with each later request about the place. It gets a provisional place back, if that is lost and has had no rival."""
     settlement: Settlement | None = None
     """of the place; only with a ticket"""
     deposed: bool = False
@@ -1327,7 +1329,8 @@ class PinRequest:
     """The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
     as its head. It is not compared when the token is retried."""
     durable: bool = False
-    """Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it."""
+    """Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it.
+    A request with no ticket waits anyway, unless the nodes have wait_for_store = "never"."""
     ticket: builtins.bytes = b""
     """from TakeTicket; a retry may change it"""
     unwanted: bool = False
@@ -1714,8 +1717,7 @@ class Sandbox:
     """its namespace, a slash, and a name of its own, as in "acme/box" """
     namespace: str = ""
     generation: int = 0
-    """It rises with every open, push, rollback and deletion, by any amount. It never repeats.
-    Like `writer`, it may be that of a provisional open."""
+    """It rises with every open, push, rollback and deletion, by any amount. It never repeats."""
     sequence: int = 0
     """the number of its last checkpoint, or 0 if it has had none"""
     head: str = ""
@@ -2003,7 +2005,7 @@ class SuspendVolumeResponse:
 @dataclass(frozen=True, kw_only=True)
 class TakeTicketRequest:
     """A ticket shows that a holder journals its receipts and answers the roll call. Its grants are then answered
-    early, and no operator is needed after a crash. A ticket that does not answer holds up deletion, until it is
+    early, before the bucket has them. A ticket that does not answer holds up deletion, until it is
     returned or its holder is fenced. A holder has at most 64. Journal the token before you send this."""
     token: str = ""
     """names this enrolment; never use it again once the ticket is returned"""
