@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
@@ -48,6 +49,33 @@ func TestAChecksumThatTheStoreHasNotCheckedSealsNothing(t *testing.T) {
 		check(t, err)
 		c.Stores[0].URL = startTap(t, echoingTap(bucket, c.Stores[0].Bucket), c.Stores[0].URL)
 	}}))
+	w.wantWrongBytesUnsealed()
+}
+
+func TestAStoreThatStopsCheckingChecksumsSealsNothingWrong(t *testing.T) {
+	t.Parallel()
+	var stopped atomic.Bool
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) {
+		bucket, err := s3.New(c.Stores[0])
+		check(t, err)
+		tap := echoingTap(bucket, c.Stores[0].Bucket)
+		echo := tap.Request
+		tap.Request = func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+			if stopped.Load() {
+				echo(w, r, store)
+			} else {
+				store.ServeHTTP(w, r)
+			}
+		}
+		c.Stores[0].URL = startTap(t, tap, c.Stores[0].URL)
+	}}))
+	w.publish("", 1)
+	stopped.Store(true)
+	w.wantWrongBytesUnsealed()
+}
+
+// wantWrongBytesUnsealed uploads other bytes than were declared, to a store that takes them.
+func (w *world) wantWrongBytesUnsealed() {
 	data := noise(1000)
 	wrong := w.add("", client.Bytes("disk", data))
 	upload := wrong.Layers()[0].Transfer

@@ -83,9 +83,14 @@ func (l *Layers) awaitBatch(ctx context.Context, layers []schema.Layer) (_ [][]s
 
 func (l *Layers) verifyBatch(seals []*seal) {
 	heads := make([][][]s3.Head, len(seals))
+	probes := checksumProbes{}
+	for _, s := range seals {
+		probes.begin(l, s.layers)
+	}
 	objection := l.findBatch(seals, heads)
 	var b batch.Batch
 	for i, s := range seals {
+		probes.apply(l, s.layers, heads[i])
 		s.done(&b, heads[i], objection)
 	}
 	b.End()

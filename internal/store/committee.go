@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/gather"
 	"github.com/tidemark/tidemark/internal/store/hedge"
 )
 
@@ -23,9 +24,10 @@ const (
 
 // witnesses asks a node's peers what they find, and remembers which of them do not answer well.
 type witnesses struct {
-	further ration
-	peers   Peers
-	doubt   func() // has the buckets compared again
+	further    ration
+	majorities gather.Turns
+	peers      Peers
+	doubt      func() // has the buckets compared again
 
 	// These are by the peers' URLs.
 	mu       sync.Mutex

@@ -67,7 +67,8 @@ func (c *comparingCluster) startCounted(takes time.Duration) (nodes []*comparing
 	return nodes, bucket
 }
 
-func TestTheCostOfASealDoesNotGrowWithTheCluster(t *testing.T) {
+// A seal that comes alone also needs a majority, which is 12 witnesses here, or all 23 if those are late.
+func TestASealCostsOneCommitteeAndOneMajority(t *testing.T) {
 	const seals = 10
 	for _, shape := range []struct {
 		nodes            int
@@ -75,8 +76,8 @@ func TestTheCostOfASealDoesNotGrowWithTheCluster(t *testing.T) {
 		heads, questions int64
 	}{
 		{3, 20 * time.Millisecond, 2, 1},
-		{24, 20 * time.Millisecond, 3, 2},
-		{24, 600 * time.Millisecond, 6, 5}, // All are late, so the whole committee is asked, and one more may get another try.
+		{24, 20 * time.Millisecond, 3 + 12, 2 + 12},
+		{24, 600 * time.Millisecond, 6 + 23, 5 + 23}, // All are late, so the whole committee is asked, and one more may get another try.
 	} {
 		onComparingCluster(t, func(t *testing.T, c *comparingCluster) {
 			c.names = strings.Split("abcdefghijklmnopqrstuvwx", "")[:shape.nodes]
@@ -95,6 +96,32 @@ func TestTheCostOfASealDoesNotGrowWithTheCluster(t *testing.T) {
 	}
 }
 
+func TestSealsShareTheirMajority(t *testing.T) {
+	onComparingCluster(t, func(t *testing.T, c *comparingCluster) {
+		const seals = 200
+		c.names = strings.Split("abcdefghijklmnopqrstuvwx", "")
+		nodes, bucket := c.startCounted(20 * time.Millisecond)
+		var sealing sync.WaitGroup
+		for range seals {
+			layer := nodes[0].upload(c.original)
+			sealing.Go(func() {
+				if verdicts, err := nodes[0].Verify(t.Context(), []schema.Layer{layer}); !verdicts[layer.ID] {
+					t.Errorf("a layer is not sealed: %v", err)
+				}
+			})
+		}
+		sealing.Wait()
+		if heads := bucket.heads.Load(); heads > 3*seals+3*12 {
+			t.Errorf("%d seals at once took %d HEADs", seals, heads)
+		}
+	})
+}
+
+// byCommittee has only a committee look for a new object, as for those of a log.
+func (n *comparingNode) byCommittee(w *witnesses, bucket *memoryBucket) error {
+	return w.confirm(n.t.Context(), Sought{Keys: []string{n.Key(n.upload(bucket).ID)}, Record: inLog})
+}
+
 func TestCommittees(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *comparingCluster){
 		"NoTwoNodesVouchForEachOther": func(t *testing.T, c *comparingCluster) {
@@ -104,6 +131,7 @@ func TestCommittees(t *testing.T) {
 			addresses[1].target.Store(c.twin)
 			for range 100 {
 				wantError(t, "confirm", nodes[0].confirmAfresh(c.twin), errUnwitnessed)
+				wantError(t, "confirm", nodes[0].byCommittee(newWitnesses(nodes[0], func() {}), c.twin), errUnwitnessed)
 			}
 		},
 		"AZoneDoesNotVouchForItselfByBeingQuicker": func(t *testing.T, c *comparingCluster) {
@@ -118,6 +146,19 @@ func TestCommittees(t *testing.T) {
 				}
 			}
 			wantError(t, "confirm", nodes[0].confirmAfresh(c.twin), errUnwitnessed)
+			wantError(t, "confirm", nodes[0].byCommittee(newWitnesses(nodes[0], func() {}), c.twin), errUnwitnessed)
+		},
+		"NoMinorityVouchesForItselfByBeingQuicker": func(t *testing.T, c *comparingCluster) {
+			c.names = strings.Split("abcdefg", "")
+			nodes, addresses := c.startRedirectable()
+			for i, n := range nodes {
+				if i < 3 {
+					addresses[i].target.Store(c.twin)
+				} else {
+					n.delay.Store(int64(2 * time.Second))
+				}
+			}
+			wantError(t, "confirm", nodes[0].confirmAfresh(c.twin), errUnwitnessed)
 		},
 		"AfterOneDenialNoMinorityVouchesForItself": func(t *testing.T, c *comparingCluster) {
 			c.names = strings.Split("abcdefghi", "")
@@ -125,7 +166,7 @@ func TestCommittees(t *testing.T) {
 			for _, address := range addresses[:4] {
 				address.target.Store(c.twin)
 				for range 100 {
-					if nodes[0].sealsIn(c.twin) || !nodes[4].sealsIn(c.original) {
+					if nodes[0].sealsIn(c.twin) || nodes[0].byCommittee(nodes[0].witnesses, c.twin) == nil || !nodes[4].sealsIn(c.original) {
 						t.Fatal("layers are not sealed in the bucket that most nodes have, or not only there")
 					}
 				}

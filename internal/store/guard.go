@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/gather"
 	"github.com/tidemark/tidemark/internal/store/credentials"
 	"github.com/tidemark/tidemark/internal/store/hedge"
 	"github.com/tidemark/tidemark/internal/store/s3"
@@ -39,6 +40,8 @@ type guard struct {
 	s3.Bucket
 	layers *Layers
 	index  int
+
+	checksumProbes gather.Turns
 
 	unchecked fault // why the bucket is not yet known to be the right one, and fit for use
 	unfit     fault // an ErrUnfit

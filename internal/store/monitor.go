@@ -83,11 +83,7 @@ func (g *guard) probe(ctx context.Context) error {
 
 // probeChecksums finds out whether seals may go by the store's checksums.
 func (g *guard) probeChecksums(ctx context.Context) error {
-	inner := g.Bucket
-	if patient, isWrapped := inner.(patientBucket); isWrapped {
-		inner = patient.Bucket
-	}
-	bucket, isS3 := inner.(*s3.Client)
+	bucket, isS3 := g.client()
 	if !isS3 {
 		return nil
 	}

@@ -52,7 +52,10 @@ func (l *Layers) witnessedHeads(ctx context.Context, layers []schema.Layer) (hea
 		head, err := l.head(ctx, id, n)
 		return head, doubtIfUploaded(ctx, err)
 	})
+	probes := checksumProbes{}
+	probes.begin(l, layers)
 	l.confirmLayers(ctx, layers, answers)
+	probes.apply(l, layers, heads)
 	return heads, answers
 }
 

@@ -15,6 +15,7 @@ const (
 	fewVouch      = "two nodes confirm what only a copy has"
 	oneZoneVouch  = "one zone confirms what only a copy has"
 	denialIgnored = "a minority confirms what only a copy has, after a denial"
+	minorityVouch = "a minority confirms what only a copy has"
 	rightRefused  = "the bucket of most nodes is refused"
 )
 
@@ -44,6 +45,8 @@ func (s committee) enough() bool {
 	switch {
 	case count(finders) >= majorityOfWitness:
 		return true
+	case variant == "": // The variants are all of a design in which the committee has the last word.
+		return false
 	case s.denied && !is("committeeOutvotesDenial"):
 		return false
 	case finders&^firstZone == 0 && !is("anyZone"):
@@ -66,6 +69,8 @@ func (s committee) judge(confirmed bool) string {
 		return oneZoneVouch
 	case s.denied:
 		return denialIgnored
+	case variant == "", is("committeeAlone"):
+		return minorityVouch
 	}
 	return ""
 }

@@ -8,6 +8,7 @@ func TestCommittee(t *testing.T) {
 		"oneWitness":              fewVouch,
 		"anyZone":                 oneZoneVouch,
 		"committeeOutvotesDenial": denialIgnored,
+		"committeeAlone":          minorityVouch,
 		"asksOnlyTheCommittee":    fewVouch,
 	} {
 		got := Check("committee", changed)

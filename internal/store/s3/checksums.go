@@ -39,6 +39,9 @@ func (s *Client) ProbeChecksums(ctx context.Context, key string) error {
 	return nil
 }
 
+// IgnoresChecksums reports whether ProbeChecksums has seen the store take wrong bytes.
+func (s *Client) IgnoresChecksums() bool { return s.ignoresChecksums.Load() }
+
 // uploadProbe sends some bytes with the checksum of declaredBytes, and deletes the object if the store takes them.
 func (s *Client) uploadProbe(ctx context.Context, key, sent string) error {
 	upload, err := s.PresignPut(key, int64(len(declaredBytes)), sha256.Sum256([]byte(declaredBytes)), time.Hour)
