@@ -201,6 +201,8 @@ type PublishOptions struct {
 	// CopyOf is the ID of a snapshot with the same content, namespace and labels.
 	// The new one keeps its age, and is refused if it has been deleted.
 	CopyOf string
+	// Created, if set, is when the snapshot was published in another repository. It keeps that age.
+	Created time.Time
 	// TTL, if set, has the cluster delete the snapshot after this long, unless it has a name.
 	TTL time.Duration
 	// Checkpoint, if set, makes the snapshot the head of a sandbox. The layers must have been added with Host.Beside.
@@ -228,7 +230,14 @@ type PublishOptions struct {
 // describes compares the fields that a node compares when a token is retried.
 func (o PublishOptions) describes(req *api.PublishRequest) bool {
 	return req.Namespace == o.Namespace && maps.Equal(req.Labels, o.Labels) && proto.Equal(req.Checkpoint, o.Checkpoint) &&
-		req.Follows == o.Follows && req.CopyOf == o.CopyOf && req.TtlMs == milliseconds(o.TTL)
+		req.Follows == o.Follows && req.CopyOf == o.CopyOf && req.TtlMs == milliseconds(o.TTL) && req.CreatedUnixMs == o.created()
+}
+
+func (o PublishOptions) created() int64 {
+	if o.Created.IsZero() {
+		return 0
+	}
+	return o.Created.UnixMilli()
 }
 
 // milliseconds converts d to milliseconds. It never rounds a nonzero duration to 0, because the API
@@ -306,7 +315,7 @@ func (d *Draft) sendPublish(ctx context.Context, o PublishOptions, uploaded bool
 			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(), EncryptionKey: d.key, Checkpoint: o.Checkpoint,
 			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf, TtlMs: milliseconds(o.TTL),
 			BeganUnixMs: d.began(o), BeganConfirmed: o.BeganConfirmed, Writer: o.Writer, Step: o.Step, FirstHolder: o.FirstHolder,
-			Marks: o.Marks, Fork: o.Fork,
+			Marks: o.Marks, Fork: o.Fork, CreatedUnixMs: o.created(),
 		}
 		req.CitedHolds = []string{d.ID()}
 		if o.Follows != "" || o.CopyOf != "" { // the cited holds cover that snapshot's chain

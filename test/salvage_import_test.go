@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/store/s3"
@@ -75,4 +76,17 @@ func TestARepositoryOfFormat4IsImportedWhole(t *testing.T) {
 	w.expect(w.chain("raw:first")[0].Id == w.chain("raw:second")[0].Id, "a shared head to be copied twice")
 	raw, err := w.pin("raw:second").Read(w.ctx, 0)
 	w.expect(err == nil && bytes.Equal(raw, make([]byte, 100)), err)
+
+	// A repeat undoes nothing, and no copy passes for newer than the work of the new repository.
+	w.cli(0, "rm", "python:short", "--now", "--yes")
+	w.check(failure(w.sdk.SetName(w.ctx, "raw:first", "")))
+	w.cli(0, "salvage", "import", "--config", file)
+	left := append(listed(w, w.sdk.Snapshots(w.ctx, "")), listed(w, w.sdk.Snapshots(w.ctx, "ci"))...)
+	w.expect(len(left) == 28, len(left))
+	w.wantError(failure(w.sdk.Resolve(w.ctx, "raw:first")), api.NotFound)
+	sample, err := os.Stat(filepath.Join(dir, "sums")) // It was written after the last snapshot.
+	w.check(err)
+	for _, s := range left {
+		w.expect(max(s.CreatedUnixMs, s.BeganUnixMs) < sample.ModTime().Add(time.Minute).UnixMilli(), s)
+	}
 }

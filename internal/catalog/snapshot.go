@@ -16,6 +16,7 @@ type Publish struct {
 	Namespace string
 	Labels    []schema.Label
 	TTL       int64 // in milliseconds; 0 if it does not expire
+	Created   int64 // when it was published in another repository, or 0
 	// Origin is what the caller claims, and Holdings are what its holds show.
 	Origin   schema.Origin
 	Holdings policy.Holdings
@@ -60,7 +61,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 			return schema.TokenRecord{}, err
 		}
 		publication := policy.Publication{
-			Token: req.Token, Key: req.Key, Namespace: req.Namespace, Confined: req.Confined, Marks: req.Marks,
+			Token: req.Token, Key: req.Key, Namespace: req.Namespace, Confined: req.Confined, Marks: req.Marks, Created: req.Created,
 			TTL: req.TTL, After: req.After, Origin: req.Origin, BeganConfirmed: req.BeganConfirmed, Holdings: req.Holdings, CopyOf: req.CopyOf,
 		}
 		if err := policy.AdmitSnapshot(&tx.Tx, &s, publication); err != nil {

@@ -17,7 +17,7 @@ func importCommand() *cobra.Command {
 		Short: "Copy the snapshots of a repository with row format 3 to 5 into this one",
 		Long: `Import reads a backup and the layers of a repository that is too old to be upgraded,
 and publishes its snapshots in a running cluster that has buckets of its own. They
-keep their files, namespaces, labels and names, and get new IDs and times. It prints
+keep their files, namespaces, labels, names and times, and get new IDs. It prints
 each old ID with the new one. It changes nothing in the old buckets, and can be repeated.
 
 One chain at a time waits in $TMPDIR. The copies are not encrypted.`,
@@ -39,6 +39,9 @@ One chain at a time waits in $TMPDIR. The copies are not encrypted.`,
 			return err
 		}
 		if o.Host, err = r.ownHost(ctx); err != nil {
+			return err
+		}
+		if o.StateDir, err = r.journalDir(ctx); err != nil {
 			return err
 		}
 		o.Copied = func(old, copied string) { fmt.Fprintln(cmd.OutOrStdout(), old, copied) }

@@ -173,6 +173,20 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	}, nil
 }
 
+// created checks the date that a snapshot brings from another repository.
+func (f *form) created(req *api.PublishRequest) int64 {
+	switch {
+	case req.CreatedUnixMs == 0:
+		return 0
+	case req.CreatedUnixMs < 0:
+		f.reject("created_unix_ms", "give a time in milliseconds since 1970, or 0 for the present")
+	case req.CopyOf != "", req.Checkpoint != nil:
+		f.reject("created_unix_ms", "leave it out of a copy, and of a checkpoint")
+	}
+	f.see(fmt.Sprint("created ", req.CreatedUnixMs))
+	return req.CreatedUnixMs
+}
+
 // origin checks what a publish says about its writer. A retry may change those fields, so they are not in the fingerprint.
 func (f *form) origin(req *api.PublishRequest) schema.Origin {
 	if req.BeganUnixMs < 0 {

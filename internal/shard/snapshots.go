@@ -39,6 +39,7 @@ func (c *publishCall) Prepare(ctx context.Context) error {
 		Namespace: f.namespace(req.Namespace),
 		Labels:    f.labels(req.Labels),
 		TTL:       f.lifetime("ttl_ms", req.TtlMs),
+		Created:   f.created(req),
 		Origin:    f.origin(req),
 		Marks:     f.marks(req),
 	}

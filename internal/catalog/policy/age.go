@@ -131,7 +131,11 @@ func creationTime(tx *schema.Tx, req Publication, head schema.Layer) (int64, err
 	case original == nil:
 		// An earlier snapshot of the same head has the same content, so it may tie.
 		after := max(LastPublished(&tx.View, tx.LayerID(head.ParentRow)), req.After)
-		return max(present(tx, req.Token), head.Published, after+1), nil
+		date := present(tx, req.Token)
+		if req.Created != 0 {
+			date = min(date, req.Created)
+		}
+		return max(date, head.Published, after+1), nil
 	case original.Refusal != 0:
 		return 0, original.Refusal
 	case original.Created == 0:
@@ -169,7 +173,7 @@ func setLifetime(tx *schema.Tx, s *schema.Snapshot, req Publication) {
 		return
 	}
 	s.Expires = ExpiryAfter(tx, req.Token, req.TTL)
-	if latest := max(latestPresent(tx, req.Token), req.Token.UnixMilli()); latest > s.Created {
+	if latest := max(latestPresent(tx, req.Token), req.Token.UnixMilli()); latest > s.Created && req.Created == 0 {
 		s.LatestCreated = latest
 	}
 	s.Origin = originOf(tx, req)

@@ -14,6 +14,7 @@ type Publication struct {
 	Namespace string
 	Confined  bool
 	TTL       int64
+	Created   int64
 	After     int64
 	Marks     []schema.Mark
 	Origin    schema.Origin

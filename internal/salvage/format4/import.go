@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -25,6 +26,8 @@ const originLabel = "imported-from"
 // errLost wraps the reason why one snapshot cannot be copied. The import goes on with the others.
 var errLost = errors.New("it is not whole")
 
+var errDeletedSince = errors.New("an earlier run imported it, and that copy has gone since")
+
 // Options say what to import.
 type Options struct {
 	Buckets []s3.Bucket
@@ -32,6 +35,8 @@ type Options struct {
 	Backup string
 	// Host is a holder in the new repository.
 	Host *client.Host
+	// StateDir keeps the record of what has been imported into the new repository.
+	StateDir string
 	// Copied is told of each snapshot, and Note of all else.
 	Copied func(old, copied string)
 	Note   func(string)
@@ -41,10 +46,11 @@ type importer struct {
 	Options
 	source
 	dir      string
+	done     record
 	failures int
 }
 
-// Import copies every snapshot with its namespace, labels and names, oldest first. Layers that were shared stay so.
+// Import copies every snapshot with its namespace, labels, names and time, oldest first. Layers that were shared stay so.
 // It only reads the old repository, and can be repeated.
 func Import(ctx context.Context, o Options) error {
 	dir, err := os.MkdirTemp("", "tidemark-import")
@@ -62,6 +68,11 @@ func Import(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	i.done, err = openRecord(o.StateDir, i.repository)
+	if err != nil {
+		return err
+	}
+	defer i.done.Close()
 	o.Note("importing backup " + id)
 	if err := i.copyAll(ctx); err != nil {
 		return fmt.Errorf("%w; run the command again, which skips what it has copied", err)
@@ -103,6 +114,10 @@ func (i *importer) leaveOut(format string, args ...any) {
 
 func (i *importer) copyWithNames(ctx context.Context, old oldSnapshot) error {
 	copied, err := i.copy(ctx, old)
+	if errors.Is(err, errDeletedSince) {
+		i.Note(fmt.Sprintf("snapshot %v is skipped, because %v; to import all such again, remove %s", old.id, err, i.done.path))
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -114,17 +129,24 @@ func (i *importer) copyWithNames(ctx context.Context, old oldSnapshot) error {
 	return err
 }
 
-// setName takes no name from another snapshot.
+// setName takes no name from another snapshot, and sets none twice.
 func (i *importer) setName(ctx context.Context, name, copied string) error {
+	if i.done.has(name) {
+		return nil
+	}
 	sdk := i.Host.Client()
 	present, err := sdk.Resolve(ctx, name)
 	if errors.Is(err, api.NotFound) {
-		return sdk.MoveName(ctx, name, "", copied)
+		present, err = copied, sdk.MoveName(ctx, name, "", copied)
 	}
-	if err == nil && present != copied {
+	if err != nil {
+		return err
+	}
+	if present != copied {
 		i.leaveOut("name %q is left out, because it points to %s", name, present)
+		return nil
 	}
-	return err
+	return i.done.add(name)
 }
 
 // copy returns the ID of a snapshot's copy, which an earlier run may have made.
@@ -135,8 +157,15 @@ func (i *importer) copy(ctx context.Context, old oldSnapshot) (string, error) {
 		return "", err
 	}
 	copied, err := i.findCopy(ctx, old)
-	if copied == nil && err == nil {
+	switch {
+	case err != nil:
+	case copied == nil && i.done.has(old.id.String()):
+		err = errDeletedSince
+	case copied == nil, copied.Missing:
 		copied, err = i.publish(ctx, old, chain)
+	}
+	if err == nil {
+		err = i.done.add(old.id.String())
 	}
 	if err != nil {
 		return "", err
@@ -150,15 +179,18 @@ func (i *importer) copy(ctx context.Context, old oldSnapshot) (string, error) {
 	return copied.Id, err
 }
 
-func (i *importer) findCopy(ctx context.Context, old oldSnapshot) (*api.Snapshot, error) {
-	req := &api.ListSnapshotsRequest{Namespace: old.namespace, Labels: map[string]string{originLabel: old.id.String()}}
+// findCopy prefers a copy that is whole.
+func (i *importer) findCopy(ctx context.Context, old oldSnapshot) (found *api.Snapshot, _ error) {
+	req := &api.ListSnapshotsRequest{Namespace: old.namespace, Labels: map[string]string{originLabel: old.id.String()}, WithMissing: true}
 	for {
 		page, err := i.Host.Client().Raw().ListSnapshots(ctx, req)
-		if len(page.GetSnapshots()) > 0 {
-			return page.Snapshots[0], nil
+		for _, found = range page.GetSnapshots() {
+			if !found.Missing {
+				return found, nil
+			}
 		}
 		if req.PageToken = page.GetNextPageToken(); req.PageToken == "" {
-			return nil, err
+			return found, err
 		}
 	}
 }
@@ -185,9 +217,11 @@ func (i *importer) publish(ctx context.Context, old oldSnapshot, chain []oldLaye
 		sources = append(sources, converted)
 	}
 	old.labels[originLabel] = old.id.String()
+	created := time.UnixMilli(int64(old.created)) // With the present time, the copy would displace newer work.
 	if len(sources) == 0 {
 		reply, err := i.Host.Client().Raw().Publish(ctx, &api.PublishRequest{
 			Token: ids.NewToken().String(), Holder: i.Host.ID(), Head: parent, Namespace: old.namespace, Labels: old.labels,
+			CreatedUnixMs: created.UnixMilli(), BeganUnixMs: created.UnixMilli(), BeganConfirmed: true,
 		})
 		return reply.GetSnapshot(), err
 	}
@@ -195,6 +229,8 @@ func (i *importer) publish(ctx context.Context, old oldSnapshot, chain []oldLaye
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := draft.Publish(ctx, old.namespace, old.labels)
+	snapshot, err := draft.PublishWith(ctx, client.PublishOptions{
+		Namespace: old.namespace, Labels: old.labels, Created: created, Began: created, BeganConfirmed: true,
+	})
 	return snapshot, errors.Join(err, draft.Release(ctx))
 }
