@@ -11,7 +11,7 @@ import (
 
 func init() {
 	cmd := &cobra.Command{
-		Use:   "warm [SNAPSHOT]",
+		Use:   "warm [SNAPSHOT|SANDBOX]",
 		Short: "Fetch a snapshot into this host's cache, so that a later resume need not",
 		Long: `Warm fetches the working set first, and then the files, up to a quarter of the cache.
 It holds the snapshot only while it runs, and the cache may evict the bytes later.

@@ -8,12 +8,13 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/files"
 )
 
 func init() {
 	cmd := &cobra.Command{
-		Use:   "restore SNAPSHOT|LAYER|HOLD DIR [NAME...]",
+		Use:   "restore SNAPSHOT|SANDBOX|LAYER|HOLD DIR [NAME...]",
 		Short: "Write a snapshot's files into a directory",
 		Long: `Restore merges the snapshot's chain into DIR/NAME for each of its files, or for
 those that are named. The files are sparse, and none is moved into place until
@@ -27,7 +28,11 @@ all are verified and on disk.`,
 		if err != nil {
 			return err
 		}
-		hold, err := host.PinAny(ctx, args[0])
+		pin := host.PinAny
+		if client.IsSandbox(args[0]) {
+			pin = host.PinSandbox
+		}
+		hold, err := pin(ctx, args[0])
 		if err != nil {
 			return err
 		}

@@ -2,10 +2,13 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
@@ -19,9 +22,21 @@ func sandboxGet() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
-		return r.printSandbox(r.Sandbox(ctx, args[0]))
+		box, err := r.Sandbox(ctx, args[0])
+		if box.GetBaseLayer() != "" && r.isKnownToBeGone(ctx, box.Head) {
+			box.Head = box.Id + client.HeadSuffix // Only the sandbox has those files now.
+		}
+		return r.printSandbox(box, err)
 	})
 	return cmd
+}
+
+// isKnownToBeGone does not wait long, since a sandbox can be read while its source's shard is down.
+func (r *remote) isKnownToBeGone(ctx context.Context, snapshot string) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	_, _, err := r.Snapshot(ctx, snapshot)
+	return errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound)
 }
 
 func sandboxList() *cobra.Command {

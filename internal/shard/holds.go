@@ -53,7 +53,7 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 		return err
 	}
 	pin.SameMachine = s.sameMachineAs(pin.Holder, req.Grant)
-	permit, denied := authorise(ctx, s, s.Grants.Pin, req)
+	permit, denied := s.authorisePin(ctx, req, pin)
 	lacksHold := api.ReasonOf(denied) == api.NotGranted || errors.Is(denied, grants.ErrCitedHoldInDoubt)
 	if lacksHold && s.replacesLostHold(req, pin.Layer) {
 		permit = grants.ForLostHold(req)

@@ -214,6 +214,9 @@ func sandboxReply(v *schema.View, box schema.Sandbox) *api.Sandbox {
 	if box.Head.Serial != 0 {
 		reply.Head = box.Head.String()
 	}
+	if box.Base.Layer.Serial != 0 {
+		reply.BaseLayer = box.Base.Layer.String()
+	}
 	if sandbox.HasWriter(v, box) {
 		reply.Writer = box.Writer
 	}
