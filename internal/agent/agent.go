@@ -101,7 +101,6 @@ type agent struct {
 	life       *life.Life
 	layers     *cache.Cache
 	manager    *volume.Manager
-	requests   *requestLog
 	device     uint64 // of the mount, or 0 if it is not known
 	notes      *volumefs.Notes
 	fs         *volumefs.FS
@@ -220,10 +219,6 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	if err != nil {
 		return err
 	}
-	a.requests, err = openRequestLog(filepath.Join(a.State, "requests"))
-	if err != nil {
-		return err
-	}
 	err = a.adoptVolumes(ctx, from, handles)
 	if err != nil {
 		return err
@@ -267,7 +262,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	a.resumeFirecrackers(background)
 	go a.fs.ReleaseForgotten(ctx)
 	a.adoptSchedules()
-	go a.sweepSuspensions(ctx)
+	a.removeLeftovers()
 	close(a.ready)
 	return nil
 }
@@ -332,7 +327,11 @@ func (a *agent) newManager(ctx context.Context, handles *volumefs.Handles) (*vol
 		MapBytes:     a.MemoryBytes / 8,
 		NoEncryption: a.NoEncryption,
 		KeepImage:    handles.Uses,
+		AgentDir:     a.State,
 		Log:          a.Log,
+		MayLackStores: func(id uint64) bool {
+			return volumefs.MayLackStores(a.notesDir(), supervisor.UnusedMount(a.State), id)
+		},
 	})
 }
 

@@ -29,17 +29,13 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if err := checkTTL(req.TtlMs); err != nil {
 		return nil, err
 	}
-	options := volume.PublishOptions{
-		Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token, SaveAs: req.SaveAs,
-		TTL: time.Duration(req.TtlMs) * time.Millisecond, Mode: modeOf(req) + modeOfSaveAs(req.SaveAs),
+	if err := a.checkRepository(); err != nil {
+		return nil, err
 	}
+	options := optionsOf(req)
 	v, err := a.findVolume(req.Name, req.Id)
 	if err != nil {
 		return a.repeatAfterClose(ctx, req, options, err)
-	}
-	err = a.checkLife()
-	if err != nil {
-		return nil, err
 	}
 	if req.Token != "" {
 		// A retry may arrive while the original call is still running, so make it wait.
@@ -49,12 +45,18 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		}
 		defer unlock()
 	}
+	if err := v.AwaitOutcome(ctx, req.Token); err != nil {
+		return nil, err
+	}
 	earlier, err := v.Published(ctx, options)
 	if err != nil {
 		return nil, err
 	}
 	if earlier != nil {
 		return &api.CheckpointVolumeResponse{Snapshot: earlier}, nil
+	}
+	if err := a.checkLife(); err != nil {
+		return nil, err
 	}
 	if req.AcceptLoss {
 		err = a.fs.AcceptLoss(ctx, v, req.Token, isSurelyBefore(started, a.began))
@@ -92,6 +94,21 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	return &api.CheckpointVolumeResponse{Snapshot: snapshot, PauseUs: c.stats.Pause.Microseconds(), DirtyMemoryBytes: c.stats.DirtyBytes}, nil
 }
 
+func optionsOf(req *api.CheckpointVolumeRequest) volume.PublishOptions {
+	return volume.PublishOptions{
+		Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token, SaveAs: req.SaveAs,
+		TTL: time.Duration(req.TtlMs) * time.Millisecond, Mode: modeOf(req) + modeOfSaveAs(req.SaveAs),
+	}
+}
+
+// closedID returns the ID under which to look for the receipts of a request's volume, which is not open.
+func closedID(req *api.CheckpointVolumeRequest) uint64 {
+	if req.Id == agentclient.NoVolume {
+		return 0
+	}
+	return req.Id
+}
+
 func checkTTL(ms int64) error {
 	if ms < 0 || ms > api.MaxLifetime.Milliseconds() {
 		return api.Errorf(api.InvalidArgument, "ttl_ms: use 0 for none, or up to 200 years in milliseconds")
@@ -101,16 +118,14 @@ func checkTTL(ms int64) error {
 
 // repeatAfterClose answers a request whose volume is not open. Unless its token has made a snapshot, the error is notOpen.
 func (a *agent) repeatAfterClose(ctx context.Context, req *api.CheckpointVolumeRequest, o volume.PublishOptions, notOpen error) (*api.CheckpointVolumeResponse, error) {
-	id := req.Id
-	if id == agentclient.NoVolume {
-		id = 0
-	}
-	earlier, err := a.manager.PublishedBeforeClose(ctx, req.Name, id, o)
+	earlier, err := a.manager.PublishedBeforeClose(ctx, req.Name, closedID(req), o)
 	if earlier == nil {
 		return nil, cmp.Or(err, notOpen)
 	}
 	return &api.CheckpointVolumeResponse{Snapshot: earlier}, nil
 }
+
+const modeWithoutVM = "no_vm"
 
 // modeOf names what a request asks to be done about the volume's VM. Receipts keep these names, so they must not change.
 // A socket's path is left out, because it may be another after a restart.
@@ -121,7 +136,7 @@ func modeOf(req *api.CheckpointVolumeRequest) string {
 	case *api.CheckpointVolumeRequest_Qemu:
 		return "qemu"
 	case *api.CheckpointVolumeRequest_NoVm:
-		return "no_vm"
+		return modeWithoutVM
 	}
 	if req.AsIs {
 		return "as_is"

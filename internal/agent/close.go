@@ -3,7 +3,9 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -24,7 +26,7 @@ const (
 )
 
 func (a *agent) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*api.CloseVolumeResponse, error) {
-	reply, err := a.closeNamed(ctx, req.Name, req)
+	reply, err := a.closeNamed(ctx, req.Name, req, "")
 	if err != nil || reply.WasOpen {
 		return reply, err
 	}
@@ -32,10 +34,11 @@ func (a *agent) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*
 		return reply, nil
 	}
 	// A power cut may have taken the volume's record, and so its name.
-	return a.closeNamed(ctx, volume.DamagedName(req.Id), req)
+	return a.closeNamed(ctx, volume.DamagedName(req.Id), req, "")
 }
 
-func (a *agent) closeNamed(ctx context.Context, name string, req *api.CloseVolumeRequest) (*api.CloseVolumeResponse, error) {
+// closeNamed passes suspendedIn to Volume.StopIfSaved.
+func (a *agent) closeNamed(ctx context.Context, name string, req *api.CloseVolumeRequest, suspendedIn string) (*api.CloseVolumeResponse, error) {
 	unlock, err := a.lockName(ctx, name)
 	if err != nil {
 		return nil, err
@@ -46,14 +49,10 @@ func (a *agent) closeNamed(ctx context.Context, name string, req *api.CloseVolum
 		return &api.CloseVolumeResponse{}, nil
 	}
 	if !req.Discard {
-		err = a.stopIfSaved(ctx, v)
+		err = a.stopIfSaved(ctx, v, suspendedIn)
 		if err != nil {
 			return nil, err
 		}
-	}
-	if req.Discard || a.suspensions().find(v.Name(), v.ID()) != v.Status().Snapshot {
-		// The repeat of a suspension that was given up must not hear that it has saved the volume.
-		_ = a.suspensions().forget(v.Name()) // a close must work on a failing disk
 	}
 	return &api.CloseVolumeResponse{WasOpen: true}, a.removeVolume(ctx, v)
 }
@@ -62,7 +61,7 @@ func (a *agent) closeNamed(ctx context.Context, name string, req *api.CloseVolum
 //
 // Users come first. A shared mapping keeps its file open until its pages have been written back, so
 // the volume has every store once nobody has a file open for writing.
-func (a *agent) stopIfSaved(ctx context.Context, v *volume.Volume) error {
+func (a *agent) stopIfSaved(ctx context.Context, v *volume.Volume, suspendedIn string) error {
 	if err := a.awaitUnused(ctx, v); err != nil {
 		return err
 	}
@@ -70,7 +69,7 @@ func (a *agent) stopIfSaved(ctx context.Context, v *volume.Volume) error {
 	if err := a.fs.CollectStores(ctx, v); err != nil {
 		return api.Errorf(api.UnsavedWrites, "volume %s stays open: %v", v.Name(), err)
 	}
-	return v.StopIfSaved()
+	return v.StopIfSaved(ctx, suspendedIn)
 }
 
 // awaitUnused waits briefly until no VM runs on a volume.
@@ -124,11 +123,24 @@ func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 	a.fs.Remove(v)
 	err := v.Close(ctx)
 	if err == nil {
-		a.requests.forget(v.Name())
 		a.notes.Forget(v)
 		a.trackers.Forget(v)
 		a.firecrackers().Forget(v)
 		err = errors.Join(a.endSchedule(v), os.RemoveAll(a.qemuDir(v)))
 	}
 	return err
+}
+
+// removeLeftovers removes the schedules of volumes that have ended without removeVolume, as in a reboot.
+func (a *agent) removeLeftovers() {
+	isOpen := map[string]bool{}
+	for _, v := range a.manager.Volumes() {
+		isOpen[fmt.Sprint(v.ID())] = true
+	}
+	entries, _ := os.ReadDir(a.schedulesDir())
+	for _, entry := range entries {
+		if !isOpen[entry.Name()] {
+			_ = os.Remove(filepath.Join(a.schedulesDir(), entry.Name())) // the next server tries again
+		}
+	}
 }

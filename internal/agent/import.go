@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/files"
+	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/image"
 	"github.com/tidemark/tidemark/internal/image/ext4"
@@ -46,7 +47,7 @@ func (a *agent) ImportImage(ctx context.Context, req *api.ImportImageRequest) (*
 	if err := a.awaitReady(ctx); err != nil {
 		return nil, err
 	}
-	if err := a.checkLife(); err != nil {
+	if err := a.checkRepository(); err != nil {
 		return nil, err
 	}
 	// Imports take turns, which bounds their memory, and makes a repeat wait for its original.
@@ -78,18 +79,32 @@ func (a *agent) importOnce(ctx context.Context, host *client.Host, req *api.Impo
 	if err := dirs.Make(dir); err != nil {
 		return nil, err
 	}
-	log := importLog{dir}
-	if earlier, err := log.outcome(ctx, host.Client(), req); earlier != nil || err != nil {
+	receipts := receipt.Dir(dir)
+	if earlier, err := imported(ctx, host, receipts, req); earlier != nil || err != nil {
 		return earlier, err
 	}
-	log.dropOld()
+	if err := a.checkLife(); err != nil {
+		return nil, err
+	}
+	receipts.DropOld(0)
+	r, err := receipt.OfCall(req.Token, essenceOfImport(req))
+	if err != nil {
+		return nil, err
+	}
 	free, _ := a.freeDisk()
-	return files.Import(ctx, host.WithGrant(req.Grant), files.ImportOptions{
+	snapshot, err := files.Import(ctx, host.WithGrant(req.Grant), files.ImportOptions{
 		Image: req.Image, Size: req.Size, Memory: req.MemoryBytes, Base: req.Base,
 		Namespace: req.Namespace, Labels: req.Labels, TTL: time.Duration(req.TtlMs) * time.Millisecond, Started: started,
 		NoEncryption: a.NoEncryption, TempDir: dir, ListBudget: a.MemoryBytes / 8, Workers: importWorkers,
 		ScratchBudget: max(free/2, 1), // The running VMs' unsaved writes need that disk too.
 		OnBadBase:     func(why error) { a.Log.Warn("an import cannot use its base", "error", why) },
-		BeforePublish: func(publish *api.PublishRequest) error { return log.record(req, publish) },
+		BeforePublish: func(publish *api.PublishRequest) error {
+			r.SetPublish(publish)
+			return keepImport(receipts, r)
+		},
 	})
+	if snapshot != nil {
+		noteImported(receipts, r, snapshot)
+	}
+	return snapshot, err
 }

@@ -130,6 +130,7 @@ func (a *agent) refuseMisfit(ctx context.Context, v *volume.Volume, req *api.Ope
 	if _, isRefusal := api.StatedReason(misfit); !isRefusal {
 		return misfit
 	}
+	_ = v.ForgetOpening() // so that a repeat hears of the misfit too; another repeat may have done this
 	_, err := a.CloseVolume(ctx, &api.CloseVolumeRequest{Name: v.Name(), Id: v.ID(), Discard: true})
 	if err != nil {
 		return err

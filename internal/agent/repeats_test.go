@@ -7,12 +7,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/agentclient"
+	"github.com/tidemark/tidemark/internal/agent/receipt"
 )
 
 // A caller closes its volume once a checkpoint is confirmed, so a repeat must tell if the snapshot is gone.
@@ -236,10 +238,12 @@ func TestTheClientsOwnRepeatReachesNoLaterVolume(t *testing.T) {
 
 // leaveUnanswered puts back the record of an open, as if the agent had made the volume and died before it answered.
 func (w *world) leaveUnanswered(h host, name string, req proto.Message) {
-	encoded, err := proto.Marshal(req)
+	listed, err := h.ListVolumes(w.ctx, &api.ListVolumesRequest{})
 	w.check(err)
-	record := append([]byte(string(proto.MessageName(req))+"\n"), encoded...)
-	w.check(os.WriteFile(filepath.Join(filepath.Dir(h.Socket()), "requests", name), record, 0o600))
+	v := listed.Volumes[slices.IndexFunc(listed.Volumes, func(v *api.Volume) bool { return v.Name == name })]
+	r, err := receipt.OfCall("", req)
+	w.check(err)
+	w.check(receipt.Dir(filepath.Join(h.State, "volumes", "volumes", fmt.Sprint(v.Id), "receipts")).Write(receipt.OpenKey, r))
 }
 
 // A caller of the bare API may send no token with an open, and repeat a call that was not answered. It gets
@@ -318,10 +322,7 @@ func TestACallerWithNoTokenThatHungUpGetsItsVolume(t *testing.T) {
 	caller, hangUp := context.WithCancel(w.ctx)
 	defer hangUp()
 	go func() { _, _ = bareAPI.CreateVolume(caller, create) }()
-	w.eventually("the agent has the request", func() bool {
-		_, err := os.Stat(filepath.Join(h.State, "requests", "vm"))
-		return err == nil
-	})
+	w.eventually("the agent has the request", func() bool { return h.isBusyWith("vm") })
 	hangUp()
 	w.eventually("the volume is made", func() bool {
 		listed, err := h.ListVolumes(w.ctx, &api.ListVolumesRequest{})

@@ -34,8 +34,10 @@ type schedule struct {
 	stop func()
 }
 
+func (a *agent) schedulesDir() string { return filepath.Join(a.State, "schedules") }
+
 func (a *agent) schedulePath(v *volume.Volume) string {
-	return filepath.Join(a.State, "schedules", fmt.Sprint(v.ID()))
+	return filepath.Join(a.schedulesDir(), fmt.Sprint(v.ID()))
 }
 
 func scheduleKey(v *volume.Volume) string { return fmt.Sprint("schedule/", v.ID()) }
@@ -182,7 +184,10 @@ func (a *agent) saveOnSchedule(ctx context.Context, v *volume.Volume, req *api.C
 	}
 	defer unlock()
 	if a.controlOf(v, req) == nil {
-		if err := a.fs.CollectStores(ctx, v); err != nil || !v.HasChanges() {
+		if err := a.fs.CollectStores(ctx, v); err != nil {
+			return err
+		}
+		if isNeeded, err := v.NeedsCheckpoint(ctx); !isNeeded {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,17 +10,19 @@ import (
 	"slices"
 	"syscall"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/firecracker"
+	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
-// A suspension pauses the VM, saves it, notes the snapshot, kills the VMM and closes the volume, in that order.
-// A repeat trusts the note only if the VMM no longer answers. A VM that still exists may have run since, so it is
-// saved again. See journal/a-schedulers-calls.md.
+// A suspension pauses the VM, saves it, marks the checkpoint's receipt, kills the VMM and closes the volume, in that order.
+// A repeat goes by the mark only if the VMM no longer answers. A VM that still exists may have run since, so it is
+// saved again. The close confirms that the marked snapshot exists, and is the volume's last. See journal/receipts.md.
 
 // exitTries is how many closes wait for a killed VMM to go, each for exitGrace. A large one takes seconds to free its memory.
 const exitTries = 10
@@ -36,6 +39,9 @@ func (a *agent) SuspendVolume(ctx context.Context, suspend *api.SuspendVolumeReq
 	if err := a.checkRepeatable(ctx, suspend.Checkpoint); err != nil {
 		return nil, err
 	}
+	if err := a.checkRepository(); err != nil {
+		return nil, err
+	}
 	req := proto.CloneOf(suspend.Checkpoint)
 	unlock, err := a.lockSaving(ctx, req.Name)
 	if err != nil {
@@ -44,10 +50,7 @@ func (a *agent) SuspendVolume(ctx context.Context, suspend *api.SuspendVolumeReq
 	defer unlock()
 	v, err := a.findVolume(req.Name, req.Id)
 	if err != nil {
-		if snapshot := a.suspensions().find(req.Name, req.Id); snapshot != "" {
-			return &api.SuspendVolumeResponse{Snapshot: snapshot}, nil
-		}
-		return nil, err
+		return a.suspendedBeforeClose(ctx, req, err)
 	}
 	req.Id = v.ID()
 	req.Last = true
@@ -55,13 +58,26 @@ func (a *agent) SuspendVolume(ctx context.Context, suspend *api.SuspendVolumeReq
 	if err != nil {
 		return nil, err
 	}
+	var closed *api.CloseVolumeResponse
 	for range exitTries {
-		_, err = a.CloseVolume(ctx, &api.CloseVolumeRequest{Name: v.Name(), Id: v.ID()})
+		closed, err = a.closeNamed(ctx, v.Name(), &api.CloseVolumeRequest{Id: v.ID()}, snapshot)
 		if api.ReasonOf(err) != api.VolumeInUse {
 			break
 		}
 	}
+	if err == nil && !closed.WasOpen {
+		return a.suspendedBeforeClose(ctx, req, api.Errorf(api.NotFound, "another call has closed volume %s during its suspension", v.Name()))
+	}
 	return &api.SuspendVolumeResponse{Snapshot: snapshot}, err
+}
+
+// suspendedBeforeClose answers a request whose volume is not open. Unless a suspension has ended it, the error is notOpen.
+func (a *agent) suspendedBeforeClose(ctx context.Context, req *api.CheckpointVolumeRequest, notOpen error) (*api.SuspendVolumeResponse, error) {
+	snapshot, err := a.manager.SuspendedBeforeClose(ctx, req.Name, closedID(req), optionsOf(req))
+	if snapshot == "" {
+		return nil, cmp.Or(err, notOpen)
+	}
+	return &api.SuspendVolumeResponse{Snapshot: snapshot}, nil
 }
 
 // lockSaving keeps the suspensions and the scheduled checkpoints of a name apart.
@@ -84,21 +100,18 @@ func (a *agent) controlOf(v *volume.Volume, req *api.CheckpointVolumeRequest) vm
 
 // saveForGood takes the steps before the close, and returns the snapshot that has all of the volume.
 func (a *agent) saveForGood(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (string, error) {
-	noted := a.suspensions().find(v.Name(), v.ID())
-	if v.HasChanges() || noted != v.Status().Snapshot {
-		noted = ""
-	}
+	marked := markedFor(v, req)
 	control := a.controlOf(v, req)
-	if control == nil && noted != "" {
-		return noted, nil
+	if control == nil && marked != nil {
+		return a.confirmOrSaveAgain(ctx, v, req, marked)
 	}
 	if control == nil {
 		return a.saveFiles(ctx, v, req)
 	}
 	process, wasRunning, err := a.pauseVM(ctx, v, control)
 	switch {
-	case noted != "" && isGone(err):
-		return noted, nil
+	case marked != nil && isGone(err):
+		return a.confirmOrSaveAgain(ctx, v, req, marked)
 	case errors.Is(err, vmm.ErrNotRunning):
 		return "", fmt.Errorf("%w; --no-vm saves the disks without the VM", err)
 	case err != nil:
@@ -109,7 +122,7 @@ func (a *agent) saveForGood(ctx context.Context, v *volume.Volume, req *api.Chec
 	if err == nil {
 		return snapshot, nil
 	}
-	cleanup := a.suspensions().forget(v.Name())
+	cleanup := v.UnmarkSuspended(ctx)
 	if wasRunning {
 		cleanup = errors.Join(cleanup, control.SetRunning(context.WithoutCancel(ctx), true))
 	}
@@ -117,6 +130,71 @@ func (a *agent) saveForGood(ctx context.Context, v *volume.Volume, req *api.Chec
 		a.Log.Error("cannot undo a suspension that has failed, so its VM may still be paused", "volume", v.Name(), "error", cleanup)
 	}
 	return "", err
+}
+
+// markedFor returns the receipt of the checkpoint that an earlier try has taken, or nil. The volume must be
+// unchanged since, and the checkpoint must leave the VM out if and only if the request does.
+func markedFor(v *volume.Volume, req *api.CheckpointVolumeRequest) *receipt.Receipt {
+	marked := v.Suspension()
+	if marked == nil || v.IsAsOpened() {
+		return nil
+	}
+	if (marked.Mode == modeWithoutVM) != (modeOf(req) == modeWithoutVM) {
+		return nil
+	}
+	return marked
+}
+
+// confirmOrSaveAgain is saveForGood for a volume that an earlier try has saved, and that has no VM any more.
+func (a *agent) confirmOrSaveAgain(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest, marked *receipt.Receipt) (string, error) {
+	options := optionsOf(req)
+	if marked.Publish != nil && marked.Difference(options.Wanted()) == "" {
+		snapshot, err := v.Confirm(ctx, marked)
+		if err != nil && !receipt.IsLost(err) {
+			return "", fmt.Errorf("volume %s stays open: %w", v.Name(), err)
+		}
+		// One that expires has used up some of the lifetime that this call asks for.
+		if err == nil && !receipt.WillExpire(snapshot) {
+			return marked.Snapshot.Id, nil
+		}
+	}
+	if req.GetNoVm() != nil {
+		return a.saveFiles(ctx, v, req)
+	}
+	// The VMM is gone, but the files are still those that were captured together.
+	checkpoint, err := a.fs.Freeze(ctx, v)
+	if err != nil {
+		return "", err
+	}
+	defer checkpoint.Discard()
+	if v.Suspension() == nil {
+		return "", errWorkedOn
+	}
+	options.Suspends = true
+	snapshot, err := checkpoint.Publish(ctx, options)
+	return snapshot.GetId(), err
+}
+
+// isUnstartedSandbox reports whether the head that was opened will do for a suspension. A sandbox keeps
+// its head, but a plain snapshot is somebody else's to delete.
+func isUnstartedSandbox(v *volume.Volume, req *api.CheckpointVolumeRequest) bool {
+	return req.Vmm == nil && v.IsAsOpened() && v.Status().Sandbox != nil
+}
+
+// hasExited waits a moment for a process to exit. Unlike a signal, it is not misled by one that nobody has reaped.
+func hasExited(process *os.Process) bool {
+	exited := false
+	err := process.WithHandle(func(pidfd uintptr) {
+		ready, err := 0, error(unix.EINTR)
+		for err == unix.EINTR {
+			ready, err = unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, int(exitGrace.Milliseconds()))
+		}
+		exited = ready > 0
+	})
+	if err != nil { // the kernel has no handles of processes
+		return errors.Is(process.Signal(syscall.Signal(0)), os.ErrProcessDone)
+	}
+	return exited
 }
 
 // isGone reports whether a call has failed because its VMM has exited, or was exiting.
@@ -131,17 +209,17 @@ func (a *agent) saveFiles(ctx context.Context, v *volume.Volume, req *api.Checkp
 		return "", err
 	}
 	a.collectMappedStores(ctx, v)
-	snapshot := v.Status().Snapshot
-	neverStarted := req.Vmm == nil && v.IsAsOpened()
-	// A sandbox keeps its head, but a plain snapshot may have been deleted since it was opened.
-	if !neverStarted || v.Status().Sandbox == nil {
-		saved, err := a.CheckpointVolume(ctx, req)
-		if err != nil {
-			return "", err
+	if isUnstartedSandbox(v, req) {
+		opened := v.LastReceipt()
+		if _, err := v.Confirm(ctx, opened); err == nil { // otherwise a checkpoint saves the files, or says why it cannot
+			return opened.Snapshot.Id, v.MarkSuspended(ctx, opened.Snapshot.Id)
 		}
-		snapshot = saved.Snapshot.Id
 	}
-	return snapshot, a.suspensions().note(v, snapshot)
+	saved, err := a.CheckpointVolume(ctx, req)
+	if err != nil {
+		return "", err
+	}
+	return saved.Snapshot.Id, v.MarkSuspended(ctx, saved.Snapshot.Id)
 }
 
 // pauseVM waits for any capture, because that would undo the pause when it ends.
@@ -176,7 +254,7 @@ func (a *agent) pauseVM(ctx context.Context, v *volume.Volume, control vmControl
 
 // saveAndKill saves a VM that is paused, and kills its VMM unless the VM has worked since.
 func (a *agent) saveAndKill(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest, control vmControl, process *os.Process) (string, error) {
-	if err := a.suspensions().forget(v.Name()); err != nil {
+	if err := v.UnmarkSuspended(ctx); err != nil {
 		return "", err
 	}
 	saved, err := a.CheckpointVolume(ctx, req)
@@ -189,14 +267,16 @@ func (a *agent) saveAndKill(ctx context.Context, v *volume.Volume, req *api.Chec
 	}
 	defer unlock()
 	pid, running, err := control.Inspect(ctx)
-	if err != nil {
+	// A VMM that has died during the upload has left nothing that the snapshot lacks.
+	hasDied := isGone(err) && hasExited(process)
+	if err != nil && !hasDied {
 		return "", err
 	}
-	isStillPaused := pid == process.Pid && !running
-	if !isStillPaused || v.HasChanges() {
+	isAtRest := hasDied || pid == process.Pid && !running
+	if !isAtRest || v.HasChanges() {
 		return "", errWorkedOn
 	}
-	if err := a.suspensions().note(v, saved.Snapshot.Id); err != nil {
+	if err := v.MarkSuspended(ctx, saved.Snapshot.Id); err != nil {
 		return "", err
 	}
 	if err := process.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/life"
+	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
@@ -177,14 +178,18 @@ func (a *agent) addVolume(ctx context.Context, name string, req volumeRequest, m
 	if v := a.manager.Volume(name); v != nil {
 		return v, a.checkRepeat(ctx, v, req)
 	}
-	if a.isCordoned() {
-		return nil, api.Errorf(api.HostCordoned, "this host takes no new volumes; use another, or run `tidemark agent uncordon`")
-	}
-	err = errors.Join(a.suspensions().forget(name), a.requests.record(name, req))
+	err = a.manager.CheckTokenUnspent(name, req.GetToken())
 	if err != nil {
 		return nil, err
 	}
-	o := volume.OpenOptions{Memory: defaultMemory}
+	if a.isCordoned() {
+		return nil, api.Errorf(api.HostCordoned, "this host takes no new volumes; use another, or run `tidemark agent uncordon`")
+	}
+	opening, err := receipt.OfCall(req.GetToken(), req)
+	if err != nil {
+		return nil, err
+	}
+	o := volume.OpenOptions{Memory: defaultMemory, Receipt: opening}
 	if memory != nil {
 		o.Memory = *memory
 	}
@@ -193,12 +198,11 @@ func (a *agent) addVolume(ctx context.Context, name string, req volumeRequest, m
 		err = fmt.Errorf("%w; the indexes get an eighth of the agent's --max-memory, so raise that, close volumes, or use another host", err)
 	}
 	if err != nil {
-		a.requests.forget(name)
 		return nil, err
 	}
 	err = checkMemory(v, o.Memory)
 	if err != nil {
-		return nil, errors.Join(err, a.removeVolume(ctx, v))
+		return nil, errors.Join(err, v.ForgetOpening(), a.removeVolume(ctx, v))
 	}
 	a.fs.Add(v)
 	a.prefetcher.Start(v)
@@ -217,13 +221,13 @@ func (a *agent) handOver(ctx context.Context, v *volume.Volume, req volumeReques
 		return nil, err
 	}
 	defer unlock()
-	if a.manager.Volume(v.Name()) != v || !a.requests.isRepeat(v.Name(), req) {
+	if a.manager.Volume(v.Name()) != v || !repeatsOpening(v, req) {
 		return nil, openFromAnother(v, req)
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	return described, a.requests.remove(v.Name())
+	return described, v.ForgetOpening()
 }
 
 func openFromAnother(v *volume.Volume, req volumeRequest) error {
@@ -232,6 +236,14 @@ func openFromAnother(v *volume.Volume, req volumeRequest) error {
 		advice = "; that may have been an earlier try of this call, which has no token to show it, so send one"
 	}
 	return api.Errorf(api.AlreadyExists, "volume %s is open from another request; close it, or choose another name%s", v.Name(), advice)
+}
+
+// checkRepository returns an error if the nodes are another repository's, whose word on a receipt means nothing.
+func (a *agent) checkRepository() error {
+	if cause := a.life.Ended(); errors.Is(cause, life.ErrWrongRepository) {
+		return cause
+	}
+	return nil
 }
 
 // checkLife returns the reason if the host can save nothing.
@@ -248,7 +260,7 @@ func (a *agent) checkRepeat(ctx context.Context, v *volume.Volume, req volumeReq
 	if errors.Is(err, volume.ErrRebooted) || errors.Is(err, volume.ErrDamaged) {
 		return api.Errorf(api.AlreadyExists, "volume %s is still listed: %v", v.Name(), err)
 	}
-	if !a.requests.isRepeat(v.Name(), req) {
+	if !repeatsOpening(v, req) {
 		return openFromAnother(v, req)
 	}
 	if req.GetToken() != "" {

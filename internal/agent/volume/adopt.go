@@ -35,12 +35,15 @@ func (m *Manager) adopt(journal string) error {
 			return err
 		}
 	}
+	m.migrateClosed()
+	m.migrateFiles("suspended", m.migrateSuspension)
 	// The newest comes first. If a volume that was closed has come back, its successor keeps the name.
 	for _, id := range slices.Backward(volumes) {
 		if err := a.volume(id); err != nil {
 			return err
 		}
 	}
+	m.migrateFiles("requests", m.migrateOpening)
 	m.tasks.start(func() { m.holds.recover(journal, a.chains, a.unknown) })
 	for _, image := range m.Images() {
 		if m.options.KeepImage == nil || !m.options.KeepImage(image.id) {
@@ -171,7 +174,10 @@ func (a *adoption) volume(id uint64) error {
 		return a.intact(id, record)
 	case overlay.HasChanges(m.disk.path(volumesDir, id), record.Base.Generation):
 		a.broken(id, record, ErrRebooted)
+	case m.options.MayLackStores != nil && m.options.MayLackStores(id):
+		a.broken(id, record, errStoresLost)
 	default:
+		m.keepReceipts(id, record, record.Next == nil)
 		m.log.Info("dropped a volume of an earlier boot", "volume", record.Name, "snapshot", record.Snapshot)
 		return a.remove(volumesDir, id)
 	}

@@ -137,6 +137,8 @@ type PublishOptions struct {
 	WorkingSet WorkingSet
 	// SaveAs, if set, names a new sandbox. This is its first checkpoint, and the volume writes it from then on.
 	SaveAs string
+	// Suspends has the effect of Volume.MarkSuspended, even if the snapshot appears only after its caller has gone.
+	Suspends bool
 }
 
 // Publish makes a snapshot of the checkpoint, and returns once that is durable. It

@@ -3,21 +3,24 @@ package volume
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 )
 
-// A scheduler that has crashed after a checkpoint and a close repeats both. So a volume's receipts outlast it
-// by receiptLife, in closedDir. That has these entries, which are not synced, and so count only in their boot:
+// A scheduler that has crashed after an open, a checkpoint and a close repeats them all. So a volume's receipts
+// outlast it by receipt.Life, also through a reboot, in closedDir. That has these entries:
 //
-//	BOOT.NAME.ID/   the receipts of a closed volume, where NAME is the hash of its name
-//	BOOT.NAME       a link to them, until another volume gets the name
+//	NAME.ID/          the receipts of a closed volume, where NAME is the hash of its name
+//	NAME              a link to them, until another volume gets the name
+//	NAME.open-TOKEN   a link whose name says that a token's volume is closed
 const closedDir = "closed"
 
 // closedSweepEvery is how often old entries are removed from closedDir.
@@ -26,46 +29,103 @@ const closedSweepEvery = time.Hour
 // PublishedBeforeClose is Volume.Published for a volume that has been closed. An ID of 0 stands for the
 // last volume that had the name.
 func (m *Manager) PublishedBeforeClose(ctx context.Context, name string, id uint64, o PublishOptions) (*api.Snapshot, error) {
-	return m.published(ctx, m.closedPath(name, id), o, func(ctx context.Context, snapshot string) (*api.Snapshot, error) {
-		found, _, err := m.holds.host.Load().Snapshot(ctx, snapshot)
-		return found, err
-	})
+	return published(ctx, receipt.Dir(m.closedPath(name, id)), o, m.confirm)
 }
 
-func (m *Manager) closedPrefix() string { return m.options.BootID + "." }
+// SuspendedBeforeClose returns the snapshot in which a closed volume was suspended, or "" if it was not. It
+// fails as PublishedBeforeClose does.
+func (m *Manager) SuspendedBeforeClose(ctx context.Context, name string, id uint64, o PublishOptions) (string, error) {
+	r, err := receipt.Dir(m.closedPath(name, id)).Read(receipt.SuspensionKey)
+	if r == nil {
+		return "", err
+	}
+	if difference := r.Difference(o.Wanted()); difference != "" {
+		return "", fmt.Errorf("%w: volume %s is closed, and was suspended in the snapshot %s, with %s",
+			api.TokenMismatch, name, r.Snapshot.GetId(), difference)
+	}
+	_, err = m.confirm(ctx, r)
+	// Where hosts need grants, a host with no hold cannot ask about a head that it has only opened.
+	cannotAsk := r.Publish == nil && receipt.IsForbidden(err)
+	if err != nil && !cannotAsk {
+		return "", fmt.Errorf("%w; volume %s was suspended, and is closed", err, name)
+	}
+	return r.Snapshot.Id, nil
+}
+
+func (m *Manager) confirm(ctx context.Context, r *receipt.Receipt) (*api.Snapshot, error) {
+	return r.Confirm(ctx, m.holds.host.Load())
+}
+
+// CheckTokenUnspent refuses the repeat of an open whose volume has been closed. A new volume would lack
+// the first one's work, and would take its sandbox again.
+func (m *Manager) CheckTokenUnspent(name, token string) error {
+	if token == "" {
+		return nil
+	}
+	_, err := os.Lstat(m.spentPath(name, token))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	}
+	return fmt.Errorf("%w: this token has opened volume %s, which has since been closed; to open another, use a new token", api.TokenExpired, name)
+}
 
 // closedPath returns the directory of a closed volume's receipts, or for the ID 0 the link to it.
 func (m *Manager) closedPath(name string, id uint64) string {
-	path := filepath.Join(m.options.Dir, closedDir, m.closedPrefix()+hashedName(name))
+	path := filepath.Join(m.options.Dir, closedDir, receipt.KeyOf(name))
 	if id == 0 {
 		return path
 	}
 	return path + "." + nameOf(id)
 }
 
-// keepReceipts gives the volume's receipts a second name in closedDir. They keep the first, because the close may yet fail.
+func (m *Manager) spentPath(name, token string) string {
+	return m.closedPath(name, 0) + ".open-" + receipt.KeyOf(token)
+}
+
+// keepReceipts gives a volume's receipts a second name in closedDir. They keep the first, because the close may yet fail.
+// The volume counts as suspended only if isSaved says that it ends with no change since its last checkpoint.
 //
 // It ignores errors, since a close must work on a full disk. A repeat then hears that the volume is not open.
-func (v *Volume) keepReceipts() {
-	receipts, _ := os.ReadDir(v.receiptsPath())
-	kept := v.m.closedPath(v.name, v.id)
-	if len(receipts) == 0 || os.MkdirAll(kept, 0o700) != nil {
-		return
+func (m *Manager) keepReceipts(id uint64, record volumeRecord, isSaved bool) {
+	own := m.disk.receiptsOf(id)
+	kept := receipt.Dir(m.closedPath(record.Name, id))
+	parent := filepath.Dir(string(kept))
+	_ = dirs.Make(parent)
+	_ = os.Remove(kept.Path(receipt.SuspensionKey)) // an earlier close may have failed
+	if last := record.lastReceipt(); isSaved && last.Suspends {
+		_ = kept.Write(receipt.SuspensionKey, last)
 	}
-	for _, receipt := range receipts {
-		_ = os.Link(filepath.Join(v.receiptsPath(), receipt.Name()), filepath.Join(kept, receipt.Name()))
+	entries, _ := os.ReadDir(string(own))
+	for _, entry := range entries {
+		if key := entry.Name(); key != receipt.OpenKey {
+			_ = os.Mkdir(string(kept), 0o700)
+			_ = os.Link(own.Path(key), kept.Path(key))
+		}
 	}
-	_ = os.Symlink(filepath.Base(kept), v.m.closedPath(v.name, 0))
+	if opening, _ := own.Read(receipt.OpenKey); opening != nil && opening.Token != "" {
+		_ = os.Symlink(nameOf(id), m.spentPath(record.Name, opening.Token))
+	}
+	if _, err := os.Stat(string(kept)); err == nil {
+		_ = os.Symlink(filepath.Base(string(kept)), m.closedPath(record.Name, 0))
+		_ = dirs.Sync(string(kept))
+	}
+	_ = dirs.Sync(parent)
 }
 
 // unlinkClosed must succeed before a new volume gets a name. A token that its caller uses for every
 // volume could otherwise seem to have saved this one, after it is gone.
 func (m *Manager) unlinkClosed(name string) error {
 	err := os.Remove(m.closedPath(name, 0))
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return nil
+	case err != nil:
+		return err
 	}
-	return err
+	return dirs.Sync(filepath.Join(m.options.Dir, closedDir))
 }
 
 func (m *Manager) sweepClosed() {
@@ -75,14 +135,13 @@ func (m *Manager) sweepClosed() {
 	}
 }
 
-// dropClosed removes the entries that are old, or of another boot. One that stays is tried again.
+// dropClosed removes the entries that are old. One that stays is tried again.
 func (m *Manager) dropClosed(now time.Time) {
 	dir := filepath.Join(m.options.Dir, closedDir)
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		info, err := entry.Info()
-		isOld := err == nil && now.Sub(info.ModTime()) > receiptLife
-		if isOld || !strings.HasPrefix(entry.Name(), m.closedPrefix()) {
+		if err == nil && now.Sub(info.ModTime()) > receipt.Life {
 			_ = os.RemoveAll(filepath.Join(dir, entry.Name()))
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/agent/witness"
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/layer"
@@ -33,7 +34,7 @@ import (
 //	volumes/ID/record      a volumeRecord
 //	volumes/ID/snapshot    a link that names the last checkpoint, before the record can
 //	volumes/ID/inventory   the files that the volume's overlay must have
-//	volumes/ID/receipts/   a receipt for each checkpoint that had a token
+//	volumes/ID/receipts/   a receipt for its open, and for each checkpoint that had a token
 //	volumes/ID/damaged     a link that says why the volume is damaged, if it is
 //	volumes/ID/unused      a mark that the volume is being created or closed
 //	volumes/ID/N/          generation N of the volume's overlay
@@ -80,8 +81,11 @@ type imageRecord struct {
 type position struct {
 	Chain      chainRecord `json:"chain"`
 	Generation uint64      `json:"generation"`
-	Token      string      `json:"token,omitempty"` // as in PublishOptions
-	Mode       string      `json:"mode,omitempty"`  // as in PublishOptions
+	Token      string      `json:"token,omitempty"`    // as in PublishOptions
+	Mode       string      `json:"mode,omitempty"`     // as in PublishOptions
+	Suspends   bool        `json:"suspends,omitempty"` // as in PublishOptions
+	// Unchanged says that the checkpoint has no changes of its own.
+	Unchanged bool `json:"unchanged,omitempty"`
 	// Omits names a file that the volume must read from an earlier chain than this one; see omit.go.
 	Omits string `json:"omits,omitempty"`
 }
@@ -93,6 +97,11 @@ type volumeRecord struct {
 	Image    uint64   `json:"image,omitempty"`
 	Snapshot string   `json:"snapshot,omitempty"` // the one that was opened, or the last checkpoint
 	Base     position `json:"base"`
+	// Last is the receipt of Snapshot, unless that is newer; see lastReceipt.
+	Last *receipt.Receipt `json:"last,omitempty"`
+	// Work is the receipt of the checkpoint on which the volume's saved changes depend, or nil if it has saved none.
+	// That is the last one that had changes, or a later one with no lifetime.
+	Work *receipt.Receipt `json:"work,omitempty"`
 	// Omitted is the chain that has the file Base.Omits.
 	Omitted *chainRecord `json:"omitted,omitempty"`
 	// Created has the sizes of the files that Create has made.
@@ -331,6 +340,7 @@ func (d *disk) readVolume(id uint64) (volumeRecord, error) {
 	if err := d.read(volumesDir, id, &record); err != nil {
 		return record, err
 	}
+	record.migrate()
 	target, err := os.Readlink(filepath.Join(d.path(volumesDir, id), snapshotLink))
 	if errors.Is(err, fs.ErrNotExist) {
 		return record, nil

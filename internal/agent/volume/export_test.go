@@ -3,6 +3,8 @@ package volume
 import (
 	"context"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/agent/receipt"
 )
 
 // WithFault has a function called before each change to the disk, which it can prevent.
@@ -50,7 +52,7 @@ func (v *Volume) AwaitMerge() {
 func (m *Manager) NoteRelease(hold string) { m.holds.noteRelease(hold) }
 
 // OutliveClosedReceipts makes the sweep that would come once the receipts of closed volumes are old.
-func (m *Manager) OutliveClosedReceipts() { m.dropClosed(time.Now().Add(receiptLife + time.Second)) }
+func (m *Manager) OutliveClosedReceipts() { m.dropClosed(time.Now().Add(receipt.Life + time.Second)) }
 
 // LoseReleaseOf leaves a grant's hold in the catalog, although the Manager knows it as released.
 func (m *Manager) LoseReleaseOf(ctx context.Context, grant string) error {

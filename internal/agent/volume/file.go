@@ -42,7 +42,11 @@ func (v *Volume) Files() []*File {
 // HasChanges reports whether the volume may have a change that is in no checkpoint yet. Holes,
 // truncations and removals count too.
 func (v *Volume) HasChanges() bool {
-	view, err := v.view()
+	return v.broken != nil || v.hasChangesThrough(overlay.Newest)
+}
+
+func (v *Volume) hasChangesThrough(generation uint64) bool {
+	view, err := v.overlay.View(generation)
 	if err != nil {
 		return true
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/agent/witness"
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/kvfile"
@@ -39,6 +40,8 @@ var (
 	ErrDamaged = overlay.ErrDamaged
 	// ErrRebooted is the state of a volume that had unsaved writes when the machine stopped.
 	ErrRebooted = errors.New("the machine has restarted, so the writes since the volume's last checkpoint are lost; close it, and open its last snapshot")
+	// errStoresLost is ErrRebooted for a volume that is as its last checkpoint left it.
+	errStoresLost = fmt.Errorf("a file was open for writing, and may have had stores in a mapping: %w", ErrRebooted)
 	// ErrFenced means that the host has been fenced, and so has lost its holds.
 	ErrFenced = errors.New("this host has been fenced, so its volumes can no longer be read or saved; stop its VMs")
 )
@@ -78,6 +81,11 @@ type Options struct {
 	// KeepImage, if set, is asked about each Image that an earlier Manager left.
 	// One that it keeps is adopted with one Retain, even if its volumes are gone.
 	KeepImage func(id uint64) bool
+	// MayLackStores, if set, is asked about each volume of an earlier boot that has no changes.
+	// It says whether a process may have changed the volume through a mapping.
+	MayLackStores func(id uint64) bool
+	// AgentDir, if set, is where an earlier version may have left its records of calls; see migrate.go.
+	AgentDir string
 	// BootID names this boot of the machine. The default is the kernel's name for it.
 	BootID string
 	Log    *slog.Logger
@@ -166,6 +174,8 @@ type OpenOptions struct {
 	// Started is when the volume was asked for, if that was before this call. Its checkpoints displace
 	// nothing that others have saved since.
 	Started time.Time
+	// Receipt, if set, is that of the call that makes the volume. See Volume.Opening.
+	Receipt *receipt.Receipt
 }
 
 // Open makes a volume of a snapshot, which is given by its ID or its name. It
@@ -258,11 +268,7 @@ func (m *Manager) add(name string, makeVolume func() (*Volume, error)) (*Volume,
 		return nil, fmt.Errorf("%s: %w", name, ErrExists)
 	}
 
-	var v *Volume
-	err := m.unlinkClosed(name)
-	if err == nil {
-		v, err = makeVolume()
-	}
+	v, err := makeVolume()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err != nil {

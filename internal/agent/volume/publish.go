@@ -66,6 +66,8 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	}
 	record := v.record
 	record.Next = &position{Chain: next.record, Generation: generation, Token: o.Token, Mode: o.Mode, Omits: omits}
+	record.Next.Suspends = o.Suspends
+	record.Next.Unchanged = !v.hasChangesThrough(generation)
 	record.Writer.Holder = cmp.Or(record.Writer.Holder, next.draft.Request().Holder)
 	if err := v.save(record); err != nil {
 		next.Release()

@@ -1,31 +1,137 @@
 package volume
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/internal/agent/receipt"
 )
 
-// StopIfSaved makes the volume refuse every read and change, so that Close drops nothing. If the
-// volume may have changes that no checkpoint has, it fails with api.UnsavedWrites and does nothing.
-func (v *Volume) StopIfSaved() error {
-	if errors.Is(v.broken, ErrRebooted) {
+// confirmWait bounds how long a close or a schedule waits for the catalog's word on a checkpoint.
+const confirmWait = 20 * time.Second
+
+const closeAdvice = "take a checkpoint first, or close it with --discard"
+
+// StopIfSaved makes the volume refuse every read and change, so that Close drops nothing. If the volume may have
+// changes that no snapshot has, it fails with api.UnsavedWrites and does nothing. It also fails if the catalog does not say.
+//
+// A suspension gives its snapshot. That must be the volume's last, and must exist whether it has changes or not.
+func (v *Volume) StopIfSaved(ctx context.Context, suspendedIn string) error {
+	if errors.Is(v.broken, ErrRebooted) && v.Suspension() == nil {
 		return nil // its writes went with the boot
 	}
-	err := v.broken
-	if err == nil {
-		created := v.createdFiles()
-		err = v.overlay.CloseIf(func(view *overlay.View) error { return checkSaved(view, created) })
+	if err := v.checkUnchanged(); err != nil {
+		return v.staysOpen(err) // this needs no wait
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmWait)
+	defer cancel()
+	return v.whenSettled(ctx, func(ctx context.Context) error {
+		err := v.confirmForClose(ctx, suspendedIn)
+		if receipt.IsLost(err) {
+			return v.staysOpen(fmt.Errorf("%v; %s", err, closeAdvice))
+		}
+		if err != nil {
+			return fmt.Errorf("volume %s stays open: %w", v.name, err)
+		}
+		if v.overlay != nil {
+			if err := v.overlay.CloseIf(v.savedCheck()); err != nil {
+				return v.staysOpen(err)
+			}
+		}
+		v.endsSaved = true
+		return nil
+	})
+}
+
+func (v *Volume) staysOpen(why error) error {
+	return fmt.Errorf("%w: volume %s stays open: %w", api.UnsavedWrites, v.name, why)
+}
+
+// checkUnchanged returns an error if the files may differ from the last checkpoint.
+func (v *Volume) checkUnchanged() error {
+	check := v.savedCheck()
+	view, err := v.view()
+	if errors.Is(err, ErrClosed) || errors.Is(err, errStoresLost) {
+		return nil
 	}
 	if err != nil {
-		return fmt.Errorf("%w: volume %s stays open: %w", api.UnsavedWrites, v.name, err)
+		return err
 	}
-	return nil
+	defer view.Release()
+	return check(view)
+}
+
+// savedCheck returns checkSaved for the volume's present record.
+func (v *Volume) savedCheck() func(*overlay.View) error {
+	created := v.createdFiles()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	// After keepWrites, files that equal the base have undone the last checkpoint's changes.
+	work := v.record.Work
+	isAheadOfBase := work != nil && work.Publish != nil && work.Publish.Step > int64(v.record.Base.Generation)
+	return func(view *overlay.View) error {
+		if isAheadOfBase && view.HasChanges() {
+			return errors.New("it could not build on its last checkpoint; " + closeAdvice)
+		}
+		return checkSaved(view, created)
+	}
+}
+
+func (v *Volume) confirmForClose(ctx context.Context, suspendedIn string) error {
+	last := v.LastReceipt()
+	if suspendedIn != "" {
+		if !last.Suspends || last.Snapshot.GetId() != suspendedIn {
+			return ErrSuperseded
+		}
+		_, err := v.Confirm(ctx, last)
+		return err
+	}
+	work := v.workToConfirm()
+	if work == nil {
+		return nil
+	}
+	_, err := v.Confirm(ctx, work)
+	if receipt.IsLost(err) && last.Publish.GetStep() > work.Publish.GetStep() {
+		_, err = v.Confirm(ctx, last) // it has the same files
+	}
+	return err
+}
+
+// workToConfirm returns the receipt of the snapshot on which the volume's saved changes depend, or nil if nobody need be asked.
+// A sandbox keeps its head until somebody moves it or deletes the sandbox, so only the loss of a hold or a layer puts that in doubt.
+func (v *Volume) workToConfirm() *receipt.Receipt {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	isAtRisk := v.base != nil && v.base.atRisk()
+	if v.record.Sandbox != nil && !isAtRisk {
+		return nil
+	}
+	return v.record.Work
+}
+
+// NeedsCheckpoint reports whether the volume has changes that are in no snapshot, or only in one that will expire.
+func (v *Volume) NeedsCheckpoint(ctx context.Context) (bool, error) {
+	if v.HasChanges() {
+		return true, nil
+	}
+	work := v.workToConfirm()
+	if work == nil {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmWait)
+	defer cancel()
+	snapshot, err := v.Confirm(ctx, work)
+	if receipt.IsLost(err) {
+		return true, nil
+	}
+	return receipt.WillExpire(snapshot), err
 }
 
 // createdFiles returns the sizes that Create was given, or nil once the volume has a checkpoint.
@@ -41,16 +147,15 @@ func (v *Volume) createdFiles() map[string]int64 {
 // checkSaved returns an error if a view differs from its base. The files of zeros that a volume was
 // created with are no difference, since they hold nobody's work.
 func checkSaved(view *overlay.View, created map[string]int64) error {
-	const advice = "take a checkpoint first, or close it with --discard"
 	if dirty := view.WrittenBytes() + view.DroppedBytes(); dirty > 0 {
-		return fmt.Errorf("%s of its changes are in no checkpoint; %s", humanize.IBytes(uint64(dirty)), advice)
+		return fmt.Errorf("%s of its changes are in no checkpoint; %s", humanize.IBytes(uint64(dirty)), closeAdvice)
 	}
 	saved := created
 	if saved == nil {
 		saved = view.BaseSizes()
 	}
 	if !maps.Equal(view.Sizes(), saved) {
-		return errors.New("files have been made, removed or extended since its last checkpoint; " + advice)
+		return errors.New("files have been made, removed or extended since its last checkpoint; " + closeAdvice)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
@@ -42,6 +43,7 @@ type Volume struct {
 	published  *chain    // as in the record
 	placement  placement // of the latest checkpoint
 	closed     bool
+	endsSaved  bool // StopIfSaved has found nothing to lose
 	// receiptsWritten counts this process's calls of writeReceipt.
 	receiptsWritten int
 
@@ -129,6 +131,14 @@ func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
 			return err
 		}
 		v.record.Image = v.image.id
+	}
+	if o.Receipt != nil {
+		if err := v.receipts().Create(receipt.OpenKey, o.Receipt); err != nil {
+			return err
+		}
+	}
+	if err := v.m.unlinkClosed(v.name); err != nil {
+		return err
 	}
 	return v.m.disk.write(volumesDir, v.id, v.record)
 }
@@ -299,7 +309,7 @@ func (v *Volume) remove() error {
 		v.overlay.Close()
 	}
 	v.leaveSandbox()
-	v.keepReceipts()
+	v.m.keepReceipts(v.id, v.record, v.endsSaved)
 	if err := v.m.disk.remove(volumesDir, v.id); err != nil {
 		return err
 	}

@@ -145,3 +145,19 @@ func (n *Notes) Forget(v *volume.Volume) {
 		n.remove(key)
 	}
 }
+
+// MayLackStores reports whether the notes in dir say that a volume may lack stores, now that their mount has ended.
+// For unusedMount, see Options.UnusedMount.
+func MayLackStores(dir, unusedMount string, volume uint64) bool {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
+		key := entry.Name()
+		if strings.HasPrefix(key, fmt.Sprint(volume, ".writer.")) {
+			return !strings.Contains(key, "."+unusedMount+".")
+		}
+		return strings.HasPrefix(key, fmt.Sprint(volume, ".loss."))
+	})
+}

@@ -1,0 +1,139 @@
+// Package receipt is the agent's one record of a finished call: an open, a checkpoint, a suspension or an import.
+//
+// A receipt keeps the request, so that only the same request is taken for a repeat. It never says that a snapshot
+// exists. That is for the catalog to say, each time, in Confirm. See journal/receipts.md.
+package receipt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/anypb"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+)
+
+// A Receipt says what a call has asked for, and what it has made.
+type Receipt struct {
+	Token string `json:"token,omitempty"`
+	// Call is the request of an open or an import.
+	Call *anypb.Any `json:"call,omitempty"`
+	// Publish is the request that has made the snapshot, or is about to, without its key. It is nil
+	// if the snapshot is the one that was opened, or an earlier version has not kept the request.
+	Publish *api.PublishRequest `json:"request,omitempty"`
+	// Mode says how a checkpoint's content was made, such as with a VM or without.
+	Mode string `json:"mode,omitempty"`
+	// Snapshot is nil if the agent has not heard of it, as when it was deleted at once.
+	Snapshot *api.Snapshot `json:"snapshot"`
+	// Suspends says that a suspension has chosen the snapshot, and has ended its VM or is about to.
+	Suspends bool `json:"suspends,omitempty"`
+}
+
+// OfCall returns a receipt that has a request to the agent.
+func OfCall(token string, call proto.Message) (*Receipt, error) {
+	packed, err := anypb.New(call)
+	return &Receipt{Token: token, Call: packed}, err
+}
+
+// Asked returns the request of OfCall, or nil. The receipt may be nil too.
+func (r *Receipt) Asked() proto.Message {
+	if r == nil {
+		return nil
+	}
+	call, err := r.Call.UnmarshalNew()
+	if err != nil {
+		return nil
+	}
+	return call
+}
+
+// SetPublish keeps a request, but not its key.
+func (r *Receipt) SetPublish(publish *api.PublishRequest) {
+	r.Publish = proto.CloneOf(publish)
+	r.Publish.EncryptionKey = nil
+}
+
+// Wanted is what a call asks of its snapshot.
+type Wanted struct {
+	Namespace string
+	Labels    map[string]string
+	TTL       time.Duration
+	Mode      string
+}
+
+// Difference says how the receipt's snapshot differs from what is wanted, or returns "". A repeat may leave
+// out the namespace and the labels. But one that leaves out the lifetime asks for a snapshot that never expires.
+func (r *Receipt) Difference(w Wanted) string {
+	if r.Publish == nil {
+		return ""
+	}
+	lifetime := time.Duration(r.Publish.TtlMs) * time.Millisecond
+	switch {
+	case w.Namespace != "" && w.Namespace != r.Publish.Namespace:
+		return "another namespace"
+	case len(w.Labels) > 0 && !maps.Equal(w.Labels, r.Publish.Labels):
+		return "other labels"
+	case lifetime == 0 && w.TTL != 0:
+		return "no lifetime"
+	case (w.TTL - lifetime).Abs() >= time.Millisecond:
+		return fmt.Sprint("a lifetime of ", lifetime)
+	case r.Mode != "" && w.Mode != r.Mode:
+		return fmt.Sprintf("the mode %q, and not %q", r.Mode, w.Mode)
+	}
+	return ""
+}
+
+// Confirm returns the receipt's snapshot as the catalog has it now. It fails with api.SnapshotDeleted if the snapshot
+// is gone, and with client.ErrMissing if it cannot be restored. Any other error means that the catalog has not said.
+func (r *Receipt) Confirm(ctx context.Context, host *client.Host) (*api.Snapshot, error) {
+	if r.Snapshot == nil {
+		return nil, fmt.Errorf("%w: its snapshot has since been deleted", api.SnapshotDeleted)
+	}
+	snapshot, err := r.lookUp(ctx, host)
+	switch {
+	case snapshot.GetDeleted(), errors.Is(err, api.SnapshotDeleted), errors.Is(err, api.NotFound), errors.Is(err, api.TokenExpired):
+		// The catalog keeps a token's record for as long as its snapshot exists (I8).
+		return nil, fmt.Errorf("%w: its snapshot %s has since been deleted", api.SnapshotDeleted, r.Snapshot.Id)
+	case err != nil:
+		return nil, fmt.Errorf("the catalog does not confirm that its snapshot %s still exists: %w", r.Snapshot.Id, err)
+	case snapshot.Missing:
+		return nil, fmt.Errorf("its snapshot %s cannot be restored; keep any volume of it open, and run tidemark fsck: %w", snapshot.Id, client.ErrMissing)
+	}
+	return snapshot, nil
+}
+
+// WillExpire reports whether time alone will delete a volume's last snapshot. A sandbox's head never expires.
+func WillExpire(last *api.Snapshot) bool {
+	return last.GetExpiresUnixMs() != 0 && last.GetSandbox() == ""
+}
+
+// IsLost reports whether an error of Confirm is the catalog's word that the snapshot cannot be restored.
+func IsLost(err error) bool {
+	return errors.Is(err, api.SnapshotDeleted) || errors.Is(err, client.ErrMissing)
+}
+
+// IsForbidden reports whether an error of Confirm says that the host may not ask about the snapshot.
+func IsForbidden(err error) bool {
+	reason, _ := api.ReasonIn(err)
+	switch reason {
+	case api.NotGranted, api.GrantLapsed, api.PermissionDenied, api.HolderFenced:
+		return true
+	}
+	return false
+}
+
+func (r *Receipt) lookUp(ctx context.Context, host *client.Host) (*api.Snapshot, error) {
+	snapshot, _, err := host.Snapshot(ctx, r.Snapshot.Id)
+	if !IsForbidden(err) || r.Publish == nil {
+		return snapshot, err
+	}
+	// Where hosts need grants, they may not look up a snapshot that none of their holds covers. But the retry
+	// of a request needs no grant, and is answered from the snapshot's present row.
+	resp, err := host.Client().Raw().Publish(ctx, r.Publish)
+	return resp.GetSnapshot(), err
+}

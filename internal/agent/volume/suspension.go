@@ -1,0 +1,69 @@
+package volume
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/receipt"
+)
+
+// A suspension is a mark on the receipt of the volume's last checkpoint. The next checkpoint replaces that
+// receipt, in the same write of the record, so no mark can name an older snapshot.
+
+// ErrSuperseded means that a snapshot is not the volume's last one any more.
+var ErrSuperseded = errors.New("the volume has had another checkpoint during its suspension; suspend it again")
+
+// MarkSuspended records, durably, that a suspension has chosen the volume's last snapshot.
+func (v *Volume) MarkSuspended(ctx context.Context, snapshot string) error {
+	return v.whenSettled(ctx, func(context.Context) error {
+		if v.record.Snapshot != snapshot {
+			return ErrSuperseded
+		}
+		return v.saveMark(true)
+	})
+}
+
+// UnmarkSuspended is for a VM that may have run since MarkSuspended.
+func (v *Volume) UnmarkSuspended(ctx context.Context) error {
+	if !v.LastReceipt().Suspends {
+		return nil
+	}
+	return v.whenSettled(ctx, func(context.Context) error { return v.saveMark(false) })
+}
+
+func (v *Volume) saveMark(suspends bool) error {
+	record := v.record
+	last := *record.lastReceipt()
+	last.Suspends = suspends
+	record.Last = &last
+	return v.saveDurably(record)
+}
+
+// LastReceipt returns the receipt of Status.Snapshot. The caller must not change it.
+func (v *Volume) LastReceipt() *receipt.Receipt {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.record.lastReceipt()
+}
+
+// lastReceipt makes up a receipt for a snapshot that has none, such as the one that was opened.
+func (r volumeRecord) lastReceipt() *receipt.Receipt {
+	switch {
+	case r.Last != nil && r.Last.Snapshot.GetId() == r.Snapshot:
+		return r.Last
+	case r.Snapshot == "":
+		return &receipt.Receipt{}
+	}
+	return &receipt.Receipt{Snapshot: &api.Snapshot{Id: r.Snapshot}, Mode: r.Base.Mode}
+}
+
+// Suspension returns the receipt that a suspension has marked, or nil if the volume may have changed since.
+func (v *Volume) Suspension() *receipt.Receipt {
+	// The order matters, because a checkpoint replaces the receipt first, and then drops the overlay's changes.
+	isUnchanged := errors.Is(v.broken, errStoresLost) || !v.HasChanges()
+	if last := v.LastReceipt(); isUnchanged && last.Suspends {
+		return last
+	}
+	return nil
+}
