@@ -175,7 +175,7 @@ func (x *Volume) GetCheckpointEveryMs() int64 {
 
 // Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
 // request with the same token and fields has already opened the name, the reply is that volume as it
-// is now. If a different request has, the error is `already_exists`.
+// is now. If a different request has, the error is `already_exists`. For a day after the volume is closed, its token gets `token_expired`.
 type OpenVolumeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1169,7 +1169,8 @@ func (x *CheckpointVolumeResponse) GetDirtyMemoryBytes() int64 {
 }
 
 // Has the agent take checkpoints by itself, through its restarts, until the volume is closed. It skips one if the
-// volume has neither a VMM nor changes. A failure shows among the agent's problems until a later checkpoint succeeds.
+// volume has no VMM, and all its changes are in a snapshot that will not expire.
+// A failure shows among the agent's problems until a later checkpoint succeeds.
 // The call replaces the volume's schedule. Repeating it does not put the next checkpoint off.
 type ScheduleCheckpointsRequest struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
@@ -1262,6 +1263,7 @@ func (*ScheduleCheckpointsResponse) Descriptor() ([]byte, []int) {
 // Pauses a volume's VM, takes its last checkpoint, kills its VMM once that is durable, and closes the volume.
 // If the checkpoint fails or the caller hangs up, the VM runs on. If the agent dies, the VM may stay paused until the call is repeated.
 // A repeat finishes the work. It gets the same answer for a day after that, or until another volume has the name.
+// Like a checkpoint's repeat, it then gets `snapshot_deleted` if the snapshot is gone, and `token_mismatch` if it asks for another.
 // Do not resume the VM during the call.
 type SuspendVolumeRequest struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
@@ -1571,8 +1573,9 @@ func (x *Firecracker) GetDirectory() string {
 }
 
 // Removes a volume, and releases its holds. It is refused with `volume_in_use` while a VM runs on the
-// volume, and with `unsaved_writes` if the volume has changes that no checkpoint has. Closing a name
-// that is not open succeeds.
+// volume, and with `unsaved_writes` if the volume has changes that no checkpoint has, or whose checkpoint is gone.
+// If the catalog cannot be asked about that, the error is `unavailable`. A sandbox's writer need not ask, because a head stays.
+// Closing a name that is not open succeeds.
 type CloseVolumeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

@@ -33,6 +33,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Names without shard 0](names-without-shard-0.md)
 - [A sandbox is a row](sandboxes.md)
 - [What a scheduler needs](a-schedulers-calls.md)
+- [The agent's receipts](receipts.md)
 - [A snapshot's age, and what a squash owes to a deletion](snapshot-ages.md)
 - [Only a descendant displaces](descent.md): marks replace the inference of which snapshot is newer.
 - [Explaining the catalog without slowing it](seeing.md)

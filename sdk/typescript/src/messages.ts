@@ -290,8 +290,9 @@ export interface CloseSandboxResponse {
 }
 
 /** Removes a volume, and releases its holds. It is refused with `volume_in_use` while a VM runs on the
- * volume, and with `unsaved_writes` if the volume has changes that no checkpoint has. Closing a name
- * that is not open succeeds. */
+ * volume, and with `unsaved_writes` if the volume has changes that no checkpoint has, or whose checkpoint is gone.
+ * If the catalog cannot be asked about that, the error is `unavailable`. A sandbox's writer need not ask, because a head stays.
+ * Closing a name that is not open succeeds. */
 export interface CloseVolumeRequest {
   name: string;
   /** if set, a volume with another ID is left alone, so a late repeat is harmless */
@@ -1112,7 +1113,7 @@ export interface NoVm {
 
 /** Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
  * request with the same token and fields has already opened the name, the reply is that volume as it
- * is now. If a different request has, the error is `already_exists`. */
+ * is now. If a different request has, the error is `already_exists`. For a day after the volume is closed, its token gets `token_expired`. */
 export interface OpenVolumeRequest {
   name: string;
   /** an ID or a name */
@@ -1645,7 +1646,8 @@ export interface SandboxResponse {
 }
 
 /** Has the agent take checkpoints by itself, through its restarts, until the volume is closed. It skips one if the
- * volume has neither a VMM nor changes. A failure shows among the agent's problems until a later checkpoint succeeds.
+ * volume has no VMM, and all its changes are in a snapshot that will not expire.
+ * A failure shows among the agent's problems until a later checkpoint succeeds.
  * The call replaces the volume's schedule. Repeating it does not put the next checkpoint off. */
 export interface ScheduleCheckpointsRequest {
   /** with no `token`, `last`, `accept_loss` or `save_as`; only a sandbox's may have `ttl_ms` */
@@ -1845,6 +1847,7 @@ export interface Snapshot {
 /** Pauses a volume's VM, takes its last checkpoint, kills its VMM once that is durable, and closes the volume.
  * If the checkpoint fails or the caller hangs up, the VM runs on. If the agent dies, the VM may stay paused until the call is repeated.
  * A repeat finishes the work. It gets the same answer for a day after that, or until another volume has the name.
+ * Like a checkpoint's repeat, it then gets `snapshot_deleted` if the snapshot is gone, and `token_mismatch` if it asks for another.
  * Do not resume the VM during the call. */
 export interface SuspendVolumeRequest {
   /** with no `token`, `last`, `accept_loss` or `save_as` */

@@ -285,8 +285,9 @@ class CloseSandboxResponse:
 @dataclass(frozen=True, kw_only=True)
 class CloseVolumeRequest:
     """Removes a volume, and releases its holds. It is refused with `volume_in_use` while a VM runs on the
-    volume, and with `unsaved_writes` if the volume has changes that no checkpoint has. Closing a name
-    that is not open succeeds."""
+    volume, and with `unsaved_writes` if the volume has changes that no checkpoint has, or whose checkpoint is gone.
+    If the catalog cannot be asked about that, the error is `unavailable`. A sandbox's writer need not ask, because a head stays.
+    Closing a name that is not open succeeds."""
     name: str = ""
     id: int = 0
     """if set, a volume with another ID is left alone, so a late repeat is harmless"""
@@ -1195,7 +1196,7 @@ class NoVm:
 class OpenVolumeRequest:
     """Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
     request with the same token and fields has already opened the name, the reply is that volume as it
-    is now. If a different request has, the error is `already_exists`."""
+    is now. If a different request has, the error is `already_exists`. For a day after the volume is closed, its token gets `token_expired`."""
     name: str = ""
     snapshot: str = ""
     """an ID or a name"""
@@ -1767,7 +1768,8 @@ class SandboxResponse:
 @dataclass(frozen=True, kw_only=True)
 class ScheduleCheckpointsRequest:
     """Has the agent take checkpoints by itself, through its restarts, until the volume is closed. It skips one if the
-    volume has neither a VMM nor changes. A failure shows among the agent's problems until a later checkpoint succeeds.
+    volume has no VMM, and all its changes are in a snapshot that will not expire.
+    A failure shows among the agent's problems until a later checkpoint succeeds.
     The call replaces the volume's schedule. Repeating it does not put the next checkpoint off."""
     checkpoint: CheckpointVolumeRequest | None = None
     """with no `token`, `last`, `accept_loss` or `save_as`; only a sandbox's may have `ttl_ms`"""
@@ -1991,6 +1993,7 @@ class SuspendVolumeRequest:
     """Pauses a volume's VM, takes its last checkpoint, kills its VMM once that is durable, and closes the volume.
     If the checkpoint fails or the caller hangs up, the VM runs on. If the agent dies, the VM may stay paused until the call is repeated.
     A repeat finishes the work. It gets the same answer for a day after that, or until another volume has the name.
+    Like a checkpoint's repeat, it then gets `snapshot_deleted` if the snapshot is gone, and `token_mismatch` if it asks for another.
     Do not resume the VM during the call."""
     checkpoint: CheckpointVolumeRequest | None = None
     """with no `token`, `last`, `accept_loss` or `save_as`"""
