@@ -178,14 +178,14 @@ func (a *agent) addVolume(ctx context.Context, name string, req volumeRequest, m
 	if v := a.manager.Volume(name); v != nil {
 		return v, a.checkRepeat(ctx, v, req)
 	}
-	err = a.manager.CheckTokenUnspent(name, req.GetToken())
+	opening, err := receipt.OfCall(req.GetToken(), essenceOf(req))
 	if err != nil {
 		return nil, err
 	}
 	if a.isCordoned() {
 		return nil, api.Errorf(api.HostCordoned, "this host takes no new volumes; use another, or run `tidemark agent uncordon`")
 	}
-	opening, err := receipt.OfCall(req.GetToken(), req)
+	err = a.manager.CheckTokenUnspent(name, opening)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ package receipt
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -50,6 +51,13 @@ func (r *Receipt) Asked() proto.Message {
 		return nil
 	}
 	return call
+}
+
+// Fingerprint returns a short text that is the same for equal requests, also in later versions.
+func (r *Receipt) Fingerprint() string {
+	call := r.Asked()
+	text, _ := json.Marshal(call) // it has only plain values
+	return KeyOf(string(proto.MessageName(call)) + string(text))
 }
 
 // SetPublish keeps a request, but not its key.

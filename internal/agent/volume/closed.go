@@ -20,7 +20,7 @@ import (
 //
 //	NAME.ID/          the receipts of a closed volume, where NAME is the hash of its name
 //	NAME              a link to them, until another volume gets the name
-//	NAME.open-TOKEN   a link whose name says that a token's volume is closed
+//	NAME.open-TOKEN   a link with the fingerprint of an open whose volume is closed
 const closedDir = "closed"
 
 // closedSweepEvery is how often old entries are removed from closedDir.
@@ -58,16 +58,15 @@ func (m *Manager) confirm(ctx context.Context, r *receipt.Receipt) (*api.Snapsho
 
 // CheckTokenUnspent refuses the repeat of an open whose volume has been closed. A new volume would lack
 // the first one's work, and would take its sandbox again.
-func (m *Manager) CheckTokenUnspent(name, token string) error {
-	if token == "" {
-		return nil
-	}
-	_, err := os.Lstat(m.spentPath(name, token))
+func (m *Manager) CheckTokenUnspent(name string, opening *receipt.Receipt) error {
+	spentOn, err := os.Readlink(m.spentPath(name, opening.Token))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
 		return err
+	case spentOn != opening.Fingerprint():
+		return nil
 	}
 	return fmt.Errorf("%w: this token has opened volume %s, which has since been closed; to open another, use a new token", api.TokenExpired, name)
 }
@@ -106,7 +105,8 @@ func (m *Manager) keepReceipts(id uint64, record volumeRecord, isSaved bool) {
 		}
 	}
 	if opening, _ := own.Read(receipt.OpenKey); opening != nil && opening.Token != "" {
-		_ = os.Symlink(nameOf(id), m.spentPath(record.Name, opening.Token))
+		_ = os.Remove(m.spentPath(record.Name, opening.Token)) // another request may have had the token
+		_ = os.Symlink(opening.Fingerprint(), m.spentPath(record.Name, opening.Token))
 	}
 	if _, err := os.Stat(string(kept)); err == nil {
 		_ = os.Symlink(filepath.Base(string(kept)), m.closedPath(record.Name, 0))

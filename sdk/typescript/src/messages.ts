@@ -1113,7 +1113,7 @@ export interface NoVm {
 
 /** Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
  * request with the same token and fields has already opened the name, the reply is that volume as it
- * is now. If a different request has, the error is `already_exists`. For a day after the volume is closed, its token gets `token_expired`. */
+ * is now. If a different request has, the error is `already_exists`. For a day after the volume is closed, a repeat gets `token_expired`. */
 export interface OpenVolumeRequest {
   name: string;
   /** an ID or a name */
