@@ -62,7 +62,9 @@ type Client struct {
 	uploads hedge.Transfers
 	// grantsInUse is the set of tokens of the grants that a request in progress is using.
 	grantsInUse sync.Map
-	refused     refusedRequests
+	// grantsAbandoned has those whose callers have given up, and whose holds are yet to be released.
+	grantsAbandoned sync.Map
+	refused         refusedRequests
 	// registrations has the RegisterHostRequest of each holder that Register has returned.
 	registrations sync.Map
 	// reading has each Hold that is being renewed, by its *held.

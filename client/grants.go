@@ -13,7 +13,7 @@ import (
 // ErrGrantUsed is returned when a grant is used a second time. A node would treat the second use as
 // a retry and return the same hold, and then either user could release it while the other still
 // needed it.
-var ErrGrantUsed = fmt.Errorf("%w: the grant has been used, and makes only one hold; ask the scheduler for another", api.NotGranted)
+var ErrGrantUsed = api.Errorf(api.NotGranted, "the grant has been used, and makes only one hold; ask the scheduler for another")
 
 // A Grant lets one host make one hold. docs/how-to/grants.md has the rules.
 type Grant struct {
@@ -170,7 +170,8 @@ func (h *Host) newToken() (token string, done func(), err error) {
 		return "", nil, ErrGrantUsed
 	}
 	done = func() { h.c.grantsInUse.Delete(g.Token) }
-	if h.journal != nil && h.journal.file.Has(g.Token) {
+	_, abandoned := h.c.grantsAbandoned.Load(g.Token)
+	if abandoned || h.journal != nil && h.journal.file.Has(g.Token) {
 		done()
 		return "", nil, ErrGrantUsed
 	}

@@ -44,10 +44,11 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 	}
 	if api.ReasonOf(err).Retryable() {
 		n.unwanted()
+		request := abandonment(c, n, send, req)
 		go func() {
 			defer c.finishPending()
 			ctx := route.Abandoned(context.WithoutCancel(ctx)) // closing the Client ends the retries
-			c.untilAccepted(ctx, func(ctx context.Context) error { return abandon(ctx, c, n, send, req) })
+			c.untilAccepted(ctx, request)
 		}()
 		return none, err
 	}
@@ -55,7 +56,7 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 	switch {
 	case resp.GetHold().GetReleased():
 		n.end()
-		if granted, ok := any(req).(interface{ GetGrant() string }); ok && granted.GetGrant() != "" {
+		if grantToken(req) != "" {
 			return none, fmt.Errorf("%w: %w", ErrGrantUsed, ErrReleased)
 		}
 		return none, ErrReleased
@@ -68,10 +69,38 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 		// An earlier try may have been granted before the credential lapsed. Without a journal the
 		// caller may use the token again, and after PinAgain it will.
 		if api.ReasonOf(err) == api.Unauthenticated && n.neverGranted() {
-			c.refused.add(func(ctx context.Context) error { return abandon(ctx, c, n, send, req) })
+			c.refused.add(abandonment(c, n, send, req))
 		}
 	}
 	return resp, err
+}
+
+// grantToken returns a request's token if that is a grant's, or else "".
+func grantToken(req any) string {
+	granted, ok := req.(interface {
+		GetGrant() string
+		GetToken() string
+	})
+	if !ok || granted.GetGrant() == "" {
+		return ""
+	}
+	return granted.GetToken()
+}
+
+// abandonment returns a call of abandon. A grant counts as used until that has
+// had its final answer, because a repeat would get the hold that it is about to release.
+func abandonment[Req any, Resp granted](c *Client, n *note, send func(context.Context, *Req) (Resp, error), req *Req) func(context.Context) error {
+	token := grantToken(req)
+	if token != "" {
+		c.grantsAbandoned.Store(token, true)
+	}
+	return func(ctx context.Context) error {
+		err := abandon(ctx, c, n, send, req)
+		if err == nil || grantedNothing(err) {
+			c.grantsAbandoned.Delete(token)
+		}
+		return err
+	}
 }
 
 // abandon repeats a request whose caller has given up, and releases its hold.

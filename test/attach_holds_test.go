@@ -87,6 +87,12 @@ func attachTerminated(w *world) {
 
 	w.check(w.sdk.MoveName(w.ctx, a.snapshot, id, pushDisk(w).snapshot))
 	w.run(a.start("--socket", socket).compare(), identical)
+
+	// That reader has gone, and need not have been the VM.
+	w.check(a.cmd.Process.Signal(syscall.SIGTERM))
+	a.ends(0)
+	w.wantHolds(w.host, hold)
+	w.run(a.start("--socket", socket).compare(), identical)
 	a.interrupt()
 }
 

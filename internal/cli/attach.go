@@ -43,7 +43,8 @@ type attachment struct {
 
 	// users counts the clients that are connected. It is no longer updated once attach is stopping.
 	users atomic.Int64
-	// awaited is set from when we take over an earlier run's hold or address until that run's VM reads again.
+	// awaited is set once we take over an earlier run's hold or address. That run's VM may
+	// reconnect at any time, and NBD does not tell it from other clients.
 	awaited atomic.Bool
 }
 
@@ -57,9 +58,10 @@ NBD exports. Once they are ready it prints the URI of each. For a disk that a VM
 writes to, put an overlay on top.
 
 The hold lasts until Ctrl-C (SIGINT), even if the snapshot is deleted. SIGTERM
-ends it too, unless a client is connected. While the store is away or gives wrong
-answers, reads wait. If the holder is fenced, attach ends with exit code 4 once
-it learns that the hold is gone. --timeout bounds only the start.
+ends it too, unless a client is connected or an earlier run has left it.
+While the store is away or gives wrong answers, reads wait. If the holder is
+fenced, attach ends with exit code 4 once it learns that the hold is gone.
+--timeout bounds only the start.
 
 If attach ends in any other way, its VM may live on, so the hold stays. The same
 command, with the same --socket or --listen, serves the same bytes again from
@@ -163,7 +165,7 @@ func (a *attachment) serve(ctx context.Context, chain *cache.Chain, names []stri
 		if file == nil {
 			return fmt.Errorf("%w: the snapshot has no file named %s", api.NotFound, name)
 		}
-		exports[name] = heldFile{file, chain.Layers().Image(name), stop, &a.awaited}
+		exports[name] = heldFile{file, chain.Layers().Image(name), stop}
 	}
 	if a.socket == "" && a.listen == "" {
 		dir, err := os.MkdirTemp("", "tidemark-")
@@ -257,9 +259,8 @@ func (a *attachment) announce(uri url.URL, names []string, exports map[string]nb
 // A heldFile reports a read that finds the hold gone.
 type heldFile struct {
 	*io.SectionReader
-	image   *layer.Image
-	lost    func(error)
-	awaited *atomic.Bool // cleared by the first read
+	image *layer.Image
+	lost  func(error)
 }
 
 // Extents implements nbd.Sparse.
@@ -274,7 +275,6 @@ func (f heldFile) Extents(offset, length int64) iter.Seq2[int64, bool] {
 }
 
 func (f heldFile) ReadAt(p []byte, offset int64) (int, error) {
-	f.awaited.Store(false)
 	n, err := f.SectionReader.ReadAt(p, offset)
 	if errors.Is(err, client.ErrReleased) {
 		f.lost(err)
