@@ -89,6 +89,11 @@ func (a *attached) interrupt() {
 	a.Helper()
 	a.check(a.cmd.Process.Signal(os.Interrupt))
 	a.ends(0)
+	a.wantNoHolds()
+}
+
+func (a *attached) wantNoHolds() {
+	a.Helper()
 	if holds := a.holds(a.host); len(holds) > 0 {
 		a.Fatalf("attach left the holds %v", holds)
 	}
@@ -252,8 +257,10 @@ func attachUnderFaults(w *world, urls *expiry) {
 			break
 		}
 	}
-	a.interrupt()
+	w.check(a.cmd.Process.Signal(os.Interrupt))
+	a.ends(0)
 	store.Thaw()
+	a.wantNoHolds()
 	if waiting.Wait() == nil {
 		w.Fatal("the disk was read from a frozen store")
 	}

@@ -43,6 +43,7 @@ func TestRotatingTheMasterKey(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
+		c.WaitForStore = config.WaitNever   // so that pins go on without the bucket
 		c.Testing.RecordEvery = time.Second // a restored cluster waits for three of these
 	}})
 	t.Run("KeysWithTheBucketDown", func(t *testing.T) { keysWithTheBucketDown(enter(t, cluster)) })

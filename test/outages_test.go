@@ -49,11 +49,14 @@ func (p *storeProxy) setDate(resp *http.Response) {
 }
 
 // startWithProxies returns a cluster of three nodes, each of which leads one shard.
-func startWithProxies(t *testing.T, engine string) (*world, *[3]storeProxy) {
+func startWithProxies(t *testing.T, engine string, settings ...func(int, *config.Node)) (*world, *[3]storeProxy) {
 	var proxies [3]storeProxy
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Engine: engine, Configure: func(i int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Stores[0].URL = proxies[i].start(t, c.Stores[0].URL)
+		for _, set := range settings {
+			set(i, c)
+		}
 	}}))
 	for _, node := range w.cluster.Nodes() {
 		w.waitUntilItLeads(node)
@@ -108,7 +111,7 @@ func TestALeaderWithoutTheStoreHandsOver(t *testing.T) {
 // The nodes lose the store one after another, and get it back in the same way.
 func TestLeadersStayWhileTheStoreIsDownForAll(t *testing.T) {
 	t.Parallel()
-	w, proxies := startWithProxies(t, config.EngineRaft)
+	w, proxies := startWithProxies(t, config.EngineRaft, neverWaitForStore)
 	bases := w.publishOnEveryShard()
 	pinFor := func(d time.Duration) {
 		for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {

@@ -118,10 +118,8 @@ func TestARecoveryPausesWhateverFollows(t *testing.T) {
 
 // Nothing skips the start gate, not even a restart of the process alone.
 func TestARestartBesideADeadNodeWaitsAndSaysWhatToDo(t *testing.T) {
-	play(t, 3, 1, []scenario{{"AnEmptyNodeTakesItsPlace", anEmptyNodeTakesItsPlace}})
-}
-
-func anEmptyNodeTakesItsPlace(w *world) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 1, Configure: neverWaitForStore})
 	w.waitForStatus(0, "All is well")
 	restarted := w.cluster.Nodes()[0]
 	dead := w.cluster.Nodes()[2]

@@ -117,6 +117,7 @@ func Run(ctx context.Context, o Options) (checker.Verdict, error) {
 		return checker.Verdict{}, err
 	}
 	if o.LoseMajority {
+		o.WaitForStore = config.WaitNever // Only then does the doubt last until an operator ends it.
 		return play(ctx, o, loseMajority)
 	}
 	return play(ctx, o, func(ctx context.Context, r *run) (bool, error) {
