@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
@@ -272,7 +273,7 @@ func TestTheBucketAlwaysHasEveryAcknowledgedDecision(t *testing.T) {
 }
 
 // A large shard's first base takes minutes. Here it takes until the test lets the store have it.
-func TestAnUpgradeDoesNotWaitForTheFirstBases(t *testing.T) {
+func TestAnUpgradedShardConfirmsNothingBeforeItsFirstBase(t *testing.T) {
 	t.Parallel()
 	previous := localtest.FirstRelease(t)
 	for _, engine := range []string{config.EngineRaft, config.EnginePostgres} {
@@ -297,28 +298,33 @@ func TestAnUpgradeDoesNotWaitForTheFirstBases(t *testing.T) {
 			}
 			u := beginUpgradeWith(t, previous, local.Options{Engine: engine, Stores: 2, Front: front})
 			archives := u.archives()
-			churn := u.startChurn()
+			kept := u.publishOnEveryShard()
+			draft := u.add("", randomLayers(1)...)
 			for _, node := range u.cluster.Nodes() {
 				node.Stop()
 				node.Command[0] = localtest.Binary(u)
 				u.restart(node)
-				churn.awaitProgress(func() {})
 			}
-			u.publishOnEveryShard()
-			for _, archive := range archives {
-				head, _, err := archive.ReadHead(u.ctx)
-				u.check(err)
-				_, err = archive.Load(u.ctx, head, logtest.Rows{}.Apply)
-				u.wantError(err, bucketlog.ErrNoBase)
-				eventually(u, "status says that there is no base", func() bool {
-					return u.collector(int(archive.Shard)).Ownership.Problem.GetKind() == "log_has_no_base"
+			for shard := range archives {
+				eventually(u, "status says what the shard waits for", func() bool {
+					reply, _ := u.sdk.Raw().GetCollector(u.within(time.Second), &api.GetCollectorRequest{Shard: uint32(shard)})
+					return reply.GetOwnership().GetProblem().GetKind() == "log_awaits_base"
 				})
 			}
+			_, err := draft.Publish(u.within(2*time.Second), u.namespace(), nil)
+			u.expect(err != nil, "a publish that no recovery could bring back")
 			close(basesMayLand)
-			for shard := range archives {
-				eventually(u, "the shard has a base", func() bool { return u.collector(shard).Ownership.Log.BaseUnixMs != 0 })
-			}
+			snapshot, err := draft.Publish(u.ctx, u.namespace(), nil)
+			u.check(err)
+			churn := u.startChurn()
+			u.waitForStatus(0)
 			churn.awaitProgress(func() { churn.wantInBucket(archives) })
+			churn.stop()
+
+			u.loseTheCatalogAndRecover(engine)
+			for _, s := range append(kept, saved{snapshot, draft.Layers()}) {
+				u.restore(s)
+			}
 		})
 	}
 }

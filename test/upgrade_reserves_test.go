@@ -54,7 +54,7 @@ func TestAnUpgradeEndsReservesOnceEveryShardHasABase(t *testing.T) {
 	w.restart(node)
 	eventually(w, "the original's shard has a base", func() bool { return w.collector(own).Ownership.GetLog().GetBaseUnixMs() != 0 })
 	eventually(w, "the other shard has long been without one", func() bool {
-		return w.collector(1-own).Ownership.Problem.GetKind() == "log_has_no_base"
+		return w.collector(1-own).Ownership.Problem.GetKind() == "log_awaits_base"
 	})
 	w.wantText(w.cli(0, "why", layer.Id), "reserve")
 	w.expect(w.stored(layer) && hasLists(), "something to be deleted that the backup needs")

@@ -34,10 +34,11 @@ func (o *Owner) describeLog(reply *api.Ownership, state schema.State) {
 	if state.Unshipped() != schema.NothingUnshipped {
 		reply.Log.LagMs = o.lag(&state).Milliseconds()
 	}
-	if log.AwaitsBase && sinceHead > roundTimeout && errors.Is(o.failure, shipper.ErrAwaitsBase) {
+	baseIsLate := errors.Is(o.failure, shipper.ErrAwaitsBase) || log.BaseFailure != nil
+	if log.AwaitsBase && baseIsLate && sinceHead > roundTimeout {
 		reply.Problem = &api.Problem{
 			Kind:   "log_awaits_base",
-			What:   fmt.Sprintf("its log in the bucket begins anew, so it publishes and deletes nothing until its rows have been copied there (%v)", baseProgress(log)),
+			What:   fmt.Sprintf("its log in the bucket has yet to begin, so it confirms and deletes nothing until its rows have been copied there (%v)", baseProgress(log)),
 			Advice: "wait, and mend the store if the copy fails; tidemark doctor tries it",
 		}
 	}
@@ -64,13 +65,7 @@ func (o *Owner) baseProblem(log shipper.Status) *api.Problem {
 			What:   fmt.Sprintf("%v; it cannot be recovered from the bucket until its rows have been copied there again (%v)", log.Damage, baseProgress(log)),
 			Advice: "keep the nodes' disks, mend the store if the copy fails, and find out what changed the object, such as a lifecycle rule",
 		}
-	case log.Shipped.Index == 0, log.Age < roundTimeout: // A small shard's first base is not worth a report.
-	case log.Base.Name == "":
-		return &api.Problem{
-			Kind:   "log_has_no_base",
-			What:   fmt.Sprintf("it cannot be recovered from the bucket until its rows have been copied there for the first time (%v)", baseProgress(log)),
-			Advice: "keep the backup from before the upgrade, and mend the store if the copy fails",
-		}
+	case log.Shipped.Index == 0, log.Age < roundTimeout:
 	case overdue && log.BaseFailure != nil:
 		return &api.Problem{
 			Kind:   "base_overdue",

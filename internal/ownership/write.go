@@ -99,10 +99,7 @@ func (o *Owner) ship(ctx context.Context, old []store.Record, record recovery.Re
 		return nil, view.Err()
 	}
 	bucket := store.LogBucket(o.Shard, len(old))
-	found := shipper.Found{
-		Head:        old[bucket].Head,
-		PlainRecord: old[bucket].Head == nil && old[bucket].Data != nil,
-	}
+	found := shipper.Found{Head: old[bucket].Head}
 	head, err := o.Shipper.Next(ctx, found, shipper.Facts{Record: record.String(), Counter: state.NextSerial(), Others: state.OthersMayHoldEarly(), Final: record.Final})
 	if err != nil {
 		return nil, err

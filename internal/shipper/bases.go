@@ -75,8 +75,7 @@ func (s *Shipper) stepBase(ctx context.Context) (finished bool, err error) {
 	job, due := s.baseJob, s.baseIsDue()
 	// Only a new base lets a log be trimmed, so without one it would use up a full bucket's ballast.
 	lineage, needed := s.draft.head.Lineage, s.draft.awaitsBase || s.outgrown()
-	_, hasBase := s.draft.head.Base() // Nothing is condemned before the first (C3), so no room could be made for it.
-	needed = needed || !hasBase || s.finding.affects(s.draft.head)
+	needed = needed || s.finding.affects(s.draft.head)
 	s.baseJob, s.baseBusy = nil, true
 	s.mu.Unlock()
 	defer func() { s.putBack(job, err) }()

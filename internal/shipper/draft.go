@@ -34,8 +34,6 @@ type draft struct {
 type Found struct {
 	// Head is nil unless it is a whole head.
 	Head []byte
-	// PlainRecord says that it is this history's ownership record, from a version that shipped no log.
-	PlainRecord bool
 }
 
 // draftFor returns a draft that follows from what is in the bucket (G14).
@@ -64,6 +62,9 @@ func (s *Shipper) draftFor(ctx context.Context, found Found) (*draft, error) {
 	case s.madeFrom(old, head):
 		return old, nil
 	}
+	if _, loadable := head.Base(); !loadable { // Row format 11 shipped before its first base (C3).
+		return s.install(old, &draft{head: nextLineage(head), origin: found.Head, awaitsBase: true})
+	}
 	return s.install(old, &draft{head: head, origin: found.Head})
 }
 
@@ -89,21 +90,7 @@ func (s *Shipper) begin(ctx context.Context, old *draft, found Found) (*draft, e
 	if err != nil {
 		return nil, err
 	}
-	d := &draft{head: bucketlog.Head{Lineage: lineage}, origin: found.Head, awaitsBase: true}
-	if !found.PlainRecord {
-		return s.install(old, d)
-	}
-	// The shard has served without a log until now, so its calls need not wait for a base, which may take minutes (C3).
-	view, err := s.Engine.View()
-	if err != nil {
-		return nil, err
-	}
-	point := view.Point()
-	if err := view.Close(); err != nil {
-		return nil, err
-	}
-	d.startAt(point)
-	return s.install(old, d)
+	return s.install(old, &draft{head: bucketlog.Head{Lineage: lineage}, origin: found.Head, awaitsBase: true})
 }
 
 func (d *draft) startAt(point engine.Point) {

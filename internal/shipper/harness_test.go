@@ -141,7 +141,6 @@ type leader struct {
 	w     *world
 	shard *memory.Shard
 	guard engine.Guard
-	found Found // but for the head
 }
 
 func (w *world) elect() *leader {
@@ -170,7 +169,7 @@ func (l *leader) commit(commits int) {
 
 // prepare reads the head and makes the next. The function that it returns is the PUT.
 func (l *leader) prepare() (_ Head, put func() error, _ error) {
-	found := l.found
+	var found Found
 	data, version, _ := l.w.ReadHead(l.w.Context())
 	if _, isHead := bucketlog.RecordOf(data); isHead {
 		found.Head = data

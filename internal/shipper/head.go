@@ -90,6 +90,9 @@ func (s *Shipper) catchUp(ctx context.Context, d *draft, target engine.Position)
 			// A small base, such as a new shard's, takes only this one step.
 			triedBase = true
 			_, err = s.stepBase(ctx)
+			if err != nil { // The background has more time for a part than this call has.
+				s.bases.Notify()
+			}
 		case head.End.Before(target) && size < s.Sizes.MaxSegment:
 			err = s.pull(d, head, s.Sizes.MaxSegment-size)
 		case size > s.Sizes.MaxTail:

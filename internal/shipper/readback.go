@@ -16,6 +16,9 @@ const (
 	// maxPartialPasses is how many passes in a row may leave out what has been read before.
 	maxPartialPasses = int(12 * time.Hour / readBackEvery)
 	restBetweenReads = 100 * time.Millisecond
+	// An object counts as damaged if so many tries in a row fail, with this rest between them, while the store serves the head.
+	triesOfAnObject  = 6
+	restBetweenTries = 10 * time.Second
 )
 
 // A pass reads back what a recovery from one head would load.
@@ -74,14 +77,25 @@ func (s *Shipper) readNext(ctx context.Context, p *pass) (*bucketlog.DamageError
 	if !damaged {
 		return nil, err
 	}
-	// Nothing that follows the newest base is trimmed (G15). The bucket is asked, since a later leader may have taken another.
-	head, _, err := s.Archive.ReadHead(ctx)
-	if err != nil {
+	if err := s.requireNeeded(ctx, p); err != nil {
 		return nil, err
 	}
-	if !sameBase(head, p.head) {
-		return nil, errNeedless
+	s.noteDamage(p, damage)
+	return damage, nil
+}
+
+// requireNeeded returns nil if the bucket's head still needs the objects of a pass.
+// Nothing that follows the newest base is trimmed (G15). The bucket is asked, since a later leader may have taken another.
+func (s *Shipper) requireNeeded(ctx context.Context, p *pass) error {
+	head, _, err := s.Archive.ReadHead(ctx)
+	if err == nil && !sameBase(head, p.head) {
+		return errNeedless
 	}
+	return err
+}
+
+// noteDamage reports an object of a pass, and has a new base taken.
+func (s *Shipper) noteDamage(p *pass, damage *bucketlog.DamageError) {
 	s.Log.Error("alarm: the log in the bucket is damaged, so a new base is taken", "error", damage)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -89,7 +103,6 @@ func (s *Shipper) readNext(ctx context.Context, p *pass) (*bucketlog.DamageError
 		s.finding = &finding{p.head, damage}
 	}
 	s.bases.Notify()
-	return damage, nil
 }
 
 // Check reads all that a recovery would now load, and returns the first damage, for which it has a new base taken.
@@ -126,12 +139,12 @@ type reader struct {
 	checked bucketlog.Head // that of the last pass which was finished
 	// These count from the start of the last pass that left nothing out.
 	passes, objects int
+	failures        int // of the next object, in a row
 }
 
 func (r *reader) step(ctx context.Context) (time.Duration, error) {
 	if !r.rested {
-		r.rested = true
-		return readBackEvery, nil
+		return r.firstRest(), nil
 	}
 	if r.pass == nil || !sameBase(r.pass.head, r.s.lastHead()) {
 		r.beginPass()
@@ -147,11 +160,39 @@ func (r *reader) step(ctx context.Context) (time.Duration, error) {
 		r.pass = nil
 		return readBackEvery, nil
 	case err != nil:
-		r.rested = false // The store is left alone for a while.
-		return 0, err
+		return r.afterFailure(ctx, err)
 	}
 	r.objects++
+	r.failures = 0
 	return restBetweenReads, nil
+}
+
+// firstRest counts from the newest base, and not from the election. So passes also begin on a shard whose epochs are all short.
+func (r *reader) firstRest() time.Duration {
+	base, found := r.s.lastHead().Base()
+	if !found {
+		return restBetweenTries
+	}
+	r.rested = true
+	age := max(r.s.Now().Sub(time.UnixMilli(base.Taken)), 0)
+	return readBackEvery - age%readBackEvery
+}
+
+// afterFailure tells an outage from an object that cannot be read, which would stop a recovery as surely as a missing one.
+func (r *reader) afterFailure(ctx context.Context, failure error) (time.Duration, error) {
+	if err := r.s.requireNeeded(ctx, r.pass); err != nil {
+		r.rested = false // The store is left alone for a while.
+		r.failures = 0
+		return 0, failure
+	}
+	r.failures++
+	if r.failures < triesOfAnObject {
+		return restBetweenTries, nil
+	}
+	cause := fmt.Errorf("the store gives only errors for it: %w", failure)
+	r.s.noteDamage(r.pass, &bucketlog.DamageError{Key: r.s.Archive.Bucket.Key(r.pass.Next()), Cause: cause})
+	r.pass = nil
+	return readBackEvery, nil
 }
 
 func (r *reader) beginPass() {
@@ -160,4 +201,5 @@ func (r *reader) beginPass() {
 		r.checked, r.passes, r.objects = bucketlog.Head{}, 0, 0
 	}
 	r.pass = r.s.newPass(r.checked)
+	r.failures = 0
 }

@@ -187,27 +187,6 @@ func TestDisksThatLackShippedEntriesDoNotContinueTheLog(t *testing.T) {
 	w.elect().run(1, 4)
 }
 
-func TestAnUpgradedShardShipsWhileItsFirstBaseIsWritten(t *testing.T) {
-	w := newWorld(t)
-	w.elect().commit(100)
-	w.shard.DropLog()
-	w.Set(bucketlog.HeadName, []byte(`{"epoch":"e","number":1}`))
-	for range 2 {
-		l := w.elect()
-		l.found.PlainRecord = true
-		l.commit(2)
-		w.check(l.ship())
-		if _, err := w.archive().Load(t.Context(), w.head(), logtest.Rows{}.Apply); !errors.Is(err, bucketlog.ErrNoBase) {
-			t.Fatalf("loading gave %v", err)
-		}
-		_, err := l.stepBase(t.Context())
-		w.check(err)
-	}
-	l := w.elect()
-	w.check(l.ship())
-	l.run(1, 2)
-}
-
 func TestABaseIsTakenDailyWhenTheLogOutgrowsItAndOnRequest(t *testing.T) {
 	w := newWorld(t)
 	w.sizes.LeastLog = 2000

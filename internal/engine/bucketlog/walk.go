@@ -29,6 +29,17 @@ func (w *Walk) Done() bool {
 	return w.base.Name == "" && len(w.parts) == 0 && w.segment.End.Index <= w.after
 }
 
+// Next returns the name of the object that Step reads next.
+func (w *Walk) Next() string {
+	switch {
+	case w.base.Name != "":
+		return w.base.Name
+	case len(w.parts) > 0:
+		return w.parts[0].Name
+	}
+	return w.segment.Name
+}
+
 // Step reads the next object, if there is one. After an error, the next step reads the same one.
 func (w *Walk) Step(ctx context.Context) error {
 	switch {
