@@ -265,7 +265,7 @@ func TestOnlyOneOfTwinFoundersServes(t *testing.T) {
 	all := w.publishMany(10)
 
 	// The twin has the same file, but for where it listens, and reads the bucket as
-	// it was before the first had created its record and its mark.
+	// it was before the first had created its record, its mark and its claims.
 	var founding atomic.Bool
 	founding.Store(true)
 	earlier := func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
@@ -275,7 +275,7 @@ func TestOnlyOneOfTwinFoundersServes(t *testing.T) {
 		switch {
 		case founding.Load() && strings.Contains(req.URL.Path, "/owners/"), founding.Load() && strings.Contains(req.URL.Path, "/served/"):
 			http.NotFound(reply, req)
-		case founding.Load() && strings.Contains(req.URL.Query().Get("prefix"), "/owners/"):
+		case founding.Load() && strings.Contains(req.URL.Query().Get("prefix"), "/owners/"), founding.Load() && strings.Contains(req.URL.Query().Get("prefix"), "/serials/"):
 			fmt.Fprint(reply, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
 		default:
 			store.ServeHTTP(reply, req)

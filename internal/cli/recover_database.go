@@ -96,6 +96,9 @@ func databaseRecovery(ctx context.Context, c config.Node, layers *store.Layers) 
 		if !founded {
 			return plan, err
 		}
+		if err := layers.CheckNotBehind(ctx, shard); err != nil {
+			return plan, fmt.Errorf("shard %d: %w", shard, err)
+		}
 		plan.Archives = append(plan.Archives, layers.Archive(shard, shipper.KeysOf(ring)))
 	}
 	return plan, nil

@@ -43,7 +43,7 @@ func (h heads) ReadHead(ctx context.Context, shard ids.Shard) (raft.StoredHead, 
 	if !own {
 		return nil, fmt.Errorf("%w that this cluster has written", raft.ErrNoHead)
 	}
-	return storedHead{h.comparison, archive, head, version}, nil
+	return storedHead{h.layers, h.comparison, archive, head, version}, nil
 }
 
 // hasLog reports whether a shard has a head of this cluster that names a base.
@@ -123,6 +123,7 @@ func (h heads) RecordedCommit(ctx context.Context, shard ids.Shard) (*raft.Commi
 
 // A storedHead implements raft.StoredHead.
 type storedHead struct {
+	layers     *store.Layers
 	comparison *store.Comparison
 	archive    bucketlog.Archive
 	head       bucketlog.Head
@@ -142,11 +143,16 @@ func (s storedHead) Claimed() (claim cluster.Claim) {
 	return claim
 }
 
+// Overtaken goes by the shipped counter, which is committed before any answer that has waited for a head leaves (W3).
+// A head that only lets layers be deleted shows in the number of the last confirmed record.
 func (s storedHead) Overtaken() *raft.Commit {
 	record, _ := recovery.ParseRecord(s.head.Record) // ReadHead has checked it
 	return &raft.Commit{Key: schema.Table(schema.TableState), Shows: func(value []byte) bool {
 		var state schema.State
-		return state.Decode(value) == nil && state.Ownership.Written > record.Number
+		if state.Decode(value) != nil {
+			return false
+		}
+		return state.Shipping.Below > s.head.Counter || state.Ownership.Written > record.Number
 	}}
 }
 
@@ -164,6 +170,9 @@ func (s storedHead) Load(ctx context.Context, base, commit func(*engine.Batch) e
 	newest, found := s.head.Base()
 	if !found {
 		return engine.Guard{}, bucketlog.ErrNoBase
+	}
+	if err := s.layers.CheckNotBehind(ctx, s.archive.Shard); err != nil {
+		return engine.Guard{}, err
 	}
 	point, err := s.archive.LoadBase(ctx, newest, base)
 	if err != nil {

@@ -244,8 +244,10 @@ func (o *Owner) need(record recovery.RecordWrite) *Attempt {
 
 // noteShipped commits that a record is in the buckets. No answer that waits for the record may leave before that (W3).
 // Under a complete record all answers wait, so the next leader need not know. The next answer's decision then notes it, which saves a commit.
+// But a replica must know, in case a recovery would replace it with an older head (G18).
 func (o *Owner) noteShipped(ctx context.Context, record recovery.RecordWrite) error {
-	if record.Complete {
+	replicated := o.Voters != nil && o.Voters() > 1
+	if record.Complete && !replicated {
 		o.unnoted.Store(&record)
 		return nil
 	}

@@ -84,6 +84,8 @@ type Options struct {
 	// WaitsForStore reports whether answers wait until a record names their commits. It is called
 	// in decisions, so it must not block.
 	WaitsForStore func() bool
+	// Voters is engine.Shard.Voters. It may be nil.
+	Voters func() int
 	// ConfirmRecord fails if other nodes do not find a record that this one has written. It may be nil.
 	ConfirmRecord func(ctx context.Context, shard ids.Shard, number uint64) error
 	// Await blocks until a channel is closed. It fails if ctx or the epoch ends first.

@@ -41,8 +41,12 @@ func (s *shard) hasRecord() bool {
 	return slices.ContainsFunc(s.seen, func(r store.Record) bool { return r.Data != nil })
 }
 
+// say adds a line to the shard's account, once.
 func (s *shard) say(format string, args ...any) {
-	s.account = append(s.account, fmt.Sprint("Shard ", s.id, fmt.Sprintf(format, args...), "."))
+	line := fmt.Sprint("Shard ", s.id, fmt.Sprintf(format, args...), ".")
+	if !slices.Contains(s.account, line) {
+		s.account = append(s.account, line)
+	}
 }
 
 func (s *shard) sayDamage(damage []error) {
@@ -71,6 +75,19 @@ func (p *Plan) find(ctx context.Context, id ids.Shard, q Query) (*Version, error
 		q.Unfinished = later[0].Name
 	}
 	return Find(ctx, logOf(p.Store, p.Keys, id), p.space, q)
+}
+
+// findLatest returns the rows at the end of a shard's log. They are not whole if another bucket knows of later ones.
+func (p *Plan) findLatest(ctx context.Context, s *shard, wanted func(key []byte) bool) (*Version, error) {
+	latest, err := p.find(ctx, s.id, Query{Wanted: wanted})
+	if err != nil {
+		return nil, err
+	}
+	if behind := store.LogIsBehind(s.id, s.seen); behind != nil {
+		latest.Whole = false
+		latest.Damage = append(latest.Damage, behind)
+	}
+	return latest, nil
 }
 
 // choose reads the rows with which a shard is to start.
@@ -112,7 +129,7 @@ func (p *Plan) isYoungerThanChosenTime(id ids.Shard) bool {
 // chooseLatest takes the later of the log and the disks. A disk of another cluster is taken in any
 // case, because that is how a salvage is undone if the log does not reach back before it.
 func (p *Plan) chooseLatest(ctx context.Context, s *shard) error {
-	logged, err := p.find(ctx, s.id, Query{})
+	logged, err := p.findLatest(ctx, s, nil)
 	disk, onDisk := p.replicas[s.id]
 	if err != nil && !(onDisk && errors.Is(err, ErrNothing)) {
 		return err
@@ -157,10 +174,11 @@ func lastWrite(v *Version) string {
 }
 
 func (p *Plan) chooseEarlier(ctx context.Context, s *shard) (err error) {
-	if s.newest, err = p.findNewest(ctx, s.id); err != nil {
+	if s.newest, err = p.findNewest(ctx, s); err != nil {
 		return err
 	}
 	if s.newest != nil {
+		s.sayDamage(s.newest.Damage)
 		s.oldBases = s.newest.bases
 	}
 	if s.ends, err = p.findEnds(ctx, s.id); err != nil {
@@ -200,8 +218,8 @@ func (p *Plan) findEnds(ctx context.Context, id ids.Shard) (ends []engine.Reader
 }
 
 // findNewest returns the latest of the rows that outlast a salvage, or nil.
-func (p *Plan) findNewest(ctx context.Context, id ids.Shard) (*Version, error) {
-	newest, err := p.find(ctx, id, Query{Wanted: mend.Outlasts})
+func (p *Plan) findNewest(ctx context.Context, s *shard) (*Version, error) {
+	newest, err := p.findLatest(ctx, s, mend.Outlasts)
 	if !errors.Is(err, ErrNothing) {
 		return newest, err
 	}
@@ -209,7 +227,7 @@ func (p *Plan) findNewest(ctx context.Context, id ids.Shard) (*Version, error) {
 		if later == backup.ID(p.To) {
 			break
 		}
-		newest, err := p.readBackup(ctx, later, id, mend.Outlasts)
+		newest, err := p.readBackup(ctx, later, s.id, mend.Outlasts)
 		if !errors.Is(err, ErrNothing) {
 			return newest, err
 		}

@@ -172,6 +172,10 @@ func (p *Plan) Account() (lines []string) {
 	}
 	for _, s := range p.shards {
 		lines = append(lines, s.account...)
+		if !s.latest().Whole {
+			lines = append(lines, fmt.Sprintf("Shard %d may lack the last opens of its sandboxes, so a second host could open one whose VM still runs. "+
+				"Check `tidemark sandbox list` against each host's `tidemark volume list`.", s.id))
+		}
 	}
 	if first := p.shards[0]; !first.latest().Whole {
 		lines = append(lines, "Shard 0 may lack its last writes, so deletion may not wait for the newest hosts. Check `tidemark holders` against your own list.")

@@ -33,6 +33,14 @@ func (l *Layers) origin(ctx context.Context) (origin, error) {
 	return origin{generation: l.generation, restore: restore}, err
 }
 
+// decode returns zero for the first cluster.
+func (o origin) decode() (restore Restore, err error) {
+	if o.restore != nil {
+		err = json.Unmarshal(o.restore, &restore)
+	}
+	return restore, err
+}
+
 // root begins the names of the objects that belong to this cluster alone.
 func (o origin) root() string {
 	if o.generation == 0 {
@@ -50,11 +58,9 @@ func (o origin) servedMark(shard ids.Shard) string {
 // wrote reports whether this cluster wrote a shard's ownership record in the first bucket. A record
 // that its restore has found there is another's, whatever generation it names.
 func (o origin) wrote(shard ids.Shard, value string) (bool, error) {
-	var restore Restore
-	if o.restore != nil {
-		if err := json.Unmarshal(o.restore, &restore); err != nil {
-			return false, err
-		}
+	restore, err := o.decode()
+	if err != nil {
+		return false, err
 	}
 	if int(shard) < len(restore.Records) && slices.Contains(restore.Records[shard], value) {
 		return false, nil
@@ -64,8 +70,8 @@ func (o origin) wrote(shard ids.Shard, value string) (bool, error) {
 }
 
 // Founded reports whether a shard has served in this cluster. From then on, empty disks mean that the
-// shard's data was lost, not that the shard is new. Its ownership record shows that, and so does its
-// mark, in case the record is gone, damaged or another cluster's.
+// shard's data was lost, not that the shard is new. Its ownership record shows that, and so do its
+// mark and its claims of serials, in case the record is gone, damaged or another cluster's.
 // If a false 404 makes this return false, a new shard is created, but the record then stops it
 // (I13).
 func (l *Layers) Founded(ctx context.Context, shard ids.Shard) (bool, error) {
@@ -85,10 +91,26 @@ func (l *Layers) Founded(ctx context.Context, shard ids.Shard) (bool, error) {
 		}
 	}
 	_, err = l.ReadOwn(ctx, origin.servedMark(shard))
-	if errors.Is(err, s3.ErrMissing) {
-		return false, damage
+	if !errors.Is(err, s3.ErrMissing) {
+		return err == nil, err
 	}
-	return err == nil, err
+	claimed, err := l.hasClaimedSerials(ctx, origin, shard)
+	if claimed || err != nil {
+		return claimed, err
+	}
+	return false, damage
+}
+
+// hasClaimedSerials reports whether a shard has claimed a block. It does that only after its first record, and stores nothing without one.
+// Claims do not name their cluster. A salvage carries every shard over, but a restore of row formats up to 10 left some to be founded again.
+func (l *Layers) hasClaimedSerials(ctx context.Context, o origin, shard ids.Shard) (bool, error) {
+	restore, err := o.decode()
+	bySalvage := restore.At != 0
+	if err != nil || o.generation != 0 && !bySalvage {
+		return false, err
+	}
+	claims, err := l.ListOwn(ctx, serialsPrefix(shard))
+	return len(claims) > 0, err
 }
 
 // noteServing makes sure that a shard has its mark. It asks the bucket only once for each shard.

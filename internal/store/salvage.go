@@ -84,7 +84,7 @@ func (l *Layers) NoteFenced(ctx context.Context, salvage string) (time.Duration,
 // ClaimSerialsAbove claims a block of a shard's serials that is above a given one, and above every claim that
 // is listed. Unlike ClaimSerials it outlasts lost replies, because its claims have bytes of their own.
 func (l *Layers) ClaimSerialsAbove(ctx context.Context, shard ids.Shard, used, skip uint64) (block uint64, _ error) {
-	prefix := fmt.Sprintf("serials/%d/", shard)
+	prefix := serialsPrefix(shard)
 	claims, err := l.ListOwn(ctx, prefix)
 	if err != nil {
 		return 0, err

@@ -287,6 +287,7 @@ func (m *Manager) ChangeHost(host *client.Host) {
 	m.holds.host.Store(host)
 	m.tasks.start(m.holds.takeTicket)
 	m.checkInBackground()
+	m.checkPlaces(host)
 }
 
 // Volume returns the volume of that name, or nil.
