@@ -25,7 +25,7 @@ The last release acknowledged links, names and fences before its records named t
 
 It runs only while that one pause stands. A lost hold, or a lost snapshot with no name and no child elsewhere, leaves no trace on another shard, and still rests on the operator's word.
 
-**Still open.** The last release ended the holds of links that a restore had lost, or had given new tokens, only after `gc resume`. An upgrade before then leaves those holds for ever.
+**[Since closed](bugs/an-upgrade-before-a-restore-was-resumed-kept-layers.md).** The last release ended the holds of links that a restore had lost, or had given new tokens, only after `gc resume`. An upgrade before then leaves those holds for ever.
 The same pass could find them, but releasing one is a deletion, and needs a proof and a model of its own. A salvage ends them.
 
 ## What was not

@@ -53,6 +53,15 @@ func TestAllNodesCanBeUpgradedAtOnce(t *testing.T) {
 	t.Parallel()
 	u := beginUpgrade(t, buildPrevious(t), config.EngineRaft)
 	saved := u.publish("", 1)
+	u.switchTo(localtest.Binary(u), u.cluster.Nodes()...)
+	u.restore(saved)
+}
+
+// The last release has its log in the bucket, so it needs no clean stop.
+func TestAllNodesCanBeUpgradedAfterACrash(t *testing.T) {
+	t.Parallel()
+	u := beginUpgrade(t, localtest.LastRelease(t), config.EngineRaft)
+	saved := u.publish("", 1)
 	u.killAll()
 	u.switchTo(localtest.Binary(u), u.cluster.Nodes()...)
 	u.restore(saved)

@@ -22,13 +22,16 @@ type earlierMove struct {
 	oldRecord     []byte // the ownership record from before the move
 }
 
-func moveBeforeTheUpgrade(t *testing.T, nodes int) *earlierMove {
+func moveBeforeTheUpgrade(t *testing.T, nodes int, waitForStore string) *earlierMove {
 	previous := buildPrevious(t)
 	w := enter(t, localtest.Start(t, local.Options{
 		Nodes: nodes, Shards: 1, NodeBinary: func(config.Node) string { return previous }, SaveNode: saveWithoutDefaults,
-		Configure: func(_ int, c *config.Node) { c.Replicas = nodes },
+		Configure: func(_ int, c *config.Node) {
+			c.Replicas = nodes
+			c.WaitForStore = waitForStore
+		},
 	}))
-	m := &earlierMove{upgrade: &upgrade{world: w}, founders: w.cluster.Nodes()}
+	m := &earlierMove{upgrade: &upgrade{world: w, previous: previous}, founders: w.cluster.Nodes()}
 	m.root = objectPath(w.store, "tidemark/"+w.topology().Repository)
 	m.before = w.publish("", 1)
 	m.copyDisksAndRecord()
@@ -72,34 +75,39 @@ func (m *earlierMove) removeList() {
 // takeRecordBack leaves the bucket as a crash does that comes between a move and the next record.
 func (m *earlierMove) takeRecordBack() { m.check(os.WriteFile(m.root+"/owners/0", m.oldRecord, 0o600)) }
 
-// Either of the bucket's two traces of the move must keep the old disks from starting a second history. So must an unclean stop that has left neither.
+// hide applies a change to the bucket's traces of the move, and returns the function that undoes it.
+// The real disks know that they wrote the record, and after a crash they need the list.
+func (m *earlierMove) hide(change func(*earlierMove)) (undo func()) {
+	latest := map[string][]byte{}
+	for _, name := range []string{"owners/0", "members/0.json", "listed/0"} {
+		latest[name] = m.object(name)
+	}
+	change(m)
+	return func() {
+		for name, data := range latest {
+			m.check(os.WriteFile(m.root+"/"+name, data, 0o600))
+		}
+	}
+}
+
+// Either of the bucket's two traces of the move must keep the old disks from starting a second history.
+// All answers have waited for the bucket, or else the crash alone would have the upgrade refused.
 func TestOldDisksOfAShardThatMovedBeforeTheUpgradeWait(t *testing.T) {
 	t.Parallel()
-	const disksAreOld = "names a commit that no voter's disk has"
-	for name, test := range map[string]struct {
-		hide func(*earlierMove)
-		why  string
-	}{
-		"UnderTheRecord":     {(*earlierMove).removeList, disksAreOld},
-		"UnderTheMemberList": {(*earlierMove).takeRecordBack, disksAreOld},
-		"WithNeither":        {func(m *earlierMove) { m.removeList(); m.takeRecordBack() }, "left no member list"},
+	for name, change := range map[string]func(*earlierMove){
+		"UnderTheRecord":     (*earlierMove).removeList,
+		"UnderTheMemberList": (*earlierMove).takeRecordBack,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			m := moveBeforeTheUpgrade(t, 3)
-			latest := map[string][]byte{}
-			for _, name := range []string{"owners/0", "members/0.json", "listed/0"} {
-				latest[name] = m.object(name)
-			}
-			test.hide(m)
+			m := moveBeforeTheUpgrade(t, 3, config.WaitAlways)
+			undo := m.hide(change)
 			m.switchTo(localtest.Binary(m), m.founders...)
-			m.waitForStatus(1, test.why)
+			m.waitForStatus(1, "names a commit that no voter's disk has")
 			m.wantText(m.cli(1, "recover", "--yes"), "bring back the others", "tidemark salvage")
 
 			m.swapWithOld(m.founders)
-			for name, data := range latest { // The real disks know that they wrote the record, and after a crash they need the list.
-				m.check(os.WriteFile(m.root+"/"+name, data, 0o600))
-			}
+			undo()
 			m.switchTo(localtest.Binary(m), m.cluster.Nodes()...)
 			m.restore(m.before)
 			m.restore(m.after)
@@ -107,10 +115,28 @@ func TestOldDisksOfAShardThatMovedBeforeTheUpgradeWait(t *testing.T) {
 	}
 }
 
+func TestOldDisksAreNotUpgradedAfterACrashThatHasLeftNoTraceOfAMove(t *testing.T) {
+	t.Parallel()
+	m := moveBeforeTheUpgrade(t, 3, config.Default().WaitForStore)
+	undo := m.hide(func(m *earlierMove) {
+		m.removeList()
+		m.takeRecordBack()
+	})
+	m.wantUpgradeRefused(m.founders[0], "has stopped uncleanly")
+
+	m.swapWithOld(m.founders)
+	undo()
+	m.switchTo(m.previous, m.cluster.Nodes()...)
+	m.restore(m.after)
+	m.resumeAndUpgrade("--unclean-stop")
+	m.restore(m.before)
+	m.restore(m.after)
+}
+
 // If the later disks are gone for good, a salvage must still start the old ones.
 func TestOldDisksFromBeforeTheUpgradeCanBeSalvaged(t *testing.T) {
 	t.Parallel()
-	m := moveBeforeTheUpgrade(t, 1)
+	m := moveBeforeTheUpgrade(t, 1, config.Default().WaitForStore)
 	m.switchTo(localtest.Binary(m), m.founders...)
 	m.waitForStatus(1, "names a commit that no voter's disk has")
 	m.cluster.Nodes()[1].Command[0] = localtest.Binary(m) // The joiner starts empty.
@@ -124,7 +150,7 @@ func TestOldDisksFromBeforeTheUpgradeCanBeSalvaged(t *testing.T) {
 // With neither trace, the old disk starts a second history. The real replica's files are then the only copy of its commits.
 func TestASecondHistoryDeletesNoFilesOfTheFirst(t *testing.T) {
 	t.Parallel()
-	m := moveBeforeTheUpgrade(t, 1)
+	m := moveBeforeTheUpgrade(t, 1, config.Default().WaitForStore)
 	m.removeList()
 	m.takeRecordBack()
 	m.switchTo(localtest.Binary(m), m.founders...)

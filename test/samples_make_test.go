@@ -36,6 +36,7 @@ func (s sample) make(t *testing.T) {
 	s.reservePorts(t)
 	dir := t.TempDir()
 	u := beginUpgradeWith(t, localtest.BinaryAt(t, s.commit), local.Options{Dir: dir, Engine: s.engine, Port: s.port})
+	u.format = s.format
 	u.fillBeforeUpgrade()
 	text, err := json.MarshalIndent(u.sampleContents(), "", "\t")
 	u.check(err)
@@ -69,7 +70,7 @@ func (u *upgrade) freeDatabasePorts(plan string) {
 func (u *upgrade) sampleContents() sampleContents {
 	c := sampleContents{
 		Backup: u.backup, Namespaces: []string{u.namespace(), u.tenant.namespace, "default", "sandbox"},
-		Files: u.files, Disk: u.disk,
+		Files: u.files, Disk: u.disk, Since11: u.since11,
 		APIKey: u.tenant.secret, Tenant: u.tenant.namespace, Fenced: u.fenced.ID(),
 		Holder: u.host.ID(), PinToken: u.pinRequest.Token, PinHold: u.pinned.Id, Hold: u.hold.ID(),
 	}

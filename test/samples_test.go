@@ -41,6 +41,8 @@ var samples = []sample{
 	{9, "902e18d1bf9a49a4a0e05ef8c7e5a2b941cbc9b4", config.EnginePostgres, 8825},
 	{10, "1eaaa1345da0d85c44d91c990da7258e0ac9859a", config.EngineRaft, 8830},
 	{10, "1eaaa1345da0d85c44d91c990da7258e0ac9859a", config.EnginePostgres, 8835},
+	{11, "cb26539d63158d61adcfc848031902add8ec718e", config.EngineRaft, 8840},
+	{11, "cb26539d63158d61adcfc848031902add8ec718e", config.EnginePostgres, 8845},
 }
 
 func (s sample) name() string    { return fmt.Sprintf("format-%d-%s", s.format, s.engine) }
@@ -68,6 +70,8 @@ type sampleContents struct {
 	Hold              string   // only this keeps the layers of a deleted snapshot
 	Family            []string // snapshots on two shards that share a root
 	Objects           []string // of that hold's layers, and of that family's
+
+	Since11 storedSince11 `json:",omitzero"`
 }
 
 // TestStoredDataOpens starts today's nodes on each sample, and then salvages its backup and its disks.
@@ -85,6 +89,7 @@ func TestStoredDataOpens(t *testing.T) {
 				w.checkSampleSnapshots(want)
 				w.checkSampleHolds(want)
 				w.checkSampleGoesOn(want)
+				w.checkSince11(want.Since11)
 			})
 			t.Run("Backup", func(t *testing.T) {
 				dir, want := s.unpack(t)

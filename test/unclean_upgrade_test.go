@@ -77,6 +77,9 @@ func (u *uncleanUpgrade) diskFlags() (flags []string) {
 
 func (u *uncleanUpgrade) salvageByTheManual(flags ...string) {
 	u.killAll()
+	for _, node := range u.cluster.Nodes() {
+		node.Command[0] = localtest.Binary(u)
+	}
 	u.Log(u.cli(0, u.salvageArgs(u.cluster.Nodes()[0].Config, append(flags, "--yes")...)...))
 	for _, node := range u.cluster.Nodes() {
 		u.reconfigure(node, func(c *config.Node) { c.Hosts.WaitAfterSalvage = time.Second })
@@ -107,20 +110,27 @@ func TestUncleanUpgradeFromFormats8And9(t *testing.T) {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			u := beginUncleanUpgrade(t, localtest.BinaryAt(t, commit))
-			u.crashAndUpgrade()
-			u.awaitAdvice("stopped uncleanly", "tidemark salvage --disk")
+			u.killAll()
+			u.wantUpgradeRefused(u.cluster.Nodes()[0], "stopped uncleanly")
 			u.salvageByTheManual(u.diskFlags()...)
 			u.wantWhole()
 		})
 	}
 }
 
-func TestUncleanUpgradeFromTheLastRelease(t *testing.T) {
+func TestUncleanUpgradeFromTheFirstRelease(t *testing.T) {
 	t.Parallel()
 	u := beginUncleanUpgrade(t, buildPrevious(t))
-	u.crashAndUpgrade()
-	u.awaitAdvice("the earlier version had an unclean stop", endsThePause)
-	u.Log(u.cli(0, "gc", "resume", "--unclean-stop"))
+	u.killAll()
+	u.wantUpgradeRefused(u.cluster.Nodes()[0], "stopped uncleanly")
+	u.switchTo(u.previous, u.cluster.Nodes()...)
+	u.publishOnEveryShard()
+	node := u.cluster.Nodes()[0]
+	u.check(node.Ready(u.within(timeout)))
+	node.Stop()
+	u.wantUpgradeRefused(node, "has not been resumed")
+	u.restart(node)
+	u.resumeAndUpgrade("--unclean-stop")
 	u.wantWhole()
 }
 
@@ -143,8 +153,14 @@ func TestUncleanUpgradeDuringARestore(t *testing.T) {
 	u.stallsScans.Store(true)
 	u.switchTo(u.previous, u.cluster.Nodes()...)
 	eventually(u, "each restored shard looks for its layers", func() bool { return u.stalledShards.Load() == 0b111 })
-	u.crashAndUpgrade()
-	u.awaitAdvice("upgraded before it had settled", "tidemark salvage --disk")
+	leader := u.leaderOf(0)
+	u.killAll()
+	u.stallsScans.Store(false)
+	for _, node := range u.cluster.Nodes() {
+		if node.URL == leader {
+			u.wantUpgradeRefused(node, "has not been resumed")
+		}
+	}
 	u.salvageByTheManual(u.diskFlags()...)
 	u.wantWhole()
 }

@@ -18,24 +18,33 @@ import (
 	"github.com/tidemark/tidemark/lab/testbed"
 )
 
-// TestUpgrade starts a cluster of the previous version, fills it, and replaces its nodes one at
+// TestUpgrade starts a cluster of each release, fills it, and replaces its nodes one at
 // a time under load. No request may fail, and nothing that was stored may change.
 func TestUpgrade(t *testing.T) {
+	forEachUpgrade(t, func(u *upgrade) {
+		u.fillBeforeUpgrade()
+		u.replaceNodesUnderLoad()
+		u.checkWhatWasStored()
+		u.checkRetention()
+		u.rollBackOneNodeUnderLoad()
+		u.checkThatARollbackIsRefused()
+		u.checkCollection()
+		u.checkTheOldBackup()
+	})
+}
+
+// forEachUpgrade runs a test on a cluster of each release, with each engine.
+func forEachUpgrade(t *testing.T, test func(*upgrade)) {
 	t.Parallel()
-	previous := buildPrevious(t)
-	for _, engine := range []string{config.EngineRaft, config.EnginePostgres} {
-		t.Run(engine, func(t *testing.T) {
-			t.Parallel()
-			u := beginUpgrade(t, previous, engine)
-			u.fillBeforeUpgrade()
-			u.replaceNodesUnderLoad()
-			u.checkWhatWasStored()
-			u.checkRetention()
-			u.rollBackOneNodeUnderLoad()
-			u.checkThatARollbackIsRefused()
-			u.checkCollection()
-			u.checkTheOldBackup()
-		})
+	for format, release := range map[int]func(testing.TB) string{10: localtest.FirstRelease, 11: localtest.LastRelease} {
+		for _, engine := range []string{config.EngineRaft, config.EnginePostgres} {
+			t.Run(fmt.Sprintf("format-%d-%s", format, engine), func(t *testing.T) {
+				t.Parallel()
+				u := beginUpgrade(t, release(t), engine)
+				u.format = format
+				test(u)
+			})
+		}
 	}
 }
 
@@ -68,6 +77,7 @@ var saveWithoutDefaults = testbed.SaveWithoutDefaults
 type upgrade struct {
 	*world
 	previous string // the program
+	format   int    // of its rows
 
 	tenant   *tenant
 	listings []proto.Message // of the tenant's namespace, and of the fenced host
@@ -88,7 +98,8 @@ type upgrade struct {
 
 	checkpoints []string // of one sandbox, by the previous version's command line
 
-	backup string
+	since11 storedSince11
+	backup  string
 }
 
 func (u *upgrade) previousCLI(args ...string) string {
@@ -129,6 +140,10 @@ func (u *upgrade) fillBeforeUpgrade() {
 	_, u.granted = u.schedule(u.tenant, u.newMachine(), u.grantedOn)
 	u.previousCLI("quota", "set", "--namespace", u.tenant.namespace, "--bytes", "1GiB", "--snapshots", "77")
 	u.previousCLI("retention", "set", u.tenant.namespace, "--keep-last", "5", "--per-label", "sandbox", "--yes")
+
+	if u.format >= 11 {
+		u.since11 = u.fillSince11()
+	}
 
 	u.listings = u.list()
 	u.backup = u.previousCLI("backup", "take")
@@ -176,8 +191,8 @@ func (u *upgrade) replaceNodesUnderLoad() {
 func (u *upgrade) checkWhatWasStored() {
 	u.waitForMarks()
 	for i, now := range u.list() {
-		if snapshot, ok := now.(*api.Snapshot); ok {
-			snapshot.Marks = nil // the last release does not show them
+		if snapshot, ok := now.(*api.Snapshot); ok && u.format < 11 {
+			snapshot.Marks = nil // the first release does not show them
 		}
 		if !proto.Equal(now, u.listings[i]) {
 			u.Fatalf("the upgrade has changed {%v} to {%v}", u.listings[i], now)
@@ -202,6 +217,8 @@ func (u *upgrade) checkWhatWasStored() {
 	u.publishAs(u.tenant)
 	_, err = u.checkpoint(u.granted, u.grantedOn.Head, client.PublishOptions{})
 	u.check(err)
+
+	u.checkSince11(u.since11)
 
 	// Hosts may be upgraded later than the nodes.
 	dir := u.TempDir()
@@ -232,9 +249,13 @@ func (u *upgrade) checkRetention() {
 	pruneLeaves(u.checkpoints[1])
 	pruneLeaves(u.pushCheckpoint(u.previous)) // its host has not been upgraded yet
 	last := u.pushCheckpoint(localtest.Binary(u))
-	refusal, err := u.command(u.previous, "prune", "--yes", "--namespace", "sandbox", "--keep-last", "1").CombinedOutput()
-	u.expect(err != nil, "the previous version's keep-last to run")
-	u.wantText(string(refusal), "upgrade it")
+	if u.format < 11 {
+		refusal, err := u.command(u.previous, "prune", "--yes", "--namespace", "sandbox", "--keep-last", "1").CombinedOutput()
+		u.expect(err != nil, "the previous version's keep-last to run")
+		u.wantText(string(refusal), "upgrade it")
+	} else {
+		u.previousCLI("prune", "--yes", "--namespace", "sandbox", "--keep-last", "1")
+	}
 	u.previousCLI("prune", "--yes", "--namespace", "sandbox", "--older-than", "1d")
 	pruneLeaves(last)
 }

@@ -18,7 +18,8 @@ func mayStopCommand() *cobra.Command {
 		Use:   "may-stop [URL]",
 		Short: "Check that every shard can go on without a node",
 		Long: `May-stop fails if a shard would lose its majority without the node, as it would
-while another node is down or still catching up. It changes nothing. Run it before
+while another node is down or still catching up. It also fails if the node leads a
+shard whose other nodes all run an earlier version. It changes nothing. Run it before
 each step of a rolling restart. The packaged service runs it before it stops.`,
 		Example: `  tidemark node may-stop http://catalog-1:7401 --wait 10m && ssh catalog-1 systemctl restart tidemark`,
 		Args:    cobra.MaximumNArgs(1),
@@ -69,12 +70,19 @@ each step of a rolling restart. The packaged service runs it before it stops.`,
 	return cmd
 }
 
-// shardsThatNeed returns the shards for which a node has a ready replica, and the other nodes have too few for a majority.
+// shardsThatNeed returns the shards that would stop with a node.
 func shardsThatNeed(status *api.GetStatusResponse, url string) (needy []uint32, _ error) {
 	at := slices.IndexFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Url == url })
 	if at < 0 {
 		return nil, fmt.Errorf("%w: no node is called %q; give its URL as tidemark topology shows it", api.NotFound, url)
 	}
+	needy = slices.Concat(majoritiesThatNeed(status, status.Nodes[at]), shardsLedOnlyBy(status, status.Nodes[at]))
+	slices.Sort(needy)
+	return slices.Compact(needy), nil
+}
+
+// majoritiesThatNeed returns the shards for which a node has a ready replica, and the other nodes have too few for a majority.
+func majoritiesThatNeed(status *api.GetStatusResponse, stopping *api.NodeStatus) (needy []uint32) {
 	ready := map[uint32]uint32{}
 	for _, node := range status.Nodes {
 		for _, replica := range node.Replicas {
@@ -85,13 +93,34 @@ func shardsThatNeed(status *api.GetStatusResponse, url string) (needy []uint32, 
 	}
 	majority := status.Copies/2 + 1
 	if majority >= status.Copies { // Such a cluster never outlasts a stop, so there is nothing to wait for.
-		return nil, nil
+		return nil
 	}
-	for _, replica := range status.Nodes[at].Replicas {
+	for _, replica := range stopping.Replicas {
 		if replica.Ready && ready[replica.Shard] == majority {
 			needy = append(needy, replica.Shard)
 		}
 	}
-	slices.Sort(needy)
-	return needy, nil
+	return needy
+}
+
+// shardsLedOnlyBy returns the shards that a node leads in a row format which none of its possible successors reads (C4).
+func shardsLedOnlyBy(status *api.GetStatusResponse, stopping *api.NodeStatus) (needy []uint32) {
+	for i, shard := range status.Shards {
+		if shard.Leader != stopping.Url {
+			continue
+		}
+		isReady := func(r *api.ReplicaStatus) bool { return r.Ready && r.Shard == uint32(i) }
+		var formats []uint32
+		for _, node := range status.Nodes {
+			hasRows := status.Copies == 0 || slices.ContainsFunc(node.Replicas, isReady) // With PostgreSQL, every node has.
+			isOther := node != stopping && node.Error == ""
+			if isOther && hasRows {
+				formats = append(formats, node.RowFormat)
+			}
+		}
+		if len(formats) > 0 && slices.Max(formats) < stopping.RowFormat {
+			needy = append(needy, uint32(i))
+		}
+	}
+	return needy
 }

@@ -101,7 +101,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	}
 	n.question = newQuestionPoll(n.layers.PollQuestion, n.layers.Buckets(), cmp.Or(c.Testing.RecordEvery, pollEvery), &n.clock)
 	mux := http.NewServeMux()
-	rejoined, err := n.openEngine(mux)
+	rejoined, err := n.openEngine(ctx, mux)
 	if err != nil {
 		return err
 	}
@@ -145,7 +145,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		return nil
 	})
 	group.Go(func() error { return n.reportFitness(ctx) })
-	group.Go(func() error { return n.engine.Run(ctx, n.lead) })
+	group.Go(func() error { return n.engine.Run(ctx, n.leadIfSafe) })
 	group.Go(func() error { return n.serve(ctx, listener, mux) })
 	group.Go(func() error { return n.monitorBuckets(ctx) })
 	group.Go(func() error { return n.watchGeneration(ctx) })
@@ -165,10 +165,11 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 }
 
 // openEngine also returns how to ask whether the engine has caught up since its start.
-func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error) {
+func (n *node) openEngine(ctx context.Context, mux *http.ServeMux) (rejoined func() error, err error) {
 	if n.config.Engine == config.EnginePostgres {
 		database, err := postgres.Open(postgres.Options{
 			Config: n.config, Log: n.log, Repository: n.layers.Cluster(), Founded: n.layers.Founded,
+			Format: schema.FormatVersion, Upgrade: n.upgradeCheck(),
 			Ping:   func(ctx context.Context, url string) error { return n.router.Ping(ctx, url) }, // the router is made later
 			Called: func() bool { return n.router.Called() },
 		})
@@ -178,11 +179,15 @@ func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error)
 		n.engine = database
 		return database.Rejoined, nil
 	}
-	replicas, err := raft.Open(raft.Options{
+	options := raft.Options{
 		Config: n.config, Dir: filepath.Join(n.config.Dir, "catalog"), Log: n.log, Credential: n.credential,
-		Repository: n.layers.Cluster(), Health: &n.health,
+		Repository: n.layers.Cluster(), Health: &n.health, Format: schema.FormatVersion,
 		Archive: heads{n}, Ended: n.endedRows(), PollEvery: n.question.every, Apart: 1 + len(names.Keepers),
-	})
+	}
+	if err := raft.CheckUpgrade(ctx, options, n.upgradeCheck()); err != nil {
+		return nil, err
+	}
+	replicas, err := raft.Open(options)
 	if err != nil {
 		return nil, err
 	}

@@ -8,11 +8,9 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (p *pair) RepeatRequests(ctx context.Context, req *api.RepeatRequestsRequest) (*api.RepeatRequestsResponse, error) {
@@ -126,17 +124,4 @@ func TestAMistakenResumeAfterAnUpgradeLosesNothingThatOtherShardsRelyOn(t *testi
 		loseFence(p, 0)
 		p.wantSentToSalvage(0)
 	})
-}
-
-// The last release ended such holds only after the resume that follows its restore.
-func TestALinkThatAnEarlierRestoreHasLostLeavesNoHold(t *testing.T) {
-	bug := knownbug.Open(t, "restored-links-leak")
-	p := newPair(t)
-	forgotten := ids.LinkTokenAt(p.Wall().UnixMilli(), 1, 1)
-	must(p.PinForLink(t.Context(), &api.PinForLinkRequest{Token: forgotten.String(), Layer: p.parent()}))
-	p.do(1, recovery.MarkSalvaged) // The upgrade turns the restore's pause into this one.
-	must(0, p.resumeWith(1, &api.ResumeCollectorRequest{Restored: true}))
-	if p.collect() == 0 {
-		bug.Errorf("a layer is kept for a link that no shard has")
-	}
 }

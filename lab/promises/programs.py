@@ -21,7 +21,7 @@ def go(*args: str, cwd: str = ".") -> None:
 
 
 def build_previous(program: Path) -> None:
-    """Builds the version from which TestUpgrade upgrades too."""
+    """Builds the first release, from which TestUpgrade upgrades too."""
     commit = Path("internal/local/localtest/first-release").read_text().strip()
     archive = subprocess.run(["git", "archive", commit], capture_output=True)
     if archive.returncode:

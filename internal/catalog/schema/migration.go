@@ -25,6 +25,13 @@ func (s State) Migrating() bool { return s.Migration.From != 0 }
 // AwaitsBases reports whether some shard may still depend on the backups of an earlier version. Nothing is condemned meanwhile (C3).
 func (s State) AwaitsBases() bool { return s.Migrating() && !s.Migration.HasBases }
 
+// NeedsItsOwnVersion reports whether a state, as it is stored, is in the middle of a recovery that only the version
+// which wrote it can finish. Formats up to 10 give their links new holds in each, and end the old ones only after its pause.
+func (s State) NeedsItsOwnVersion() bool {
+	unfinished := s.Mode == ModeStranded || s.MayLackHolds()
+	return unfinished && s.Version < FirstShippedFormat
+}
+
 // raiseFormat gives the state the present format. The commit that stores this also stores that the rows have yet to follow.
 // The rows of format 11 need no step, and a migration that its leaders had begun goes on.
 func (s *State) raiseFormat() {

@@ -65,6 +65,10 @@ type Options struct {
 	Ping func(ctx context.Context, url string) error
 	// Called reports whether anybody has called this node since it was last asked. It goes with Ping.
 	Called func() bool
+	// Format is that of the rows which this node writes when it leads.
+	Format int
+	// Upgrade may be zero.
+	Upgrade engine.UpgradeCheck
 }
 
 // An Engine is an engine.Engine on a PostgreSQL database.
@@ -123,11 +127,15 @@ func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
 	defer watchers.Wait()
 	defer cancel()
 	for attempt := 0; ; attempt++ {
-		err := e.prepare(ctx)
+		err := e.checkUpgrade(ctx)
 		if err == nil {
+			err = e.prepare(ctx)
+		}
+		switch {
+		case err == nil:
 			e.keepLeases(ctx, lead)
 			return nil
-		} else if errors.Is(err, errWrongDatabase) || hasCode(err, codeUnsafe) {
+		case errors.Is(err, errWrongDatabase), errors.Is(err, engine.ErrNotUpgradable), hasCode(err, codeUnsafe):
 			return err
 		}
 		if attempt%40 == 0 {

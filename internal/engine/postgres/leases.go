@@ -29,6 +29,8 @@ type roster struct {
 	live    []string // those of nodes that renew their leases
 	cutOff  bool     // no other live node can reach this one
 	leaders map[ids.Shard]string
+	// aloneUpgraded says that all other live nodes are of earlier versions, and that one of them can serve.
+	aloneUpgraded bool
 }
 
 // A tenure is one call of the lead function.
@@ -109,7 +111,18 @@ func (e *Engine) renew(ctx context.Context, conn *pgx.Conn) (_ *pgx.Conn, err er
 	if e.roster.Load().cutOff {
 		fitness = fitness.AtLeast(e.cutOffImpairment(), "no other node can reach it")
 	}
+	isFirst := e.roster.Load().read.IsZero()
+	if isFirst {
+		b.Queue(`SELECT pg_advisory_xact_lock(hashtext('tidemark.renew'))`)
+		b.Queue(dropEarlierLeases, e.Config.URL, e.Format)
+	}
+	if isFirst || e.roster.Load().aloneUpgraded {
+		fitness.Recent = cluster.NoService // It keeps its leases, and a free one goes even to a node that has just been impaired.
+	}
 	b.Queue(`SELECT tidemark.renew($1, $2, $3, $4)`, e.Config.URL, leaseTerm, int(fitness.Lasting), int(fitness.Recent))
+	b.Queue(recordFormat, e.Config.URL, e.Format)
+	b.Queue(askWhetherAloneUpgraded, e.Config.URL, e.Format, int(cluster.NoService)).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&r.aloneUpgraded) })
 	b.Queue(recordUnreached, e.Config.URL, *e.unreached.Load())
 	b.Queue(askWhetherCutOff, e.Config.URL).QueryRow(func(row pgx.Row) error { return row.Scan(&r.cutOff) })
 	b.Queue(`SELECT array(SELECT url FROM tidemark.nodes)`).QueryRow(func(row pgx.Row) error { return row.Scan(&r.live) })

@@ -49,6 +49,13 @@ CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.unreached (
     urls     text[] NOT NULL
 );
 
+-- The row format that each node writes, as of one renewal; see upgrade.go.
+CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.formats (
+    url    text PRIMARY KEY,
+    seen   timestamptz NOT NULL,
+    format integer NOT NULL
+);
+
 -- Nodes that have not left. Those that are not in tidemark.nodes are lost, and stay listed, so that
 -- they are missed. A node enters itself while it runs, because it may die together with the database.
 CREATE TABLE IF NOT EXISTS tidemark.lost (

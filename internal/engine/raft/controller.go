@@ -79,6 +79,11 @@ func (st *leaderController) work(view cluster.View) {
 	if stopping {
 		return
 	}
+	earlier := s.yieldTo.Swap(nil)
+	if earlier != nil {
+		st.handOver(s, *earlier, resignRetry, "the shard may not migrate yet")
+		return
+	}
 	if st.diskHangs(s) {
 		leaving := st.leaveHungDisk(s)
 		if leaving {

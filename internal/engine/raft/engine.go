@@ -47,12 +47,23 @@ type Options struct {
 	Credential *certs.Credential // or nil
 	Archive    Archive
 	Ended      engine.Ended
+	// Format is that of the rows which this node writes when it leads.
+	Format int
 	// PollEvery is how often every node polls the question. The default is a second.
 	PollEvery time.Duration
 	// Apart is how many of the first shards stand in for each other, and so should not fail together.
 	Apart  int
 	Log    *slog.Logger
 	Health *health.Registry // where the engine reports its problems, or nil
+}
+
+// gossip returns the options for gossip, but for the node's reports.
+func (o Options) gossip() gossip.Options {
+	return gossip.Options{
+		Self:  gossip.Caller{URL: o.Config.URL, Repository: o.Repository, HTTP: gossip.NewHTTP(o.Credential.ClientTLS())},
+		Seeds: slices.Concat(o.Config.Founders, o.Config.Join), File: filepath.Join(o.Dir, "members"),
+		ForgetAfter: o.Config.ReplaceAfter, Log: o.Log,
+	}
 }
 
 // tuning has the values that only tests change.
@@ -112,30 +123,31 @@ const tick = 100 * time.Millisecond
 
 // An Engine is one node's replicas.
 type Engine struct {
-	opts          Options
-	tuning        tuning
-	self          gossip.Caller
-	lock          *os.File
-	wal           *wal.WAL
-	network       *network
-	pulses        pulses
-	generation    atomic.Uint64 // of this node's pulses
-	stirred       chan struct{} // wakes beat
-	opened        time.Time
-	peers         *gossip.Peers
-	cache         *pebble.Cache
-	rebuilds      *rate.Limiter
-	intake        intake
-	checkpointing chan struct{} // has a value while a replica takes a large checkpoint
-	memory        memory
-	throttle      throttle
-	plans         plans
-	room          atomic.Int32
-	usable        atomic.Uint64 // how much can be written before the disk is exhausted
-	stopping      atomic.Bool
-	stopped       atomic.Bool
-	rejoined      atomic.Bool
-	stuck         chan error // takes the failure of a replica that cannot be stopped
+	opts           Options
+	tuning         tuning
+	self           gossip.Caller
+	lock           *os.File
+	wal            *wal.WAL
+	network        *network
+	pulses         pulses
+	generation     atomic.Uint64 // of this node's pulses
+	stirred        chan struct{} // wakes beat
+	opened         time.Time
+	peers          *gossip.Peers
+	cache          *pebble.Cache
+	rebuilds       *rate.Limiter
+	intake         intake
+	checkpointing  chan struct{} // has a value while a replica takes a large checkpoint
+	memory         memory
+	throttle       throttle
+	plans          plans
+	room           atomic.Int32
+	usable         atomic.Uint64 // how much can be written before the disk is exhausted
+	stopping       atomic.Bool
+	stopped        atomic.Bool
+	rejoined       atomic.Bool
+	awaitsUpgrades atomic.Bool // see cluster.View.AwaitsUpgrades
+	stuck          chan error  // takes the failure of a replica that cannot be stopped
 	// lastFailing is when a replica was last seen to have been stopped for replace_after.
 	lastFailing atomic.Pointer[time.Time]
 	elected     [ids.MaxShards]atomic.Pointer[newLeader]
@@ -182,10 +194,11 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	}
 	opts.Health = cmp.Or(opts.Health, new(health.Registry))
 	opts.PollEvery = cmp.Or(opts.PollEvery, time.Second)
+	talk := opts.gossip()
 	e := &Engine{
 		claims: map[ids.Shard]gossipedClaim{}, checkpointing: make(chan struct{}, 1), stirred: make(chan struct{}, 1),
 		opts: opts, tuning: tuning, lock: lock, opened: time.Now(), stuck: make(chan error, 1),
-		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository, HTTP: gossip.NewHTTP(opts.Credential.ClientTLS())},
+		self:     talk.Self,
 		rebuilds: rate.NewLimiter(tuning.rebuildRate, int(tuning.rebuildRate/8)),
 	}
 	e.memory.room.Store(tuning.memoryRoom())
@@ -193,10 +206,8 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	e.usable.Store(math.MaxUint64)
 	e.supervisors.Store(&map[ids.Shard]*supervisor{})
 	e.network = newNetwork(wire.Dialer{Header: e.self.Header(), TLS: opts.Credential.ClientTLS()})
-	e.peers, err = gossip.Open(gossip.Options{
-		Self: e.self, Seeds: slices.Concat(opts.Config.Founders, opts.Config.Join), File: filepath.Join(opts.Dir, "members"),
-		ForgetAfter: opts.Config.ReplaceAfter, Report: e.report, ShardReport: e.shardReport, Log: opts.Log,
-	})
+	talk.Report, talk.ShardReport = e.report, e.shardReport
+	e.peers, err = gossip.Open(talk)
 	if err == nil {
 		err = e.findReplicas()
 	}
@@ -238,6 +249,7 @@ func (e *Engine) runReplicas(ctx context.Context, lead engine.Lead) error {
 		if latest := e.peers.Changed(); latest != changed {
 			changed = latest
 			e.superviseOwnShards()
+			e.noteUpgrades()
 		}
 		e.measureRoom()
 		e.measureMemory()
@@ -337,7 +349,7 @@ func (k *supervisor) addTo(report cluster.Report) {
 // nodeReport returns a report with no replicas yet.
 func (e *Engine) nodeReport() cluster.Report {
 	report := cluster.Report{
-		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low, Crowding: e.crowding(),
+		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low, Crowding: e.crowding(), Format: e.opts.Format,
 		Stopping: e.stopping.Load(), Failing: e.failing(), Zone: e.opts.Config.Zone, Apart: e.opts.Apart, Hosted: map[ids.Shard]cluster.Replica{},
 	}
 	e.mu.Lock()
@@ -345,6 +357,9 @@ func (e *Engine) nodeReport() cluster.Report {
 	report.Speed = e.speed
 	report.Claims = e.recentClaims()
 	e.mu.Unlock()
+	if e.awaitsUpgrades.Load() {
+		report.Fitness = report.Fitness.AwaitingUpgrades()
+	}
 	return report
 }
 

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
@@ -25,27 +27,11 @@ type VisitReplica func(shard ids.Shard, at engine.Position, rows engine.Reader) 
 //
 // The rows include entries that the replica did not know to be committed, since those may have been acknowledged.
 func ReadReplicas(dir string, visit VisitReplica) (failures map[ids.Shard]error, _ error) {
-	shards, err := numbered(dir, shardDir)
+	replicas, err := storedReplicas(dir)
 	if err != nil {
 		return nil, err
 	}
-	replicas := map[ids.Shard]storedReplica{}
-	var streams []string
-	for _, shard := range shards {
-		parent := filepath.Join(dir, fmt.Sprintf(shardDir, shard))
-		found, err := numbered(parent, replicaDir)
-		if err != nil {
-			return nil, err
-		}
-		if len(found) > 0 {
-			r := storedReplica{id: slices.Max(found)}
-			r.dir = filepath.Join(parent, fmt.Sprintf(replicaDir, r.id))
-			replicas[ids.Shard(shard)] = r
-			streams = append(streams, raftlog.StreamDir(r.dir))
-		}
-	}
-	quiet := slog.New(slog.DiscardHandler)
-	ahead, err := wal.Open(wal.Options{Dir: filepath.Join(dir, walDir), LastSync: filepath.Join(dir, lastSyncFile), Streams: streams, Log: quiet})
+	ahead, err := openStoredWAL(dir, replicas)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +39,7 @@ func ReadReplicas(dir string, visit VisitReplica) (failures map[ids.Shard]error,
 	failures = map[ids.Shard]error{}
 	for _, shard := range slices.Sorted(maps.Keys(replicas)) {
 		d := &disk{breaker: breaker.New()}
-		err := replicas[shard].open(d, ahead, quiet)
+		err := replicas[shard].open(d, ahead)
 		if err == nil {
 			err = d.breaker.Finish(func() error { return d.replayAndVisit(shard, visit) })
 		}
@@ -86,18 +72,55 @@ type storedReplica struct {
 	dir string
 }
 
-func (r storedReplica) open(d *disk, ahead *wal.WAL, log *slog.Logger) (err error) {
+// quietLog is for reading files that no engine has open.
+var quietLog = slog.New(slog.DiscardHandler)
+
+// storedReplicas returns the latest replica of each shard in an engine's directory.
+func storedReplicas(dir string) (map[ids.Shard]storedReplica, error) {
+	shards, err := numbered(dir, shardDir)
+	if err != nil {
+		return nil, err
+	}
+	replicas := map[ids.Shard]storedReplica{}
+	for _, shard := range shards {
+		parent := filepath.Join(dir, fmt.Sprintf(shardDir, shard))
+		found, err := numbered(parent, replicaDir)
+		if err != nil {
+			return nil, err
+		}
+		if len(found) > 0 {
+			id := slices.Max(found)
+			replicas[ids.Shard(shard)] = storedReplica{id, filepath.Join(parent, fmt.Sprintf(replicaDir, id))}
+		}
+	}
+	return replicas, nil
+}
+
+func openStoredWAL(dir string, replicas map[ids.Shard]storedReplica) (*wal.WAL, error) {
+	var streams []string
+	for _, r := range replicas {
+		streams = append(streams, raftlog.StreamDir(r.dir))
+	}
+	return wal.Open(wal.Options{Dir: filepath.Join(dir, walDir), LastSync: filepath.Join(dir, lastSyncFile), Streams: streams, Log: quietLog})
+}
+
+// openLog gives apply the committed entries after an index.
+func (r storedReplica) openLog(fuse *breaker.Breaker, ahead *wal.WAL, applied uint64, apply func(*pb.Entry) error) (*raftlog.Log, error) {
 	const segment = 16 << 20
+	return raftlog.Open(raftlog.Options{
+		Dir: r.dir, ID: r.id, WAL: ahead, Applied: applied, Segment: raftlog.Size{Bytes: segment, Entries: segment},
+		Breaker: fuse, Log: quietLog, Apply: apply, Learn: func(cluster.Members) {},
+	})
+}
+
+func (r storedReplica) open(d *disk, ahead *wal.WAL) (err error) {
 	d.rows, err = breaker.Get(d.breaker, func() (*rows.Rows, error) {
-		return rows.Open(rows.Options{Dir: r.dir, Breaker: d.breaker, Log: log})
+		return rows.Open(rows.Options{Dir: r.dir, Breaker: d.breaker, Log: quietLog})
 	})
 	if err != nil {
 		return err
 	}
-	d.log, err = raftlog.Open(raftlog.Options{
-		Dir: r.dir, ID: r.id, WAL: ahead, Applied: d.rows.Applied(), Segment: raftlog.Size{Bytes: segment, Entries: segment},
-		Breaker: d.breaker, Log: log, Apply: d.replay, Learn: func(cluster.Members) {},
-	})
+	d.log, err = r.openLog(d.breaker, ahead, d.rows.Applied(), d.replay)
 	if err == nil && d.rows.Applied() < d.log.NeedsRows() {
 		err = fmt.Errorf("the rows are at entry %d, but the log begins after %d", d.rows.Applied(), d.log.NeedsRows())
 	}

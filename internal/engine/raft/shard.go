@@ -38,6 +38,7 @@ type shard struct {
 	coldStart atomic.Uint64
 	keptSince atomic.Uint64
 	idle      atomic.Pointer[func() bool] // see SleepWhile
+	yieldTo   atomic.Pointer[string]      // see YieldTo
 	commits   delay.Stopwatch
 	tenure    time.Duration // see cluster.Tenure
 

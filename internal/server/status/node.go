@@ -9,12 +9,16 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/version"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 // Describe says how this node is doing.
 func (o *Observer) Describe() *api.NodeStatus {
-	status := &api.NodeStatus{Url: o.URL, Version: version.String(), AcceptsHolderTags: true, Grants: grants(o.Latency), Replicas: replicas(o.view(), o.URL)}
+	status := &api.NodeStatus{
+		Url: o.URL, Version: version.String(), RowFormat: schema.FormatVersion, AcceptsHolderTags: true,
+		Grants: grants(o.Latency), Replicas: replicas(o.view(), o.URL),
+	}
 	for _, p := range o.Health.Problems() {
 		status.Problems = append(status.Problems, &api.Problem{Kind: p.Kind, What: p.What, Advice: p.Advice})
 	}

@@ -210,6 +210,7 @@ type Report struct {
 	URL              string
 	Zone             string   `json:",omitempty"`
 	Shards, Replicas int      // from its configuration
+	Format           int      `json:",omitempty"` // of the rows that it writes; 0 up to format 11
 	Apart            int      `json:",omitempty"` // see View.apart
 	Full             bool     `json:",omitempty"` // its disk is nearly full
 	Crowding         Crowding `json:",omitempty"`

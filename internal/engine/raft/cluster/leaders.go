@@ -141,9 +141,13 @@ func (v View) lagsOn(url string, shard ids.Shard) bool {
 }
 
 // fittest returns the ready voters, other than except, that have recently been the least impaired.
-// It also returns how impaired they are.
+// It also returns how impaired they are. It leaves out those of earlier versions, which could not read the rows.
 func (v View) fittest(shard ids.Shard, except string) (urls []string, impairment Impairment) {
+	format := v.newestFormat(shard)
 	for id, url := range v.Members[shard].Voters {
+		if v.Nodes[url].Format < format {
+			continue
+		}
 		r := v.replica(shard, id, url)
 		if url == except || v.Nodes[url].Stopping || !r.Ready || r.Demoted {
 			continue

@@ -3,6 +3,7 @@ package rows
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -18,12 +19,10 @@ func (r *Rows) migrate() error {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if !slices.ContainsFunc(files, func(f os.DirEntry) bool { return strings.HasPrefix(f.Name(), "marker.manifest.") }) {
+	if !slices.ContainsFunc(files, marksDatabase) {
 		return nil
 	}
-	opts := r.pebbleOptions()
-	opts.ReadOnly = true
-	old, err := pebble.Open(r.path(currentDir), opts)
+	old, err := r.openOld()
 	if err != nil {
 		return err
 	}
@@ -35,6 +34,45 @@ func (r *Rows) migrate() error {
 		return err
 	}
 	return r.finishInstall()
+}
+
+func marksDatabase(f os.DirEntry) bool { return strings.HasPrefix(f.Name(), "marker.manifest.") }
+
+func (r *Rows) openOld() (*pebble.DB, error) {
+	opts := r.pebbleOptions()
+	opts.ReadOnly = true
+	return pebble.Open(r.path(currentDir), opts)
+}
+
+// AreEarlier reports whether a replica's directory has rows that Open would convert.
+func AreEarlier(dir string) bool {
+	files, _ := os.ReadDir(filepath.Join(dir, currentDir)) // Open reports any error
+	return slices.ContainsFunc(files, marksDatabase)
+}
+
+// ReadEarlier returns one of such rows, or nil, and the log index that they are at. It changes nothing.
+func ReadEarlier(opts Options, key []byte) (value []byte, applied uint64, err error) {
+	old, err := newRows(opts).openOld()
+	if err != nil {
+		return nil, 0, err
+	}
+	state, stateErr := getOld(old, stateKey)
+	value, err = getOld(old, key)
+	at, _ := parseState(state)
+	return value, at.Index, errors.Join(stateErr, err, old.Close())
+}
+
+// getOld returns nil if there is no such row.
+func getOld(old *pebble.DB, key []byte) ([]byte, error) {
+	value, closer, err := old.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	value = slices.Clone(value)
+	return value, closer.Close()
 }
 
 // copyOld fills partialDir, unless a checkpoint has later rows. An earlier version that is started

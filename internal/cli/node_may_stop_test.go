@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+func TestTheOnlyNodeThatCanLeadAShardMayNotStop(t *testing.T) {
+	for _, copies := range []uint32{3, 0} { // With PostgreSQL, nodes have no replicas.
+		for _, test := range []struct {
+			formats []uint32 // of a, b and c
+			leader  string
+			needy   []uint32
+		}{
+			{[]uint32{12, 0, 0}, "a", []uint32{0}},
+			{[]uint32{12, 0, 0}, "b", nil},
+			{[]uint32{12, 12, 0}, "a", nil},
+			{[]uint32{0, 0, 0}, "a", nil},
+			{[]uint32{0, 12, 12}, "a", nil},
+		} {
+			status := &api.GetStatusResponse{Copies: copies, Shards: []*api.ShardStatus{{Leader: test.leader}}}
+			for i, url := range []string{"a", "b", "c"} {
+				node := &api.NodeStatus{Url: url, RowFormat: test.formats[i]}
+				if copies > 0 {
+					node.Replicas = []*api.ReplicaStatus{{Ready: true}}
+				}
+				status.Nodes = append(status.Nodes, node)
+			}
+			needy, err := shardsThatNeed(status, "a")
+			if err != nil || !slices.Equal(needy, test.needy) {
+				t.Errorf("%d copies, %+v: the shards %v need the node (%v)", copies, test, needy, err)
+			}
+		}
+	}
+}
