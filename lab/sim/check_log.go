@@ -75,12 +75,10 @@ func (l *shardLog) checkWhole() (_ version, recoverable bool) {
 	}
 	newest, found := head.Base()
 	if err == nil && !found {
-		w.reach(shippedWithoutBase)
-		if !w.upgraded[l.shard] {
-			w.breach("log has a gap: shard %d has a head with no base", l.shard)
-		}
+		w.breach("log has a gap: shard %d has a head with no base", l.shard)
 		return version{}, false
 	}
+	w.reachIf(w.upgraded[l.shard], shippedOnceUpgraded)
 	var loaded version
 	if err == nil && len(head.Bases) > 1 {
 		_, err = l.load(head, head.Bases[0])

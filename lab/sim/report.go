@@ -67,7 +67,7 @@ const (
 	datedByForeignHold   path = "a late writer was dated by its hold on another shard"
 
 	holeForced          path = "a log dropped its entries"
-	shippedWithoutBase  path = "an upgraded shard shipped before its first base"
+	shippedOnceUpgraded path = "an upgraded shard shipped"
 	loadedFromBucket    path = "a shard started from the bucket alone"
 	segmentReplayed     path = "a segment was replayed"
 	logObjectLandedLate path = "a segment or a part landed late"

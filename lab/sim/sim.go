@@ -109,7 +109,7 @@ var (
 		shardGivenUp, chainLost, sealLost, objectLost, fenceLost, nameDangled, returnedWhole, linkSalvaged, lossAccepted,
 	}}
 	// Upgrades migrate shards that have no log yet, and lose disks meanwhile.
-	Upgrades = Family{(*world).upgrades, []path{shippedWithoutBase, loadedFromBucket, oldDisksRegrouped}}
+	Upgrades = Family{(*world).upgrades, []path{shippedOnceUpgraded, loadedFromBucket, oldDisksRegrouped}}
 )
 
 var (
