@@ -101,6 +101,8 @@ const (
 	// PeerServiceRepeatRequestsProcedure is the fully-qualified name of the PeerService's
 	// RepeatRequests RPC.
 	PeerServiceRepeatRequestsProcedure = "/tidemark.v1.PeerService/RepeatRequests"
+	// PeerServiceFindLinkProcedure is the fully-qualified name of the PeerService's FindLink RPC.
+	PeerServiceFindLinkProcedure = "/tidemark.v1.PeerService/FindLink"
 	// PeerServiceRecallHolderProcedure is the fully-qualified name of the PeerService's RecallHolder
 	// RPC.
 	PeerServiceRecallHolderProcedure = "/tidemark.v1.PeerService/RecallHolder"
@@ -215,6 +217,7 @@ type PeerServiceClient interface {
 	DropDependents(context.Context, *DropDependentsRequest) (*DropDependentsResponse, error)
 	CountLosses(context.Context, *CountLossesRequest) (*CountLossesResponse, error)
 	RepeatRequests(context.Context, *RepeatRequestsRequest) (*RepeatRequestsResponse, error)
+	FindLink(context.Context, *FindLinkRequest) (*FindLinkResponse, error)
 	RecallHolder(context.Context, *RecallHolderRequest) (*RecallHolderResponse, error)
 	AnswerProbe(context.Context, *AnswerProbeRequest) (*AnswerProbeResponse, error)
 	Witness(context.Context, *WitnessRequest) (*WitnessResponse, error)
@@ -414,6 +417,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceRepeatRequestsProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("RepeatRequests")),
+			connect.WithClientOptions(opts...),
+		),
+		findLink: connect.NewClient[FindLinkRequest, FindLinkResponse](
+			httpClient,
+			baseURL+PeerServiceFindLinkProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("FindLink")),
 			connect.WithClientOptions(opts...),
 		),
 		recallHolder: connect.NewClient[RecallHolderRequest, RecallHolderResponse](
@@ -639,6 +648,7 @@ type peerServiceClient struct {
 	dropDependents        *connect.Client[DropDependentsRequest, DropDependentsResponse]
 	countLosses           *connect.Client[CountLossesRequest, CountLossesResponse]
 	repeatRequests        *connect.Client[RepeatRequestsRequest, RepeatRequestsResponse]
+	findLink              *connect.Client[FindLinkRequest, FindLinkResponse]
 	recallHolder          *connect.Client[RecallHolderRequest, RecallHolderResponse]
 	answerProbe           *connect.Client[AnswerProbeRequest, AnswerProbeResponse]
 	witness               *connect.Client[WitnessRequest, WitnessResponse]
@@ -901,6 +911,15 @@ func (c *peerServiceClient) CountLosses(ctx context.Context, req *CountLossesReq
 // RepeatRequests calls tidemark.v1.PeerService.RepeatRequests.
 func (c *peerServiceClient) RepeatRequests(ctx context.Context, req *RepeatRequestsRequest) (*RepeatRequestsResponse, error) {
 	response, err := c.repeatRequests.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindLink calls tidemark.v1.PeerService.FindLink.
+func (c *peerServiceClient) FindLink(ctx context.Context, req *FindLinkRequest) (*FindLinkResponse, error) {
+	response, err := c.findLink.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1223,6 +1242,7 @@ type PeerServiceHandler interface {
 	DropDependents(context.Context, *DropDependentsRequest) (*DropDependentsResponse, error)
 	CountLosses(context.Context, *CountLossesRequest) (*CountLossesResponse, error)
 	RepeatRequests(context.Context, *RepeatRequestsRequest) (*RepeatRequestsResponse, error)
+	FindLink(context.Context, *FindLinkRequest) (*FindLinkResponse, error)
 	RecallHolder(context.Context, *RecallHolderRequest) (*RecallHolderResponse, error)
 	AnswerProbe(context.Context, *AnswerProbeRequest) (*AnswerProbeResponse, error)
 	Witness(context.Context, *WitnessRequest) (*WitnessResponse, error)
@@ -1418,6 +1438,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceRepeatRequestsProcedure,
 		svc.RepeatRequests,
 		connect.WithSchema(peerServiceMethods.ByName("RepeatRequests")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceFindLinkHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceFindLinkProcedure,
+		svc.FindLink,
+		connect.WithSchema(peerServiceMethods.ByName("FindLink")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceRecallHolderHandler := connect.NewUnaryHandlerSimple(
@@ -1666,6 +1692,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceCountLossesHandler.ServeHTTP(w, r)
 		case PeerServiceRepeatRequestsProcedure:
 			peerServiceRepeatRequestsHandler.ServeHTTP(w, r)
+		case PeerServiceFindLinkProcedure:
+			peerServiceFindLinkHandler.ServeHTTP(w, r)
 		case PeerServiceRecallHolderProcedure:
 			peerServiceRecallHolderHandler.ServeHTTP(w, r)
 		case PeerServiceAnswerProbeProcedure:
@@ -1841,6 +1869,10 @@ func (UnimplementedPeerServiceHandler) CountLosses(context.Context, *CountLosses
 
 func (UnimplementedPeerServiceHandler) RepeatRequests(context.Context, *RepeatRequestsRequest) (*RepeatRequestsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.RepeatRequests is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) FindLink(context.Context, *FindLinkRequest) (*FindLinkResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.FindLink is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) RecallHolder(context.Context, *RecallHolderRequest) (*RecallHolderResponse, error) {

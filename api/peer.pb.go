@@ -1987,6 +1987,119 @@ func (x *RepeatRequestsResponse) GetLost() string {
 	return ""
 }
 
+// Asks a shard what has become of a link, for which the parent's shard has a hold from before its migration.
+type FindLinkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Parent        string                 `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	Token         string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"` // of the hold
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLinkRequest) Reset() {
+	*x = FindLinkRequest{}
+	mi := &file_peer_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLinkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLinkRequest) ProtoMessage() {}
+
+func (x *FindLinkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLinkRequest.ProtoReflect.Descriptor instead.
+func (*FindLinkRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *FindLinkRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *FindLinkRequest) GetParent() string {
+	if x != nil {
+		return x.Parent
+	}
+	return ""
+}
+
+func (x *FindLinkRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type FindLinkResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sure          bool                   `protobuf:"varint,1,opt,name=sure,proto3" json:"sure,omitempty"`  // otherwise the hold must stay, and the question be repeated
+	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"` // of the shard's present link to that parent; empty if it has none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLinkResponse) Reset() {
+	*x = FindLinkResponse{}
+	mi := &file_peer_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLinkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLinkResponse) ProtoMessage() {}
+
+func (x *FindLinkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLinkResponse.ProtoReflect.Descriptor instead.
+func (*FindLinkResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *FindLinkResponse) GetSure() bool {
+	if x != nil {
+		return x.Sure
+	}
+	return false
+}
+
+func (x *FindLinkResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 // Reminds shard 0 of a holder that it has lost.
 type RecallHolderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1997,7 +2110,7 @@ type RecallHolderRequest struct {
 
 func (x *RecallHolderRequest) Reset() {
 	*x = RecallHolderRequest{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2122,7 @@ func (x *RecallHolderRequest) String() string {
 func (*RecallHolderRequest) ProtoMessage() {}
 
 func (x *RecallHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2135,7 @@ func (x *RecallHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallHolderRequest.ProtoReflect.Descriptor instead.
 func (*RecallHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecallHolderRequest) GetHolder() string {
@@ -2040,7 +2153,7 @@ type RecallHolderResponse struct {
 
 func (x *RecallHolderResponse) Reset() {
 	*x = RecallHolderResponse{}
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2165,7 @@ func (x *RecallHolderResponse) String() string {
 func (*RecallHolderResponse) ProtoMessage() {}
 
 func (x *RecallHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2178,7 @@ func (x *RecallHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallHolderResponse.ProtoReflect.Descriptor instead.
 func (*RecallHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{34}
+	return file_peer_proto_rawDescGZIP(), []int{36}
 }
 
 // The node that gets this call answers for itself.
@@ -2077,7 +2190,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2202,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2215,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{35}
+	return file_peer_proto_rawDescGZIP(), []int{37}
 }
 
 // The caller has created a probe in each of its buckets. The node that gets this call overwrites it
@@ -2116,7 +2229,7 @@ type AnswerProbeRequest struct {
 
 func (x *AnswerProbeRequest) Reset() {
 	*x = AnswerProbeRequest{}
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2241,7 @@ func (x *AnswerProbeRequest) String() string {
 func (*AnswerProbeRequest) ProtoMessage() {}
 
 func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2254,7 @@ func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeRequest.ProtoReflect.Descriptor instead.
 func (*AnswerProbeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{36}
+	return file_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AnswerProbeRequest) GetProbe() string {
@@ -2165,7 +2278,7 @@ type AnswerProbeResponse struct {
 
 func (x *AnswerProbeResponse) Reset() {
 	*x = AnswerProbeResponse{}
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2290,7 @@ func (x *AnswerProbeResponse) String() string {
 func (*AnswerProbeResponse) ProtoMessage() {}
 
 func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2303,7 @@ func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeResponse.ProtoReflect.Descriptor instead.
 func (*AnswerProbeResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{37}
+	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AnswerProbeResponse) GetValue() string {
@@ -2229,7 +2342,7 @@ type WitnessRequest struct {
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2354,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2367,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{38}
+	return file_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WitnessRequest) GetKeys() []string {
@@ -2287,7 +2400,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2412,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2425,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{39}
+	return file_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WitnessResponse) GetFound() bool {
@@ -2334,7 +2447,7 @@ type ReadReferencesRequest struct {
 
 func (x *ReadReferencesRequest) Reset() {
 	*x = ReadReferencesRequest{}
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2459,7 @@ func (x *ReadReferencesRequest) String() string {
 func (*ReadReferencesRequest) ProtoMessage() {}
 
 func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2472,7 @@ func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ReadReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{40}
+	return file_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReadReferencesRequest) GetShard() uint32 {
@@ -2385,7 +2498,7 @@ type ReadReferencesResponse struct {
 
 func (x *ReadReferencesResponse) Reset() {
 	*x = ReadReferencesResponse{}
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2510,7 @@ func (x *ReadReferencesResponse) String() string {
 func (*ReadReferencesResponse) ProtoMessage() {}
 
 func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2523,7 @@ func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ReadReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{41}
+	return file_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReadReferencesResponse) GetReferences() []*References {
@@ -2432,7 +2545,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2557,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2570,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{42}
+	return file_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *References) GetRelative() *Relative {
@@ -2498,7 +2611,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2623,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2636,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{43}
+	return file_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -2549,7 +2662,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2674,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2687,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{44}
+	return file_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -2594,7 +2707,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2719,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2732,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{45}
+	return file_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -2646,7 +2759,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2771,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2784,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{46}
+	return file_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -2700,7 +2813,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2825,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2838,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{47}
+	return file_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -2755,7 +2868,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2880,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2893,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{48}
+	return file_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Intent) GetSnapshot() string {
@@ -2812,7 +2925,7 @@ type IntentResponse struct {
 
 func (x *IntentResponse) Reset() {
 	*x = IntentResponse{}
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2937,7 @@ func (x *IntentResponse) String() string {
 func (*IntentResponse) ProtoMessage() {}
 
 func (x *IntentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2950,7 @@ func (x *IntentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentResponse.ProtoReflect.Descriptor instead.
 func (*IntentResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{49}
+	return file_peer_proto_rawDescGZIP(), []int{51}
 }
 
 // Asks shard 0 whether a holder still sends heartbeats. Repeat it until the answer is specified.
@@ -2850,7 +2963,7 @@ type ReadLivenessRequest struct {
 
 func (x *ReadLivenessRequest) Reset() {
 	*x = ReadLivenessRequest{}
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2975,7 @@ func (x *ReadLivenessRequest) String() string {
 func (*ReadLivenessRequest) ProtoMessage() {}
 
 func (x *ReadLivenessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2988,7 @@ func (x *ReadLivenessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLivenessRequest.ProtoReflect.Descriptor instead.
 func (*ReadLivenessRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{50}
+	return file_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReadLivenessRequest) GetHolder() uint32 {
@@ -2894,7 +3007,7 @@ type ReadLivenessResponse struct {
 
 func (x *ReadLivenessResponse) Reset() {
 	*x = ReadLivenessResponse{}
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3019,7 @@ func (x *ReadLivenessResponse) String() string {
 func (*ReadLivenessResponse) ProtoMessage() {}
 
 func (x *ReadLivenessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3032,7 @@ func (x *ReadLivenessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLivenessResponse.ProtoReflect.Descriptor instead.
 func (*ReadLivenessResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{51}
+	return file_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReadLivenessResponse) GetLiveness() Liveness {
@@ -2940,7 +3053,7 @@ type DeleteUnnamedSnapshotRequest struct {
 
 func (x *DeleteUnnamedSnapshotRequest) Reset() {
 	*x = DeleteUnnamedSnapshotRequest{}
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3065,7 @@ func (x *DeleteUnnamedSnapshotRequest) String() string {
 func (*DeleteUnnamedSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteUnnamedSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3078,7 @@ func (x *DeleteUnnamedSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteUnnamedSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteUnnamedSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{52}
+	return file_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DeleteUnnamedSnapshotRequest) GetRequest() *DeleteSnapshotRequest {
@@ -2998,7 +3111,7 @@ type UsageReport struct {
 
 func (x *UsageReport) Reset() {
 	*x = UsageReport{}
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3123,7 @@ func (x *UsageReport) String() string {
 func (*UsageReport) ProtoMessage() {}
 
 func (x *UsageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3136,7 @@ func (x *UsageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
 func (*UsageReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
+	return file_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UsageReport) GetShard() uint32 {
@@ -3079,7 +3192,7 @@ type AccountReport struct {
 
 func (x *AccountReport) Reset() {
 	*x = AccountReport{}
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3204,7 @@ func (x *AccountReport) String() string {
 func (*AccountReport) ProtoMessage() {}
 
 func (x *AccountReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3217,7 @@ func (x *AccountReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReport.ProtoReflect.Descriptor instead.
 func (*AccountReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AccountReport) GetAccount() string {
@@ -3138,7 +3251,7 @@ type UsageWant struct {
 
 func (x *UsageWant) Reset() {
 	*x = UsageWant{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3263,7 @@ func (x *UsageWant) String() string {
 func (*UsageWant) ProtoMessage() {}
 
 func (x *UsageWant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3276,7 @@ func (x *UsageWant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageWant.ProtoReflect.Descriptor instead.
 func (*UsageWant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *UsageWant) GetAmounts() []int64 {
@@ -3195,7 +3308,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3207,7 +3320,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3220,7 +3333,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *UsageReply) GetColdStart() uint64 {
@@ -3276,7 +3389,7 @@ type AccountReply struct {
 
 func (x *AccountReply) Reset() {
 	*x = AccountReply{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3401,7 @@ func (x *AccountReply) String() string {
 func (*AccountReply) ProtoMessage() {}
 
 func (x *AccountReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3414,7 @@ func (x *AccountReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
 func (*AccountReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AccountReply) GetCounted() []int64 {
@@ -3336,7 +3449,7 @@ type WantAnswer struct {
 
 func (x *WantAnswer) Reset() {
 	*x = WantAnswer{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3461,7 @@ func (x *WantAnswer) String() string {
 func (*WantAnswer) ProtoMessage() {}
 
 func (x *WantAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3474,7 @@ func (x *WantAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantAnswer.ProtoReflect.Descriptor instead.
 func (*WantAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *WantAnswer) GetGranted() bool {
@@ -3399,7 +3512,7 @@ type AccountPolicy struct {
 
 func (x *AccountPolicy) Reset() {
 	*x = AccountPolicy{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3524,7 @@ func (x *AccountPolicy) String() string {
 func (*AccountPolicy) ProtoMessage() {}
 
 func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3537,7 @@ func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPolicy.ProtoReflect.Descriptor instead.
 func (*AccountPolicy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AccountPolicy) GetAccount() string {
@@ -3479,7 +3592,7 @@ type SyncUsageRequest struct {
 
 func (x *SyncUsageRequest) Reset() {
 	*x = SyncUsageRequest{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3604,7 @@ func (x *SyncUsageRequest) String() string {
 func (*SyncUsageRequest) ProtoMessage() {}
 
 func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3617,7 @@ func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageRequest.ProtoReflect.Descriptor instead.
 func (*SyncUsageRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SyncUsageRequest) GetShard() uint32 {
@@ -3522,7 +3635,7 @@ type SyncUsageResponse struct {
 
 func (x *SyncUsageResponse) Reset() {
 	*x = SyncUsageResponse{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3647,7 @@ func (x *SyncUsageResponse) String() string {
 func (*SyncUsageResponse) ProtoMessage() {}
 
 func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3660,7 @@ func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageResponse.ProtoReflect.Descriptor instead.
 func (*SyncUsageResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 type ReadRetentionRequest struct {
@@ -3560,7 +3673,7 @@ type ReadRetentionRequest struct {
 
 func (x *ReadRetentionRequest) Reset() {
 	*x = ReadRetentionRequest{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +3685,7 @@ func (x *ReadRetentionRequest) String() string {
 func (*ReadRetentionRequest) ProtoMessage() {}
 
 func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +3698,7 @@ func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ReadRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReadRetentionRequest) GetNamespace() string {
@@ -3617,7 +3730,7 @@ type ReadRetentionResponse struct {
 
 func (x *ReadRetentionResponse) Reset() {
 	*x = ReadRetentionResponse{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3742,7 @@ func (x *ReadRetentionResponse) String() string {
 func (*ReadRetentionResponse) ProtoMessage() {}
 
 func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3755,7 @@ func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ReadRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReadRetentionResponse) GetNamespace() string {
@@ -3703,7 +3816,7 @@ type ReadClockRequest struct {
 
 func (x *ReadClockRequest) Reset() {
 	*x = ReadClockRequest{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +3828,7 @@ func (x *ReadClockRequest) String() string {
 func (*ReadClockRequest) ProtoMessage() {}
 
 func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +3841,7 @@ func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
 func (*ReadClockRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 type ReadClockResponse struct {
@@ -3740,7 +3853,7 @@ type ReadClockResponse struct {
 
 func (x *ReadClockResponse) Reset() {
 	*x = ReadClockResponse{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3752,7 +3865,7 @@ func (x *ReadClockResponse) String() string {
 func (*ReadClockResponse) ProtoMessage() {}
 
 func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3765,7 +3878,7 @@ func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockResponse.ProtoReflect.Descriptor instead.
 func (*ReadClockResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReadClockResponse) GetNowUnixMs() int64 {
@@ -3789,7 +3902,7 @@ type CheckKeptRequest struct {
 
 func (x *CheckKeptRequest) Reset() {
 	*x = CheckKeptRequest{}
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +3914,7 @@ func (x *CheckKeptRequest) String() string {
 func (*CheckKeptRequest) ProtoMessage() {}
 
 func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +3927,7 @@ func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{66}
+	return file_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *CheckKeptRequest) GetShard() uint32 {
@@ -3849,7 +3962,7 @@ type CheckKeptResponse struct {
 
 func (x *CheckKeptResponse) Reset() {
 	*x = CheckKeptResponse{}
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3861,7 +3974,7 @@ func (x *CheckKeptResponse) String() string {
 func (*CheckKeptResponse) ProtoMessage() {}
 
 func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,7 +3987,7 @@ func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptResponse.ProtoReflect.Descriptor instead.
 func (*CheckKeptResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{67}
+	return file_peer_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *CheckKeptResponse) GetKept() []string {
@@ -3910,7 +4023,7 @@ type ReportLossesRequest struct {
 
 func (x *ReportLossesRequest) Reset() {
 	*x = ReportLossesRequest{}
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3922,7 +4035,7 @@ func (x *ReportLossesRequest) String() string {
 func (*ReportLossesRequest) ProtoMessage() {}
 
 func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3935,7 +4048,7 @@ func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesRequest.ProtoReflect.Descriptor instead.
 func (*ReportLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{68}
+	return file_peer_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReportLossesRequest) GetShard() uint32 {
@@ -3967,7 +4080,7 @@ type ReportLossesResponse struct {
 
 func (x *ReportLossesResponse) Reset() {
 	*x = ReportLossesResponse{}
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4092,7 @@ func (x *ReportLossesResponse) String() string {
 func (*ReportLossesResponse) ProtoMessage() {}
 
 func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4105,7 @@ func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesResponse.ProtoReflect.Descriptor instead.
 func (*ReportLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{69}
+	return file_peer_proto_rawDescGZIP(), []int{71}
 }
 
 // Asks which of a shard's own layers are still missing or damaged.
@@ -4006,7 +4119,7 @@ type ConfirmLossesRequest struct {
 
 func (x *ConfirmLossesRequest) Reset() {
 	*x = ConfirmLossesRequest{}
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4131,7 @@ func (x *ConfirmLossesRequest) String() string {
 func (*ConfirmLossesRequest) ProtoMessage() {}
 
 func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4144,7 @@ func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{70}
+	return file_peer_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ConfirmLossesRequest) GetShard() uint32 {
@@ -4057,7 +4170,7 @@ type ConfirmLossesResponse struct {
 
 func (x *ConfirmLossesResponse) Reset() {
 	*x = ConfirmLossesResponse{}
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4069,7 +4182,7 @@ func (x *ConfirmLossesResponse) String() string {
 func (*ConfirmLossesResponse) ProtoMessage() {}
 
 func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4195,7 @@ func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{71}
+	return file_peer_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ConfirmLossesResponse) GetLayers() []string {
@@ -4103,7 +4216,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4228,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4241,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{72}
+	return file_peer_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -4155,7 +4268,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4167,7 +4280,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4180,7 +4293,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{73}
+	return file_peer_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -4213,7 +4326,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4225,7 +4338,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4238,7 +4351,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{74}
+	return file_peer_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -4301,7 +4414,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4313,7 +4426,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4326,7 +4439,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{75}
+	return file_peer_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -4352,7 +4465,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4364,7 +4477,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4377,7 +4490,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{76}
+	return file_peer_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4396,7 +4509,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4408,7 +4521,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4421,7 +4534,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{77}
+	return file_peer_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -4441,7 +4554,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4453,7 +4566,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4466,7 +4579,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{78}
+	return file_peer_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -4494,7 +4607,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[79]
+	mi := &file_peer_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4506,7 +4619,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[79]
+	mi := &file_peer_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4519,7 +4632,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{79}
+	return file_peer_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -4549,7 +4662,7 @@ type PlanShardDeletionRequest struct {
 
 func (x *PlanShardDeletionRequest) Reset() {
 	*x = PlanShardDeletionRequest{}
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4561,7 +4674,7 @@ func (x *PlanShardDeletionRequest) String() string {
 func (*PlanShardDeletionRequest) ProtoMessage() {}
 
 func (x *PlanShardDeletionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4574,7 +4687,7 @@ func (x *PlanShardDeletionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanShardDeletionRequest.ProtoReflect.Descriptor instead.
 func (*PlanShardDeletionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{80}
+	return file_peer_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *PlanShardDeletionRequest) GetShard() uint32 {
@@ -4615,7 +4728,7 @@ type PlanShardDeletionResponse struct {
 
 func (x *PlanShardDeletionResponse) Reset() {
 	*x = PlanShardDeletionResponse{}
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4627,7 +4740,7 @@ func (x *PlanShardDeletionResponse) String() string {
 func (*PlanShardDeletionResponse) ProtoMessage() {}
 
 func (x *PlanShardDeletionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4640,7 +4753,7 @@ func (x *PlanShardDeletionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanShardDeletionResponse.ProtoReflect.Descriptor instead.
 func (*PlanShardDeletionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{81}
+	return file_peer_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *PlanShardDeletionResponse) GetPlan() *PlanDeletionResponse {
@@ -4673,7 +4786,7 @@ type NamespaceDeletionPage struct {
 
 func (x *NamespaceDeletionPage) Reset() {
 	*x = NamespaceDeletionPage{}
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4685,7 +4798,7 @@ func (x *NamespaceDeletionPage) String() string {
 func (*NamespaceDeletionPage) ProtoMessage() {}
 
 func (x *NamespaceDeletionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4698,7 +4811,7 @@ func (x *NamespaceDeletionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceDeletionPage.ProtoReflect.Descriptor instead.
 func (*NamespaceDeletionPage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{82}
+	return file_peer_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *NamespaceDeletionPage) GetNamespace() string {
@@ -4767,7 +4880,7 @@ type EventPlace struct {
 
 func (x *EventPlace) Reset() {
 	*x = EventPlace{}
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4779,7 +4892,7 @@ func (x *EventPlace) String() string {
 func (*EventPlace) ProtoMessage() {}
 
 func (x *EventPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4792,7 +4905,7 @@ func (x *EventPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventPlace.ProtoReflect.Descriptor instead.
 func (*EventPlace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{83}
+	return file_peer_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *EventPlace) GetLineage() uint64 {
@@ -4862,7 +4975,7 @@ type EventCursor struct {
 
 func (x *EventCursor) Reset() {
 	*x = EventCursor{}
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4874,7 +4987,7 @@ func (x *EventCursor) String() string {
 func (*EventCursor) ProtoMessage() {}
 
 func (x *EventCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4887,7 +5000,7 @@ func (x *EventCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCursor.ProtoReflect.Descriptor instead.
 func (*EventCursor) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{84}
+	return file_peer_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *EventCursor) GetPlaces() []*EventPlace {
@@ -4915,7 +5028,7 @@ type FindEventPlaceRequest struct {
 
 func (x *FindEventPlaceRequest) Reset() {
 	*x = FindEventPlaceRequest{}
-	mi := &file_peer_proto_msgTypes[85]
+	mi := &file_peer_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4927,7 +5040,7 @@ func (x *FindEventPlaceRequest) String() string {
 func (*FindEventPlaceRequest) ProtoMessage() {}
 
 func (x *FindEventPlaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[85]
+	mi := &file_peer_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4940,7 +5053,7 @@ func (x *FindEventPlaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindEventPlaceRequest.ProtoReflect.Descriptor instead.
 func (*FindEventPlaceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{85}
+	return file_peer_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *FindEventPlaceRequest) GetShard() uint32 {
@@ -4980,7 +5093,7 @@ type ListShardEventsRequest struct {
 
 func (x *ListShardEventsRequest) Reset() {
 	*x = ListShardEventsRequest{}
-	mi := &file_peer_proto_msgTypes[86]
+	mi := &file_peer_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4992,7 +5105,7 @@ func (x *ListShardEventsRequest) String() string {
 func (*ListShardEventsRequest) ProtoMessage() {}
 
 func (x *ListShardEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[86]
+	mi := &file_peer_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5005,7 +5118,7 @@ func (x *ListShardEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardEventsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{86}
+	return file_peer_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ListShardEventsRequest) GetShard() uint32 {
@@ -5075,7 +5188,7 @@ type ListShardEventsResponse struct {
 
 func (x *ListShardEventsResponse) Reset() {
 	*x = ListShardEventsResponse{}
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5087,7 +5200,7 @@ func (x *ListShardEventsResponse) String() string {
 func (*ListShardEventsResponse) ProtoMessage() {}
 
 func (x *ListShardEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5100,7 +5213,7 @@ func (x *ListShardEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardEventsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{87}
+	return file_peer_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ListShardEventsResponse) GetEvents() []*Event {
@@ -5135,7 +5248,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[88]
+	mi := &file_peer_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5147,7 +5260,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[88]
+	mi := &file_peer_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5160,7 +5273,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{88}
+	return file_peer_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -5198,7 +5311,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[89]
+	mi := &file_peer_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5210,7 +5323,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[89]
+	mi := &file_peer_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5223,7 +5336,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{89}
+	return file_peer_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -5267,7 +5380,7 @@ type SnapshotChoice struct {
 
 func (x *SnapshotChoice) Reset() {
 	*x = SnapshotChoice{}
-	mi := &file_peer_proto_msgTypes[90]
+	mi := &file_peer_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5279,7 +5392,7 @@ func (x *SnapshotChoice) String() string {
 func (*SnapshotChoice) ProtoMessage() {}
 
 func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[90]
+	mi := &file_peer_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5292,7 +5405,7 @@ func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChoice.ProtoReflect.Descriptor instead.
 func (*SnapshotChoice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{90}
+	return file_peer_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *SnapshotChoice) GetLabel() string {
@@ -5455,7 +5568,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\fR\x04from\"@\n" +
 	"\x16RepeatRequestsResponse\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\fR\x04next\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\tR\x04lost\"-\n" +
+	"\x04lost\x18\x02 \x01(\tR\x04lost\"U\n" +
+	"\x0fFindLinkRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"<\n" +
+	"\x10FindLinkResponse\x12\x12\n" +
+	"\x04sure\x18\x01 \x01(\bR\x04sure\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"-\n" +
 	"\x13RecallHolderRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\"\x16\n" +
 	"\x14RecallHolderResponse\"\x15\n" +
@@ -5691,7 +5811,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
-	"\x0fLIVENESS_SILENT\x10\x022\xbe%\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\x87&\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -5719,7 +5839,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x10WriteFinalRecord\x12$.tidemark.v1.WriteFinalRecordRequest\x1a%.tidemark.v1.WriteFinalRecordResponse\x12Y\n" +
 	"\x0eDropDependents\x12\".tidemark.v1.DropDependentsRequest\x1a#.tidemark.v1.DropDependentsResponse\x12P\n" +
 	"\vCountLosses\x12\x1f.tidemark.v1.CountLossesRequest\x1a .tidemark.v1.CountLossesResponse\x12Y\n" +
-	"\x0eRepeatRequests\x12\".tidemark.v1.RepeatRequestsRequest\x1a#.tidemark.v1.RepeatRequestsResponse\x12S\n" +
+	"\x0eRepeatRequests\x12\".tidemark.v1.RepeatRequestsRequest\x1a#.tidemark.v1.RepeatRequestsResponse\x12G\n" +
+	"\bFindLink\x12\x1c.tidemark.v1.FindLinkRequest\x1a\x1d.tidemark.v1.FindLinkResponse\x12S\n" +
 	"\fRecallHolder\x12 .tidemark.v1.RecallHolderRequest\x1a!.tidemark.v1.RecallHolderResponse\x12P\n" +
 	"\vAnswerProbe\x12\x1f.tidemark.v1.AnswerProbeRequest\x1a .tidemark.v1.AnswerProbeResponse\x12D\n" +
 	"\aWitness\x12\x1b.tidemark.v1.WitnessRequest\x1a\x1c.tidemark.v1.WitnessResponse\x12I\n" +
@@ -5767,7 +5888,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 93)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -5803,164 +5924,166 @@ var file_peer_proto_goTypes = []any{
 	(*CountLossesResponse)(nil),          // 31: tidemark.v1.CountLossesResponse
 	(*RepeatRequestsRequest)(nil),        // 32: tidemark.v1.RepeatRequestsRequest
 	(*RepeatRequestsResponse)(nil),       // 33: tidemark.v1.RepeatRequestsResponse
-	(*RecallHolderRequest)(nil),          // 34: tidemark.v1.RecallHolderRequest
-	(*RecallHolderResponse)(nil),         // 35: tidemark.v1.RecallHolderResponse
-	(*DescribeNodeRequest)(nil),          // 36: tidemark.v1.DescribeNodeRequest
-	(*AnswerProbeRequest)(nil),           // 37: tidemark.v1.AnswerProbeRequest
-	(*AnswerProbeResponse)(nil),          // 38: tidemark.v1.AnswerProbeResponse
-	(*WitnessRequest)(nil),               // 39: tidemark.v1.WitnessRequest
-	(*WitnessResponse)(nil),              // 40: tidemark.v1.WitnessResponse
-	(*ReadReferencesRequest)(nil),        // 41: tidemark.v1.ReadReferencesRequest
-	(*ReadReferencesResponse)(nil),       // 42: tidemark.v1.ReadReferencesResponse
-	(*References)(nil),                   // 43: tidemark.v1.References
-	(*FindHoldsRequest)(nil),             // 44: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),            // 45: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),           // 46: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),          // 47: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),          // 48: tidemark.v1.WeighHoldersRequest
-	(*Intent)(nil),                       // 49: tidemark.v1.Intent
-	(*IntentResponse)(nil),               // 50: tidemark.v1.IntentResponse
-	(*ReadLivenessRequest)(nil),          // 51: tidemark.v1.ReadLivenessRequest
-	(*ReadLivenessResponse)(nil),         // 52: tidemark.v1.ReadLivenessResponse
-	(*DeleteUnnamedSnapshotRequest)(nil), // 53: tidemark.v1.DeleteUnnamedSnapshotRequest
-	(*UsageReport)(nil),                  // 54: tidemark.v1.UsageReport
-	(*AccountReport)(nil),                // 55: tidemark.v1.AccountReport
-	(*UsageWant)(nil),                    // 56: tidemark.v1.UsageWant
-	(*UsageReply)(nil),                   // 57: tidemark.v1.UsageReply
-	(*AccountReply)(nil),                 // 58: tidemark.v1.AccountReply
-	(*WantAnswer)(nil),                   // 59: tidemark.v1.WantAnswer
-	(*AccountPolicy)(nil),                // 60: tidemark.v1.AccountPolicy
-	(*SyncUsageRequest)(nil),             // 61: tidemark.v1.SyncUsageRequest
-	(*SyncUsageResponse)(nil),            // 62: tidemark.v1.SyncUsageResponse
-	(*ReadRetentionRequest)(nil),         // 63: tidemark.v1.ReadRetentionRequest
-	(*ReadRetentionResponse)(nil),        // 64: tidemark.v1.ReadRetentionResponse
-	(*ReadClockRequest)(nil),             // 65: tidemark.v1.ReadClockRequest
-	(*ReadClockResponse)(nil),            // 66: tidemark.v1.ReadClockResponse
-	(*CheckKeptRequest)(nil),             // 67: tidemark.v1.CheckKeptRequest
-	(*CheckKeptResponse)(nil),            // 68: tidemark.v1.CheckKeptResponse
-	(*ReportLossesRequest)(nil),          // 69: tidemark.v1.ReportLossesRequest
-	(*ReportLossesResponse)(nil),         // 70: tidemark.v1.ReportLossesResponse
-	(*ConfirmLossesRequest)(nil),         // 71: tidemark.v1.ConfirmLossesRequest
-	(*ConfirmLossesResponse)(nil),        // 72: tidemark.v1.ConfirmLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),     // 73: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),    // 74: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),             // 75: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                   // 76: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),            // 77: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),        // 78: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),       // 79: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),        // 80: tidemark.v1.ListShardHoldsRequest
-	(*PlanShardDeletionRequest)(nil),     // 81: tidemark.v1.PlanShardDeletionRequest
-	(*PlanShardDeletionResponse)(nil),    // 82: tidemark.v1.PlanShardDeletionResponse
-	(*NamespaceDeletionPage)(nil),        // 83: tidemark.v1.NamespaceDeletionPage
-	(*EventPlace)(nil),                   // 84: tidemark.v1.EventPlace
-	(*EventCursor)(nil),                  // 85: tidemark.v1.EventCursor
-	(*FindEventPlaceRequest)(nil),        // 86: tidemark.v1.FindEventPlaceRequest
-	(*ListShardEventsRequest)(nil),       // 87: tidemark.v1.ListShardEventsRequest
-	(*ListShardEventsResponse)(nil),      // 88: tidemark.v1.ListShardEventsResponse
-	(*ListShardNamespacesRequest)(nil),   // 89: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),    // 90: tidemark.v1.ListShardSnapshotsRequest
-	(*SnapshotChoice)(nil),               // 91: tidemark.v1.SnapshotChoice
-	nil,                                  // 92: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	nil,                                  // 93: tidemark.v1.NamespaceDeletionPage.NameSumsEntry
-	(*AddLayersRequest)(nil),             // 94: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 95: tidemark.v1.Terms
-	(*Name)(nil),                         // 96: tidemark.v1.Name
-	(*Dropped)(nil),                      // 97: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 98: tidemark.v1.Relative
-	(*Hold)(nil),                         // 99: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 100: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 101: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 102: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 103: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 104: tidemark.v1.ListHoldsRequest
-	(*PlanDeletionRequest)(nil),          // 105: tidemark.v1.PlanDeletionRequest
-	(*PlanDeletionResponse)(nil),         // 106: tidemark.v1.PlanDeletionResponse
-	(*DeleteSandboxRequest)(nil),         // 107: tidemark.v1.DeleteSandboxRequest
-	(*Event)(nil),                        // 108: tidemark.v1.Event
-	(*ListNamespacesRequest)(nil),        // 109: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 110: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 111: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 112: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 113: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 114: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 115: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 116: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 117: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 118: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 119: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 120: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 121: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 122: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 123: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 124: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 125: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 126: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 127: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 128: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 129: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 130: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 131: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 132: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 133: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 134: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 135: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 136: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 137: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 138: tidemark.v1.ListNamespacesResponse
+	(*FindLinkRequest)(nil),              // 34: tidemark.v1.FindLinkRequest
+	(*FindLinkResponse)(nil),             // 35: tidemark.v1.FindLinkResponse
+	(*RecallHolderRequest)(nil),          // 36: tidemark.v1.RecallHolderRequest
+	(*RecallHolderResponse)(nil),         // 37: tidemark.v1.RecallHolderResponse
+	(*DescribeNodeRequest)(nil),          // 38: tidemark.v1.DescribeNodeRequest
+	(*AnswerProbeRequest)(nil),           // 39: tidemark.v1.AnswerProbeRequest
+	(*AnswerProbeResponse)(nil),          // 40: tidemark.v1.AnswerProbeResponse
+	(*WitnessRequest)(nil),               // 41: tidemark.v1.WitnessRequest
+	(*WitnessResponse)(nil),              // 42: tidemark.v1.WitnessResponse
+	(*ReadReferencesRequest)(nil),        // 43: tidemark.v1.ReadReferencesRequest
+	(*ReadReferencesResponse)(nil),       // 44: tidemark.v1.ReadReferencesResponse
+	(*References)(nil),                   // 45: tidemark.v1.References
+	(*FindHoldsRequest)(nil),             // 46: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),            // 47: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),           // 48: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),          // 49: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),          // 50: tidemark.v1.WeighHoldersRequest
+	(*Intent)(nil),                       // 51: tidemark.v1.Intent
+	(*IntentResponse)(nil),               // 52: tidemark.v1.IntentResponse
+	(*ReadLivenessRequest)(nil),          // 53: tidemark.v1.ReadLivenessRequest
+	(*ReadLivenessResponse)(nil),         // 54: tidemark.v1.ReadLivenessResponse
+	(*DeleteUnnamedSnapshotRequest)(nil), // 55: tidemark.v1.DeleteUnnamedSnapshotRequest
+	(*UsageReport)(nil),                  // 56: tidemark.v1.UsageReport
+	(*AccountReport)(nil),                // 57: tidemark.v1.AccountReport
+	(*UsageWant)(nil),                    // 58: tidemark.v1.UsageWant
+	(*UsageReply)(nil),                   // 59: tidemark.v1.UsageReply
+	(*AccountReply)(nil),                 // 60: tidemark.v1.AccountReply
+	(*WantAnswer)(nil),                   // 61: tidemark.v1.WantAnswer
+	(*AccountPolicy)(nil),                // 62: tidemark.v1.AccountPolicy
+	(*SyncUsageRequest)(nil),             // 63: tidemark.v1.SyncUsageRequest
+	(*SyncUsageResponse)(nil),            // 64: tidemark.v1.SyncUsageResponse
+	(*ReadRetentionRequest)(nil),         // 65: tidemark.v1.ReadRetentionRequest
+	(*ReadRetentionResponse)(nil),        // 66: tidemark.v1.ReadRetentionResponse
+	(*ReadClockRequest)(nil),             // 67: tidemark.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),            // 68: tidemark.v1.ReadClockResponse
+	(*CheckKeptRequest)(nil),             // 69: tidemark.v1.CheckKeptRequest
+	(*CheckKeptResponse)(nil),            // 70: tidemark.v1.CheckKeptResponse
+	(*ReportLossesRequest)(nil),          // 71: tidemark.v1.ReportLossesRequest
+	(*ReportLossesResponse)(nil),         // 72: tidemark.v1.ReportLossesResponse
+	(*ConfirmLossesRequest)(nil),         // 73: tidemark.v1.ConfirmLossesRequest
+	(*ConfirmLossesResponse)(nil),        // 74: tidemark.v1.ConfirmLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),     // 75: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),    // 76: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),             // 77: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                   // 78: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),            // 79: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),        // 80: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),       // 81: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),        // 82: tidemark.v1.ListShardHoldsRequest
+	(*PlanShardDeletionRequest)(nil),     // 83: tidemark.v1.PlanShardDeletionRequest
+	(*PlanShardDeletionResponse)(nil),    // 84: tidemark.v1.PlanShardDeletionResponse
+	(*NamespaceDeletionPage)(nil),        // 85: tidemark.v1.NamespaceDeletionPage
+	(*EventPlace)(nil),                   // 86: tidemark.v1.EventPlace
+	(*EventCursor)(nil),                  // 87: tidemark.v1.EventCursor
+	(*FindEventPlaceRequest)(nil),        // 88: tidemark.v1.FindEventPlaceRequest
+	(*ListShardEventsRequest)(nil),       // 89: tidemark.v1.ListShardEventsRequest
+	(*ListShardEventsResponse)(nil),      // 90: tidemark.v1.ListShardEventsResponse
+	(*ListShardNamespacesRequest)(nil),   // 91: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),    // 92: tidemark.v1.ListShardSnapshotsRequest
+	(*SnapshotChoice)(nil),               // 93: tidemark.v1.SnapshotChoice
+	nil,                                  // 94: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	nil,                                  // 95: tidemark.v1.NamespaceDeletionPage.NameSumsEntry
+	(*AddLayersRequest)(nil),             // 96: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 97: tidemark.v1.Terms
+	(*Name)(nil),                         // 98: tidemark.v1.Name
+	(*Dropped)(nil),                      // 99: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 100: tidemark.v1.Relative
+	(*Hold)(nil),                         // 101: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 102: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 103: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 104: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 105: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 106: tidemark.v1.ListHoldsRequest
+	(*PlanDeletionRequest)(nil),          // 107: tidemark.v1.PlanDeletionRequest
+	(*PlanDeletionResponse)(nil),         // 108: tidemark.v1.PlanDeletionResponse
+	(*DeleteSandboxRequest)(nil),         // 109: tidemark.v1.DeleteSandboxRequest
+	(*Event)(nil),                        // 110: tidemark.v1.Event
+	(*ListNamespacesRequest)(nil),        // 111: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 112: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 113: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 114: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 115: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 116: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 117: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 118: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 119: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 120: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 121: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 122: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 123: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 124: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 125: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 126: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 127: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 128: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 129: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 130: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 131: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 132: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 133: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 134: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 135: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 136: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 137: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 138: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 139: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 140: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	94,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	95,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	95,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	96,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	97,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	97,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	16,  // 3: tidemark.v1.ShardLoad.others:type_name -> tidemark.v1.SleepingLoad
 	15,  // 4: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	60,  // 5: tidemark.v1.JoinShardResponse.policies:type_name -> tidemark.v1.AccountPolicy
-	96,  // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
-	97,  // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
-	43,  // 8: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	98,  // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	99,  // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	92,  // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	62,  // 5: tidemark.v1.JoinShardResponse.policies:type_name -> tidemark.v1.AccountPolicy
+	98,  // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
+	99,  // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	45,  // 8: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	100, // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	101, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	94,  // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	0,   // 12: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	100, // 13: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
-	55,  // 14: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	56,  // 15: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	58,  // 16: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	60,  // 17: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	59,  // 18: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	60,  // 19: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	101, // 20: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	102, // 21: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	76,  // 22: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	103, // 23: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	76,  // 24: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	49,  // 25: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	104, // 26: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	105, // 27: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
-	106, // 28: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
-	103, // 29: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
-	107, // 30: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
-	93,  // 31: tidemark.v1.NamespaceDeletionPage.name_sums:type_name -> tidemark.v1.NamespaceDeletionPage.NameSumsEntry
-	84,  // 32: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
-	84,  // 33: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
-	108, // 34: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
-	84,  // 35: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
-	109, // 36: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	110, // 37: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	91,  // 38: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
-	111, // 39: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	102, // 13: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	57,  // 14: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	58,  // 15: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	60,  // 16: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	62,  // 17: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	61,  // 18: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	62,  // 19: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	103, // 20: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	104, // 21: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	78,  // 22: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	105, // 23: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	78,  // 24: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	51,  // 25: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	106, // 26: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	107, // 27: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
+	108, // 28: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
+	105, // 29: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
+	109, // 30: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
+	95,  // 31: tidemark.v1.NamespaceDeletionPage.name_sums:type_name -> tidemark.v1.NamespaceDeletionPage.NameSumsEntry
+	86,  // 32: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
+	86,  // 33: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
+	110, // 34: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
+	86,  // 35: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
+	111, // 36: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	112, // 37: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	93,  // 38: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	113, // 39: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
 	1,   // 40: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
 	6,   // 41: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
 	8,   // 42: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
 	9,   // 43: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	112, // 44: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	113, // 45: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	114, // 46: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	115, // 47: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	116, // 48: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	117, // 49: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	118, // 50: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	114, // 44: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	115, // 45: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	116, // 46: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	117, // 47: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	118, // 48: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	119, // 49: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	120, // 50: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
 	13,  // 51: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
 	15,  // 52: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
 	18,  // 53: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
@@ -5968,106 +6091,108 @@ var file_peer_proto_depIdxs = []int32{
 	20,  // 55: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
 	22,  // 56: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
 	26,  // 57: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	51,  // 58: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	119, // 59: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	120, // 60: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	53,  // 58: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	121, // 59: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	122, // 60: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
 	10,  // 61: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
 	11,  // 62: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
 	28,  // 63: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
 	30,  // 64: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
 	32,  // 65: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	34,  // 66: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	37,  // 67: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	39,  // 68: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	36,  // 69: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	41,  // 70: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	44,  // 71: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	46,  // 72: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	48,  // 73: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 74: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 75: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 76: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	49,  // 77: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	49,  // 78: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	100, // 79: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	53,  // 80: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	121, // 81: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	54,  // 82: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	61,  // 83: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	63,  // 84: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	65,  // 85: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	67,  // 86: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	73,  // 87: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	69,  // 88: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	71,  // 89: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	75,  // 90: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	78,  // 91: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	80,  // 92: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	90,  // 93: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	89,  // 94: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	87,  // 95: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
-	81,  // 96: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
-	86,  // 97: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
-	122, // 98: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 99: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	123, // 100: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	124, // 101: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 102: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	125, // 103: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	125, // 104: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	126, // 105: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	127, // 106: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	128, // 107: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	123, // 108: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 109: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	17,  // 110: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	19,  // 111: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	25,  // 112: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21,  // 113: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
-	23,  // 114: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
-	27,  // 115: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	52,  // 116: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	129, // 117: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	130, // 118: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	131, // 119: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 120: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	29,  // 121: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	31,  // 122: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	33,  // 123: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	35,  // 124: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	38,  // 125: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	40,  // 126: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	132, // 127: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	42,  // 128: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	45,  // 129: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	47,  // 130: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	133, // 131: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	103, // 132: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	103, // 133: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 134: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	50,  // 135: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	50,  // 136: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	134, // 137: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	134, // 138: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	135, // 139: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	57,  // 140: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	62,  // 141: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	64,  // 142: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	66,  // 143: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	68,  // 144: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	74,  // 145: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	70,  // 146: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	72,  // 147: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	77,  // 148: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	79,  // 149: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	136, // 150: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	137, // 151: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	138, // 152: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	88,  // 153: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
-	82,  // 154: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
-	84,  // 155: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
-	98,  // [98:156] is the sub-list for method output_type
-	40,  // [40:98] is the sub-list for method input_type
+	34,  // 66: tidemark.v1.PeerService.FindLink:input_type -> tidemark.v1.FindLinkRequest
+	36,  // 67: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	39,  // 68: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	41,  // 69: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	38,  // 70: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	43,  // 71: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	46,  // 72: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	48,  // 73: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	50,  // 74: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 75: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 76: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 77: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	51,  // 78: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	51,  // 79: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	102, // 80: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	55,  // 81: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	123, // 82: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	56,  // 83: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	63,  // 84: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	65,  // 85: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	67,  // 86: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	69,  // 87: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	75,  // 88: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	71,  // 89: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	73,  // 90: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	77,  // 91: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	80,  // 92: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	82,  // 93: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	92,  // 94: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	91,  // 95: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	89,  // 96: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
+	83,  // 97: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
+	88,  // 98: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
+	124, // 99: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 100: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	125, // 101: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	126, // 102: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 103: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	127, // 104: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	127, // 105: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	128, // 106: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	129, // 107: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	130, // 108: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	125, // 109: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 110: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	17,  // 111: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	19,  // 112: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	25,  // 113: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21,  // 114: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	23,  // 115: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	27,  // 116: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	54,  // 117: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	131, // 118: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	132, // 119: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	133, // 120: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 121: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	29,  // 122: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	31,  // 123: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	33,  // 124: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	35,  // 125: tidemark.v1.PeerService.FindLink:output_type -> tidemark.v1.FindLinkResponse
+	37,  // 126: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	40,  // 127: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	42,  // 128: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	134, // 129: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	44,  // 130: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	47,  // 131: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	49,  // 132: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	135, // 133: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	105, // 134: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	105, // 135: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 136: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	52,  // 137: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	52,  // 138: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	136, // 139: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	136, // 140: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	137, // 141: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	59,  // 142: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	64,  // 143: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	66,  // 144: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	68,  // 145: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	70,  // 146: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	76,  // 147: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	72,  // 148: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	74,  // 149: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	79,  // 150: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	81,  // 151: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	138, // 152: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	139, // 153: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	140, // 154: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	90,  // 155: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
+	84,  // 156: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
+	86,  // 157: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
+	99,  // [99:158] is the sub-list for method output_type
+	40,  // [40:99] is the sub-list for method input_type
 	40,  // [40:40] is the sub-list for extension type_name
 	40,  // [40:40] is the sub-list for extension extendee
 	0,   // [0:40] is the sub-list for field type_name
@@ -6085,14 +6210,14 @@ func file_peer_proto_init() {
 	file_sandbox_peer_proto_init()
 	file_tenants_proto_init()
 	file_ticket_peer_proto_init()
-	file_peer_proto_msgTypes[53].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   93,
+			NumMessages:   95,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

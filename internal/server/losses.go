@@ -32,6 +32,10 @@ func (c calls) DropDependents(ctx context.Context, req *api.DropDependentsReques
 	return via((*Local).DropDependents, (*peer).DropDependents).on(ctx, c, req.Shard, req)
 }
 
+func (c calls) FindLink(ctx context.Context, req *api.FindLinkRequest) (*api.FindLinkResponse, error) {
+	return via((*Local).FindLink, (*peer).FindLink).on(ctx, c, req.Shard, req)
+}
+
 func (c calls) RepeatRequests(ctx context.Context, req *api.RepeatRequestsRequest) (*api.RepeatRequestsResponse, error) {
 	return via((*Local).RepeatRequests, (*peer).RepeatRequests).on(ctx, c, req.Shard, req)
 }

@@ -35,9 +35,14 @@ func (s *Shard) MigrateBeforeServing(ctx context.Context) error {
 
 // Migration returns the task that takes the remaining steps.
 func (s *Shard) Migration() task.Task {
+	links := &linkCheck{Shard: s}
 	return task.Task{Name: "migrate rows", Step: func(ctx context.Context) (time.Duration, error) {
-		if view := s.Arbiter.Committed(); !view.State().Migrating() {
+		view := s.Arbiter.Committed()
+		if !view.State().Migrating() {
 			return time.Hour, view.Err()
+		}
+		if migrate.AwaitsLinks(view.State()) {
+			return links.step(ctx)
 		}
 		progress, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (migrate.Progress, error) {
 			return migrate.Advance(tx, migrationPageWhileServing), nil

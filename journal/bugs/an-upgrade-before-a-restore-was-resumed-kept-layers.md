@@ -2,8 +2,8 @@
 
 - **Bugs:** restored-links-leak
 - **Status:** fixed
-- **Tests:** `TestAnUnfinishedRestoreIsLeftToTheFirstRelease` in `test`
-- **Cost:** The upgrade must wait for `gc resume --restored`.
+- **Tests:** `TestAnUnfinishedRestoreIsLeftToTheFirstRelease` in `test`, `TestAMigrationEndsOnlyTheHoldsThatAnEarlierRecoveryHasLeftOver` in `internal/shard`
+- **Cost:** The upgrade must wait for `gc resume`. The migration makes one call for each link's hold.
 - **Found by:** A model that tested cb26539d.
 
 ## How it showed
@@ -16,10 +16,15 @@ A hold of a link that the restore had lost kept its layers until a salvage. It w
 
 ## How it was fixed
 
-[The check before the conversion](old-disks-were-upgraded-after-a-crash.md) refuses a shard whose restore has not been resumed (C5). Building the pass again would have added a way to delete, for one old release.
+[The check before the conversion](old-disks-were-upgraded-after-a-crash.md) refuses a shard whose recovery has not been resumed (C5). That seemed enough, and twice it was not.
 
-At first only restores were refused. Then `TestUncleanUpgradeFromTheFirstRelease` left a link's hold behind: that release gives its links new holds after a crash too. So every recovery must have been resumed.
+1. Only restores were refused at first. `TestUncleanUpgradeFromTheFirstRelease` then left a hold behind, because that release gives its links new holds after a crash too.
+2. With every recovery refused, a hold still stayed on PostgreSQL. That release's pass comes only every ten minutes, so an upgrade soon after the resume precedes it.
+
+So the migration now ends with one such pass, on the shards of a cluster that has ever recovered (`migrate/links.go`). For each link's hold it asks the link's shard for its present token.
+It has the earlier release's rules. A hold stays while that shard is paused or in doubt, or has a dying link to the parent, and it gives way only to a hold that is in force.
+The simulation runs the pass in every upgrade, beside live links and lost disks. It has no model of its own.
 
 ## What is left
 
-A cluster that cb26539d has upgraded at that point keeps such holds until a salvage. So may one whose nodes are all stopped and upgraded between the resume and the next such pass. An upgrade node by node begins a pass, because it changes each shard's leader while the old nodes still lead.
+A cluster whose migration cb26539d has finished keeps such holds until a salvage.

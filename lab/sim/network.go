@@ -242,6 +242,10 @@ func (p peers) ClearSnapshot(_ context.Context, req *api.Intent) (*api.IntentRes
 	return relay(p, 0, (*shard.Shard).ClearSnapshot, req, saying("ClearSnapshot %s up to %d", req.Snapshot, req.Intent))
 }
 
+func (p peers) FindLink(_ context.Context, req *api.FindLinkRequest) (*api.FindLinkResponse, error) {
+	return relay(p, ids.Shard(req.Shard), (*shard.Shard).FindLink, req, saying("FindLink"))
+}
+
 func (p peers) RepeatRequests(_ context.Context, req *api.RepeatRequestsRequest) (*api.RepeatRequestsResponse, error) {
 	return relay(p, ids.Shard(req.Shard), (*shard.Shard).RepeatRequests, req, saying("RepeatRequests"))
 }

@@ -61,6 +61,7 @@ func (w *world) upgrade(c *shardHistory) {
 
 	state := c.state()
 	state.Version = 10
+	state.Drop.Version = 1 // as after a recovery, so that the migration checks the holds of links
 	batch := new(engine.Batch)
 	state.Save(batch)
 	for _, dropped := range []byte("aBPCL") {

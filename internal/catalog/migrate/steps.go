@@ -10,7 +10,7 @@ import (
 )
 
 // steps lead to format 11. A step finds the format that the rows had in tx.State.Migration.From.
-// The stored position is an index into this table, so the table of a released format must not change.
+// The stored position is an index into this table, so a step may be added only at its end.
 var steps = pass{
 	// The shard answers nothing until these are finished, so no reader sees what they replace.
 	// A step that visits a large table stops the shard for that long, and belongs below if at all possible.
@@ -31,6 +31,7 @@ var steps = pass{
 		drop('D'), // had the agents' reports of volumes at risk
 		{table: schema.TableLayer, visit: dropCopies},
 		{table: schema.TableName, visit: queueName},
+		{finish: linksAreChecked},
 	},
 }
 

@@ -10,13 +10,15 @@ type Migration struct {
 	HasBases bool
 	// Cleared says that the reserves and the lists of deletions are gone.
 	Cleared bool
+	// LinksChecked says that no hold is left of a link that an earlier recovery has lost or replaced.
+	LinksChecked bool
 }
 
 func (m *Migration) fields(c *codec) {
 	number(c, &m.From)
 	number(c, &m.Step)
 	c.text(&m.After)
-	c.flags(&m.HasBases, &m.Cleared)
+	c.flags(&m.HasBases, &m.Cleared, &m.LinksChecked)
 }
 
 // Migrating reports whether some rows may still be in an earlier format.
