@@ -12,7 +12,7 @@ import (
 
 func TestAGrantStaysUsedWhileItsAbandonedHoldIsReleased(t *testing.T) {
 	f, c, host := start(t)
-	key, err := apikey.Issue(make([]byte, 32), apikey.Claims{ID: apikey.NewID(), Name: "scheduler", Version: 1, Admin: true})
+	key, err := apikey.Issue(make([]byte, 32), apikey.Claims{ID: apikey.NewID(), Name: "scheduler", Version: 1, Write: apikey.Scope{"acme"}, SignsGrants: true})
 	check(t, err)
 	grant, err := key.Sign(apikey.Grant{Host: "host", Token: ids.NewToken().String(), Snapshot: ids.Snapshot{Serial: 1}.String()})
 	check(t, err)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client/route"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/apikey"
 )
@@ -13,7 +14,7 @@ import (
 // ErrGrantUsed is returned when a grant is used a second time. A node would treat the second use as
 // a retry and return the same hold, and then either user could release it while the other still
 // needed it.
-var ErrGrantUsed = api.Errorf(api.NotGranted, "the grant has been used, and makes only one hold; ask the scheduler for another")
+var ErrGrantUsed = route.Refusal(api.NotGranted, "the grant has been used, and makes only one hold; ask the scheduler for another")
 
 // A Grant lets one host make one hold. docs/how-to/grants.md has the rules.
 type Grant struct {

@@ -45,6 +45,11 @@ func refusal(err error, unencodable bool) *Error {
 	return nil
 }
 
+// Refusal returns an error like a node's, for a request that the SDK refuses by itself.
+func Refusal(reason api.Reason, text string) error {
+	return refusal(api.Errorf(reason, "%s", text), false)
+}
+
 // unanswered returns the error for a call that was abandoned, for the given cause, while its
 // outcome was unknown. It includes the error of the last try.
 func unanswered(cause, last error) *Error {
