@@ -20,7 +20,7 @@ import (
 
 const (
 	// stageFormat must change whenever the same layers would give other bytes. Otherwise imports would try useless bases.
-	stageFormat = "ext4 1"
+	stageFormat = "ext4 2"
 	// These leave most of a chain's depth to the sandboxes.
 	maxStages    = 24
 	maxNewStages = 16

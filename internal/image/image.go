@@ -13,7 +13,6 @@ import (
 	"io"
 	"io/fs"
 	"runtime"
-	"slices"
 	"strings"
 
 	"github.com/opencontainers/go-digest"
@@ -112,31 +111,6 @@ func withReason(err error) error {
 		return fmt.Errorf("%w: %w; check the image's name, and log in to its registry", api.PermissionDenied, err)
 	}
 	return err
-}
-
-// A platform is like "linux/arm64" or "linux/arm/v7".
-type platform string
-
-func platformOf(p spec.Platform) platform {
-	return platform(strings.TrimSuffix(p.OS+"/"+p.Architecture+"/"+p.Variant, "/"))
-}
-
-// accepts also accepts what names no platform.
-func (wanted platform) accepts(p *spec.Platform) bool {
-	if p == nil || p.Architecture == "" {
-		return true
-	}
-	offered, asked := string(platformOf(*p))+"/", string(wanted)+"/"
-	return strings.HasPrefix(offered, asked) || strings.HasPrefix(asked, offered)
-}
-
-// choose returns the first manifest for the platform.
-func (wanted platform) choose(manifests []spec.Descriptor) (spec.Descriptor, error) {
-	i := slices.IndexFunc(manifests, func(d spec.Descriptor) bool { return wanted.accepts(d.Platform) })
-	if i < 0 {
-		return spec.Descriptor{}, fmt.Errorf("%w: it has no image for %s; choose another platform", api.NotFound, wanted)
-	}
-	return manifests[i], nil
 }
 
 // openManifest takes an image's manifest, or an index of manifests.

@@ -9,8 +9,10 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 
+	"github.com/opencontainers/go-digest"
 	spec "github.com/opencontainers/image-spec/specs-go/v1"
 	"oras.land/oras-go/v2/content"
 
@@ -155,7 +157,10 @@ func openLayout(ctx context.Context, b bundle, tag string, wanted platform) (*Im
 	if err != nil {
 		return nil, err
 	}
-	isRival := func(d spec.Descriptor) bool { return d.Digest != chosen.Digest && wanted.accepts(d.Platform) }
+	isRival := func(d spec.Descriptor) bool {
+		isWorseVariant := d.Platform != nil && tagOf(d) == tagOf(chosen) && wanted.compare(chosen, d) < 0
+		return d.Digest != chosen.Digest && wanted.accepts(d.Platform) && !isWorseVariant
+	}
 	if slices.ContainsFunc(tagged, isRival) {
 		if tag != "" {
 			return nil, invalid("several of its images have the tag %q", tag)
@@ -173,6 +178,18 @@ func openLayout(ctx context.Context, b bundle, tag string, wanted platform) (*Im
 type savedImage struct {
 	Config           string
 	RepoTags, Layers []string
+}
+
+// digestInName understands blobs/sha256/HEX, HEX.json and sha256:HEX. For any other name, the digest is not valid.
+func digestInName(member string) digest.Digest {
+	name := strings.TrimSuffix(path.Base(member), ".json")
+	if strings.Contains(name, ":") {
+		return digest.Digest(name)
+	}
+	if algorithm, found := strings.CutPrefix(path.Dir(member), spec.ImageBlobsDir+"/"); found {
+		return digest.NewDigestFromEncoded(digest.Algorithm(algorithm), name)
+	}
+	return digest.NewDigestFromEncoded(digest.SHA256, name)
 }
 
 func openDockerArchive(b bundle, tag string, wanted platform) (*Image, error) {
@@ -199,6 +216,9 @@ func openDockerArchive(b bundle, tag string, wanted platform) (*Image, error) {
 	config, err := b.readDocument(saved[0].Config)
 	if err != nil {
 		return nil, err
+	}
+	if d := digestInName(saved[0].Config); d.Validate() == nil && d != d.Algorithm().FromBytes(config) {
+		return nil, invalid("its configuration does not match its digest %s; save or copy the archive again", d)
 	}
 	m := &Image{Config: config}
 	for _, name := range saved[0].Layers {

@@ -27,11 +27,11 @@ const (
 	opaqueMarker   = ".wh..wh..opq"
 )
 
-// An entry's notes have the last layer that has written it or anything below it, and the last that has hidden what the
-// lower layers had in it. Layers count from 1.
+// Each of an entry's notes is the last layer that has done something to it. Layers count from 1.
 const (
-	writtenIn = iota
-	clearedIn
+	writtenIn  = iota // it has written the entry, or anything below it
+	clearedIn         // it has hidden what the lower layers had in the entry
+	followedIn        // it has followed a lower layer's symbolic link, which is the entry or is below it
 )
 
 // A Disk is an ext4 file system that has an image's first layers.
@@ -145,7 +145,7 @@ func (d *Disk) apply(h *tar.Header, data io.Reader) error {
 		if h.Typeflag != tar.TypeDir {
 			return invalid("the root must be a directory")
 		}
-		return d.SetAttributes(d.Root(), attributes)
+		return nil // as in a container. A layer that was packed from `mktemp -d` would lock out all users but root.
 	}
 	dir, err := d.walk(parent, toWrite)
 	if err != nil {
@@ -153,7 +153,7 @@ func (d *Disk) apply(h *tar.Header, data io.Reader) error {
 	}
 	var entry *ext4.Entry
 	if h.Typeflag == tar.TypeLink {
-		entry, err = d.putLink(dir, name, h.Linkname)
+		entry, err = d.putLink(dir, name, h.Linkname, attributes)
 	} else {
 		entry, err = d.put(dir, name, h, attributes, data)
 	}
@@ -170,7 +170,8 @@ func attributesOf(h *tar.Header) (ext4.Attributes, error) {
 		return a, invalid("there is no owner %d:%d", h.Uid, h.Gid)
 	}
 	for key, value := range h.PAXRecords {
-		if name, found := strings.CutPrefix(key, "SCHILY.xattr."); found {
+		// The marks of the builder's overlay would hide or redirect files in a guest's overlay.
+		if name, found := strings.CutPrefix(key, "SCHILY.xattr."); found && !strings.HasPrefix(name, "trusted.overlay.") {
 			a.Extended[name] = value
 		}
 	}
@@ -183,7 +184,10 @@ func (d *Disk) put(dir *ext4.Entry, name string, h *tar.Header, a ext4.Attribute
 		if h.Typeflag == tar.TypeDir && old.Type() == ext4.Directory {
 			return old, d.SetAttributes(old, a)
 		}
-		if err := d.Remove(old); err != nil {
+		if h.Typeflag == tar.TypeSymlink && old.Target() == h.Linkname {
+			old.Notes[followedIn] = 0 // the new link leads to the same place
+		}
+		if err := d.remove(old); err != nil {
 			return nil, err
 		}
 	}
@@ -204,7 +208,8 @@ func (d *Disk) put(dir *ext4.Entry, name string, h *tar.Header, a ext4.Attribute
 	return nil, invalid("it has the unknown type %q", h.Typeflag)
 }
 
-func (d *Disk) putLink(dir *ext4.Entry, name, to string) (*ext4.Entry, error) {
+// putLink makes a hard link, and gives the file the attributes of the link's header.
+func (d *Disk) putLink(dir *ext4.Entry, name, to string, a ext4.Attributes) (*ext4.Entry, error) {
 	toParent, toName, err := split(to)
 	if err != nil {
 		return nil, err
@@ -217,15 +222,36 @@ func (d *Disk) putLink(dir *ext4.Entry, name, to string) (*ext4.Entry, error) {
 		return nil, invalid("it is a hard link to %.200q, which the image lacks", to)
 	}
 	target := toDir.Child(toName)
+	if len(a.Extended) == 0 {
+		d.SetBasicAttributes(target, a)
+	} else if err := d.SetAttributes(target, a); err != nil {
+		return nil, err
+	}
 	switch old := dir.Child(name); {
 	case old == target:
 		return old, nil
 	case old != nil:
-		if err := d.Remove(old); err != nil {
+		if err := d.remove(old); err != nil {
 			return nil, err
 		}
 	}
 	return d.Link(dir, name, target)
+}
+
+// remove refuses to remove a lower layer's link that this layer has followed. The layer's earlier members
+// have then gone to where that link led, although a whiteout applies first, wherever it is listed.
+func (d *Disk) remove(e *ext4.Entry) error {
+	if e.Notes[followedIn] == d.layer {
+		return invalid("it hides or replaces a symbolic link in the path of an earlier entry; pack the layer with whiteouts and directories first")
+	}
+	return d.Remove(e)
+}
+
+// noteUpwards gives an entry, and all the directories above it, a note for this layer.
+func (d *Disk) noteUpwards(e *ext4.Entry, note int) {
+	for ; e.Notes[note] != d.layer; e = e.Parent() {
+		e.Notes[note] = d.layer
+	}
 }
 
 func (d *Disk) whiteOut(parent, marker string) error {
@@ -246,7 +272,7 @@ func (d *Disk) whiteOut(parent, marker string) error {
 func (d *Disk) hide(e *ext4.Entry) error {
 	switch {
 	case e.Notes[writtenIn] != d.layer:
-		return d.Remove(e)
+		return d.remove(e)
 	case e.Type() == ext4.Directory:
 		return d.hideChildren(e)
 	}
@@ -300,6 +326,9 @@ func (d *Disk) walk(rest string, why purpose) (dir *ext4.Entry, err error) {
 		case why == toHide && next.Notes[writtenIn] == d.layer:
 			return nil, nil
 		case next.Type() == ext4.Symlink:
+			if next.Notes[writtenIn] != d.layer {
+				d.noteUpwards(next, followedIn)
+			}
 			links++
 			rest = next.Target() + "/" + rest
 			if links > maxSymlinks {
@@ -314,8 +343,8 @@ func (d *Disk) walk(rest string, why purpose) (dir *ext4.Entry, err error) {
 			return nil, nil
 		}
 	}
-	for above := dir; why == toWrite && above.Notes[writtenIn] != d.layer; above = above.Parent() {
-		above.Notes[writtenIn] = d.layer
+	if why == toWrite {
+		d.noteUpwards(dir, writtenIn)
 	}
 	return dir, nil
 }

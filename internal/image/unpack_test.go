@@ -125,7 +125,7 @@ func flatten(layers ...members) tree {
 		}
 		for _, m := range l {
 			p := path.Clean("/" + m.Name)
-			if strings.Contains(p, "/.wh.") {
+			if p == "/" || strings.Contains(p, "/.wh.") {
 				continue
 			}
 			for above := path.Dir(p); all[above] == nil; above = path.Dir(above) {
@@ -136,6 +136,7 @@ func flatten(layers ...members) tree {
 			}
 			if m.Typeflag == tar.TypeLink {
 				all[p] = all[path.Clean("/"+m.Linkname)]
+				all[p].Mode, all[p].Uid, all[p].Gid, all[p].ModTime = m.Mode, m.Uid, m.Gid, m.ModTime
 			} else {
 				all[p] = &m
 			}

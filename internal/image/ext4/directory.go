@@ -15,7 +15,7 @@ const (
 // An Entry is a name in a directory, or the root.
 type Entry struct {
 	// Notes are the caller's own.
-	Notes [2]int32
+	Notes [3]int32
 
 	name   string
 	node   *node

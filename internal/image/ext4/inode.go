@@ -132,15 +132,7 @@ func (b *Builder) SetAttributes(e *Entry, a Attributes) error {
 		return err
 	}
 	n := e.node
-	n.mode = uint16(n.kind()) | a.Mode&0o7777
-	n.uid = a.UID
-	n.gid = a.GID
-	// The seconds are a signed number of 32 bits, and two more bits count its overflows.
-	seconds := min(max(a.Time.Unix(), math.MinInt32), 3<<32+math.MaxInt32)
-	n.time = uint32(seconds)
-	n.timeExtra = uint32(a.Time.Nanosecond())<<2 | uint32((seconds-int64(int32(seconds)))>>32)
-	b.touch(n)
-
+	b.SetBasicAttributes(e, a)
 	err := b.free(n.extended)
 	if err != nil {
 		return err
@@ -151,6 +143,19 @@ func (b *Builder) SetAttributes(e *Entry, a Attributes) error {
 		n.extended, err = b.store(block)
 	}
 	return err
+}
+
+// SetBasicAttributes sets the mode, the owner and the time. The extended attributes stay as they are.
+func (b *Builder) SetBasicAttributes(e *Entry, a Attributes) {
+	n := e.node
+	n.mode = uint16(n.kind()) | a.Mode&0o7777
+	n.uid = a.UID
+	n.gid = a.GID
+	// The seconds are a signed number of 32 bits, and two more bits count its overflows.
+	seconds := min(max(a.Time.Unix(), math.MinInt32), 3<<32+math.MaxInt32)
+	n.time = uint32(seconds)
+	n.timeExtra = uint32(a.Time.Nanosecond())<<2 | uint32((seconds-int64(int32(seconds)))>>32)
+	b.touch(n)
 }
 
 // touch makes the next Flush write a node.
