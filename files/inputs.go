@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/holes"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -28,7 +29,7 @@ func (j *job) openAll(files []File) (inputs []layer.Input, err error) {
 			return nil, fmt.Errorf("%w: %s cannot be both a diff and whole", api.InvalidArgument, f.Name)
 		}
 		// Without O_NONBLOCK, a pipe would hang here instead of being refused.
-		file, err := os.OpenFile(f.Path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+		file, err := os.OpenFile(f.Path, os.O_RDONLY|unix.O_NONBLOCK|holes.AsZeros, 0)
 		if err != nil {
 			return nil, err
 		}
@@ -39,6 +40,11 @@ func (j *job) openAll(files []File) (inputs []layer.Input, err error) {
 		}
 		if !info.Mode().IsRegular() {
 			return nil, fmt.Errorf("%s is not a regular file", f.Path)
+		}
+		if f.Diff {
+			if err := checkIsDiff(file, info.Size()); err != nil {
+				return nil, err
+			}
 		}
 		if err := checkEndsAt(file, info.Size()); err != nil {
 			return nil, err
@@ -51,6 +57,9 @@ func (j *job) openAll(files []File) (inputs []layer.Input, err error) {
 		j.inputs = append(j.inputs, watched)
 		inputs = append(inputs, layer.Input{Name: f.Name, Size: info.Size(), Data: watched, Extents: extents, Whole: !f.Diff})
 	}
+	if err := j.checkInputs((*watchedFile).checkStillNamed); err != nil {
+		return nil, err
+	}
 	state := slices.IndexFunc(files, func(f File) bool { return f.Name == stateFile })
 	if state < 0 {
 		return inputs, nil
@@ -60,6 +69,28 @@ func (j *job) openAll(files []File) (inputs []layer.Input, err error) {
 		inputs = append(inputs, *vmm)
 	}
 	return inputs, err
+}
+
+// checkIsDiff refuses a file whose holes may not be those that its writer has left.
+func checkIsDiff(file *os.File, size int64) error {
+	before, err := extentsOf(file, size, true)
+	if err != nil {
+		return err
+	}
+	doubt := holes.CheckExact(file, layer.BlockSize)
+	after, err := extentsOf(file, size, true)
+	if err != nil {
+		return err
+	}
+	// The check may sync the file, and ext4 then fills short preallocated gaps with zeros.
+	if doubt == nil && !slices.Equal(before, after) {
+		return fmt.Errorf("the holes of %s have moved, so push a full file instead: %w", file.Name(), layer.ErrChanged)
+	}
+	if doubt != nil {
+		return fmt.Errorf("%w: %s cannot be a diff, because %w; push a full file now, and write diffs as plain sparse files on ext4 or XFS",
+			api.InvalidArgument, file.Name(), doubt)
+	}
+	return nil
 }
 
 // checkEndsAt refuses a file whose size is not its length, as in /proc and /sys.

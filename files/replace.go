@@ -1,13 +1,35 @@
 package files
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"syscall"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/base/waits"
 )
+
+// awaitTurn locks a directory against other restores.
+func awaitTurn(ctx context.Context, dir string) (*os.File, error) {
+	wait := waits.For("the lock of the directory")
+	defer wait.End()
+	for {
+		lock, err := dirs.Lock(dir, "another restore, or another program that has locked it")
+		if !errors.Is(err, syscall.EWOULDBLOCK) {
+			return lock, err
+		}
+		wait.Failed(err)
+		select {
+		case <-ctx.Done():
+			return nil, errors.Join(ctx.Err(), err)
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}
 
 // A replacement gives a staged file its name, in a way that can be undone.
 type replacement struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"maps"
@@ -17,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -28,10 +30,17 @@ type RestoreOptions struct {
 	// IndexBudget bounds the memory for the chain's indexes. The default is
 	// layer.DefaultIndexBudget.
 	IndexBudget int64
+	// AsIs skips the check that a saved VM in the directory will match the files beside it.
+	//
+	// That spares comparing the files that stay with the snapshot's. It is off because a guest corrupts a disk that has
+	// changed while it slept. Turn it on if you know that they match, or are no VM's.
+	// See journal/bugs/a-restore-by-name-mixed-two-vms.md.
+	AsIs bool
 }
 
 // Restore writes the files of a held chain into dir, sparse, and returns them.
 // No file gets its name until all are verified and on disk. After an error, dir has the files that it had.
+// Restores into one directory take turns.
 func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOptions) ([]*layer.Image, error) {
 	chain, err := openHedged(ctx, hold, layer.OpenOptions{IndexBudget: o.IndexBudget})
 	if err != nil {
@@ -41,21 +50,25 @@ func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOption
 	if err != nil {
 		return nil, err
 	}
-	if len(o.Names) == 0 {
-		err = checkNoOtherVM(chain, dir)
-	}
-	if err != nil {
-		return nil, err
-	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
+	lock, err := awaitTurn(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	defer dirs.Unlock(lock)
 	var total int64
 	for _, m := range images {
 		if err := checkReplaceable(filepath.Join(dir, m.Name)); err != nil {
 			return nil, err
 		}
 		total += dataIn(m.Pieces(0, m.Size))
+	}
+	if !o.AsIs {
+		if err := checkNoOtherVM(ctx, chain, images, dir); err != nil {
+			return nil, err
+		}
 	}
 	advance := o.Progress.begin("restore", total)
 	staged := make([]string, len(images))
@@ -92,6 +105,9 @@ func stage(ctx context.Context, chain *layer.Chain, image *layer.Image, dir stri
 		return "", err
 	}
 	err = synced(file, func() error {
+		if err := file.Truncate(image.Size); err != nil {
+			return err
+		}
 		err := fill(ctx, chain, image, file, advance)
 		if err != nil || image.Name != stateFile {
 			return err
@@ -169,11 +185,8 @@ const (
 	piecesPerBatch = 1 << 16
 )
 
-// fill writes an image into an empty file, and leaves holes for zeros.
-func fill(ctx context.Context, chain *layer.Chain, image *layer.Image, file *os.File, advance func(int64)) error {
-	if err := file.Truncate(image.Size); err != nil {
-		return err
-	}
+// fill writes an image into a file that is full of zeros.
+func fill(ctx context.Context, chain *layer.Chain, image *layer.Image, file io.WriterAt, advance func(int64)) error {
 	var writing sync.Mutex
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReads)
@@ -207,7 +220,7 @@ var writeBuffers = sync.Pool{New: func() any { return new([writeSize]byte) }}
 
 // A joiningWriter makes one write of pieces that follow each other in the file.
 type joiningWriter struct {
-	file    *os.File
+	file    io.WriterAt
 	turn    *sync.Mutex // the kernel would serialise the writes too, but it spins while it waits
 	advance func(int64)
 	pending []byte

@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -49,31 +51,37 @@ func checkVMStillFits(ctx context.Context, parent *layer.Chain, files []File) er
 	if replaced < 0 {
 		return nil
 	}
+	what := "has a saved VM"
 	if !keepsOldVM {
-		state, err := findState(ctx, parent, func(name string) bool {
-			isUsual := slices.ContainsFunc(savedVMs, func(vm savedVM) bool { return vm.state == name && inParent(vm.memory) })
-			return carriesOver(name) && !isUsual
-		})
+		var all []vmstate.File
+		for _, image := range slices.DeleteFunc(parent.Images(), (*layer.Image).Hidden) {
+			file := inChain(ctx, parent, image)
+			file.Fresh = !carriesOver(image.Name) || image.Name == usualState(inParent)
+			all = append(all, file)
+		}
+		state, err := vmstate.Find(all)
 		if state == "" {
 			return err
 		}
+		what = "may have a saved VM in its file " + state
 	}
-	return fmt.Errorf("%w: the parent has a saved VM, which would be resumed with another %s; "+
-		"push its memory and state too, or leave out the parent, or give --as-is if the VM still fits",
-		api.DoesNotFit, files[replaced].Name)
+	return fmt.Errorf("%w: the parent %s, which would be resumed with another %s; "+
+		"push its memory and state too, or leave out the parent, or give --as-is if the VM still fits or there is none",
+		api.DoesNotFit, what, files[replaced].Name)
 }
 
-// findState is vmstate.Find for a chain. It looks only into the files that are wanted.
-func findState(ctx context.Context, chain *layer.Chain, wanted func(name string) bool) (string, error) {
-	var files []vmstate.File
-	for _, image := range slices.DeleteFunc(chain.Images(), (*layer.Image).Hidden) {
-		file := vmstate.File{Name: image.Name, Size: image.Size}
-		if wanted(image.Name) {
-			file.ReadStart = func(p []byte) error { return readStart(ctx, chain, image, p) }
+// usualState returns the name of the state if some files have the names of a saved VM, or "".
+func usualState(has func(name string) bool) string {
+	for _, vm := range savedVMs {
+		if has(vm.state) && has(vm.memory) {
+			return vm.state
 		}
-		files = append(files, file)
 	}
-	return vmstate.Find(files)
+	return ""
+}
+
+func inChain(ctx context.Context, chain *layer.Chain, image *layer.Image) vmstate.File {
+	return vmstate.File{Name: image.Name, Size: image.Size, ReadStart: func(p []byte) error { return readStart(ctx, chain, image, p) }}
 }
 
 // readStart fills p, which is all zeros, from the start of a file.
@@ -93,54 +101,99 @@ func readStart(ctx context.Context, chain *layer.Chain, image *layer.Image, p []
 	return nil
 }
 
-// checkNoOtherVM refuses a directory with a saved VM that a restore would leave there. It could be resumed on disks that it does not fit.
-func checkNoOtherVM(chain *layer.Chain, dir string) error {
-	if state := stateLeftIn(dir, chain); state != "" {
-		return fmt.Errorf("%s has a saved VM, which would not fit this snapshot's files; remove its file %q, or use another directory", dir, state)
+// checkNoOtherVM refuses a restore after which a saved VM in the directory could be resumed on files that it does not fit.
+// If there will be such a VM, its state and all files that have one of the snapshot's names must be the snapshot's.
+func checkNoOtherVM(ctx context.Context, chain *layer.Chain, restored []*layer.Image, dir string) error {
+	restored = slices.DeleteFunc(slices.Clone(restored), (*layer.Image).Hidden)
+	staying, replacesAFile, err := filesStayingIn(dir, restored)
+	if err != nil || len(restored) == 0 {
+		return err
+	}
+	refuse := func(name string) error {
+		return fmt.Errorf("%s may then have a saved VM that does not fit its disks, because its file %q is not this snapshot's; "+
+			"remove that file, or use another directory, or give --as-is", dir, name)
+	}
+	all := slices.Clone(staying)
+	for _, image := range restored {
+		all = append(all, inChain(ctx, chain, image))
+	}
+	isForeign := func(name string) bool { return chain.Image(name) == nil }
+	foreign, err := stateAmong(all, isForeign, replacesAFile)
+	if err != nil {
+		return err
+	}
+	if foreign != "" {
+		return refuse(foreign)
+	}
+	namesakes := slices.DeleteFunc(staying, func(f vmstate.File) bool { return isForeign(f.Name) })
+	if len(namesakes) == 0 {
+		return nil
+	}
+	own, err := stateAmong(all, func(name string) bool { return !isForeign(name) }, true)
+	if own == "" {
+		return err
+	}
+	slices.SortFunc(namesakes, func(a, b vmstate.File) int { return cmp.Compare(a.Size, b.Size) })
+	for _, file := range namesakes {
+		same, err := hasImage(ctx, filepath.Join(dir, file.Name), chain, chain.Image(file.Name))
+		if err != nil {
+			return fmt.Errorf("comparing %s with the snapshot's: %w", file.Name, err)
+		}
+		if !same {
+			return refuse(file.Name)
+		}
 	}
 	return nil
 }
 
-// stateLeftIn returns the name of such a VM's state, or "". What the caller cannot read, it cannot resume either.
-func stateLeftIn(dir string, chain *layer.Chain) string {
-	isThere := func(name string) bool {
-		_, err := os.Lstat(filepath.Join(dir, name))
-		return err == nil
+// stateAmong returns the name of a wanted file that may be a VM's state, going by the names and perhaps by the content.
+func stateAmong(all []vmstate.File, wanted func(name string) bool, byContent bool) (string, error) {
+	usual := usualState(func(name string) bool {
+		return slices.ContainsFunc(all, func(f vmstate.File) bool { return f.Name == name })
+	})
+	if usual != "" && wanted(usual) {
+		return usual, nil
 	}
-	for _, vm := range savedVMs {
-		hasMemory := isThere(vm.memory) || chain.Image(vm.memory) != nil
-		if chain.Image(vm.state) == nil && isThere(vm.state) && hasMemory {
-			return vm.state
-		}
+	if !byContent {
+		return "", nil
 	}
-	replacesAFile := slices.ContainsFunc(chain.Images(), func(image *layer.Image) bool { return isThere(image.Name) })
-	if !replacesAFile {
-		return ""
+	all = slices.Clone(all)
+	for i := range all {
+		all[i].Fresh = !wanted(all[i].Name)
 	}
-	var files []vmstate.File
-	entries, _ := os.ReadDir(dir)
+	return vmstate.Find(all)
+}
+
+// filesStayingIn returns the regular files that a restore leaves in a directory, other than Tidemark's own.
+func filesStayingIn(dir string, restored []*layer.Image) (staying []vmstate.File, replacesAFile bool, err error) {
+	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
 		path := filepath.Join(dir, entry.Name())
 		info, err := os.Stat(path)
-		if err != nil || !info.Mode().IsRegular() {
-			continue
+		switch {
+		case err != nil: // What the caller cannot read, it cannot resume either.
+		case !info.Mode().IsRegular(), strings.HasPrefix(entry.Name(), ".tidemark"):
+		case slices.ContainsFunc(restored, func(image *layer.Image) bool { return image.Name == entry.Name() }):
+			replacesAFile = true
+		default:
+			staying = append(staying, vmstate.File{Name: entry.Name(), Size: info.Size(), ReadStart: func(p []byte) error { return peek(path, p) }})
 		}
-		file := vmstate.File{Name: entry.Name(), Size: info.Size()}
-		if chain.Image(file.Name) == nil {
-			file.ReadStart = func(p []byte) error { peek(path, p); return nil }
-		}
-		files = append(files, file)
 	}
-	state, _ := vmstate.Find(files) // no read fails
-	return state
+	return staying, replacesAFile, err
 }
 
-// peek fills as much of p as it can from the start of a file.
-func peek(path string, p []byte) {
-	if file, err := os.Open(path); err == nil {
-		defer file.Close()
-		_, _ = file.ReadAt(p, 0)
+// peek fills p from the start of a file. A file that is gone, or is not the caller's to read, counts as blank.
+func peek(path string, p []byte) error {
+	file, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) {
+		return nil
 	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(p, 0)
+	return err
 }
 
 // A restored state file keeps the snapshot's vmmFile in an extended attribute, from which a push

@@ -65,6 +65,16 @@ func (w *watchedFile) checkAttributes() error {
 	return nil
 }
 
+// checkStillNamed is called once all inputs are open. If each path still has its file, they were all there
+// at one moment. Otherwise a restore may have come between two of the opens.
+func (w *watchedFile) checkStillNamed() error {
+	now, err := os.Stat(w.file.Name())
+	if err == nil && !os.SameFile(now, w.before) {
+		return w.changed()
+	}
+	return err
+}
+
 // checkContent is the second reading. The first must have ended.
 func (w *watchedFile) checkContent(ctx context.Context) error {
 	filled, err := w.filledHoles()

@@ -79,6 +79,12 @@ type Options struct {
 	// taken then fail instead of being sent again. Turn it on only to test what older kernels do. See "Kernels
 	// that cannot resend" in journal/surviving-the-agent.md.
 	NoResend bool
+	// ShowHoles lets every reader of a volume find its zeros with SEEK_HOLE.
+	//
+	// Programs such as cp then skip those zeros instead of reading them. It is off because a program that takes a
+	// file for a diff would keep old bytes there. Turn it on if no such program runs on the host.
+	// See journal/bugs/a-volumes-zeros-passed-for-unchanged.md.
+	ShowHoles bool
 
 	Client *client.Client
 	Log    *slog.Logger
@@ -238,7 +244,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	go a.followHolder(ctx)
 	a.prefetcher = a.newPrefetcher()
 	a.fs = volumefs.New(a.manager, volumefs.Options{
-		Mount: a.Mount, Device: a.device, Group: a.Group, Disk: a.State, StateFile: vmm.StateFile,
+		Mount: a.Mount, Device: a.device, Group: a.Group, Disk: a.State, StateFile: vmm.StateFile, ShowHoles: a.ShowHoles,
 		UnusedMount: supervisor.UnusedMount(a.State), Handles: handles, Notes: a.notes, Pusher: pusher, Observer: a.prefetcher, Log: a.Log,
 	})
 	for _, image := range a.manager.Images() {

@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/agentclient"
 	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/internal/base/strictjson"
 	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
@@ -41,6 +42,7 @@ func (a *agent) listen() (stop func(), err error) {
 	}
 	mux := http.NewServeMux()
 	mux.Handle(api.NewAgentServiceHandler(a,
+		connect.WithCodec(strictjson.Codec(strictjson.Plain)), connect.WithCodec(strictjson.Codec(strictjson.UTF8)),
 		connect.WithReadMaxBytes(maxRequestBytes),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(withReasons))))
 	mux.Handle("GET /metrics", a.metricsHandler())

@@ -34,6 +34,8 @@ for argument in sys.argv[1:]:
     elif step == "use":
         start("fc_vcpu 0")
         os.write(os.open(path, os.O_RDWR), b"the guest")
+    elif step == "empty":
+        os.open(path, os.O_WRONLY | os.O_TRUNC)
     elif step == "save":
         os.write(os.open(path, os.O_WRONLY | os.O_CREAT), b"a snapshot")
 `

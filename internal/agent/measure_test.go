@@ -103,7 +103,7 @@ func TestMeasureMemory(t *testing.T) {
 		name := fmt.Sprint("vm", i)
 		work = append(work, w.begin(name, func() ([]byte, error) {
 			for range 2 {
-				script := `cat memory disk > /dev/null && head -c 32M /dev/urandom | tee memory.diff | dd of=disk bs=1M conv=notrunc iflag=fullblock`
+				script := `cat memory disk > /dev/null && head -c 32M /dev/urandom | dd of=memory.diff bs=1M conv=notrunc iflag=fullblock && dd if=memory.diff of=disk bs=1M count=32 conv=notrunc`
 				cmd := exec.Command("sh", "-c", script)
 				cmd.Dir = h.Path(name, "")
 				output, err := cmd.CombinedOutput()

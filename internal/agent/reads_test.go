@@ -10,12 +10,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/holes"
 )
 
 // dataIn returns the start and the end of each range of a file that is no hole.
-func (w *world) dataIn(path string) (bounds []int64) {
+func (w *world) dataIn(path string, flags int) (bounds []int64) {
 	w.Helper()
-	file, err := os.Open(path)
+	file, err := os.OpenFile(path, flags, 0)
 	w.check(err)
 	defer file.Close()
 	for end := int64(0); ; {
@@ -40,7 +41,7 @@ func TestAVolumeShowsItsHolesUnlessTheyCouldMislead(t *testing.T) {
 	h.open("vm", parent)
 	want := func(name string, bounds ...int64) {
 		t.Helper()
-		if got := w.dataIn(h.Path("vm", name)); !slices.Equal(got, bounds) {
+		if got := w.dataIn(h.Path("vm", name), holes.AsZeros); !slices.Equal(got, bounds) {
 			t.Errorf("%s has data at %v, and not at %v", name, got, bounds)
 		}
 	}

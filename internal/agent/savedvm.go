@@ -49,25 +49,26 @@ const (
 	cloudHypervisorState  = "state.json"
 )
 
-// findState is vmstate.Find for a volume. It leaves out vmm.StateFile unless withUsual is set.
+// findState is vmstate.Find for a volume. Without withUsual, the caller has said which VM the volume has, and takes care
+// of vmm.StateFile. Only another file with a VMM's mark then counts.
 func findState(ctx context.Context, v *volume.Volume, withUsual bool) (string, error) {
 	if v.File(cloudHypervisorMemory) != nil && v.File(cloudHypervisorState) != nil {
 		return cloudHypervisorState, nil
 	}
 	var files []vmstate.File
 	for _, file := range shownFiles(v) {
-		f := vmstate.File{Name: file.Name(), Size: file.Size()}
-		if withUsual || f.Name != vmm.StateFile {
-			f.ReadStart = func(p []byte) error {
-				if _, err := file.ReadAt(ctx, p, 0); !errors.Is(err, fs.ErrNotExist) {
-					return err
-				}
-				return nil
+		read := func(p []byte) error {
+			if _, err := file.ReadAt(ctx, p, 0); !errors.Is(err, fs.ErrNotExist) {
+				return err
 			}
+			return nil
 		}
-		files = append(files, f)
+		files = append(files, vmstate.File{Name: file.Name(), Size: file.Size(), ReadStart: read, Fresh: !withUsual && file.Name() == vmm.StateFile})
 	}
-	return vmstate.Find(files)
+	if withUsual {
+		return vmstate.Find(files)
+	}
+	return vmstate.FindMarked(files)
 }
 
 // refuseOtherState is for a checkpoint that captures a VM. That replaces only vmm.StateFile, so a state
@@ -90,7 +91,7 @@ func (a *agent) refuseSavedVM(ctx context.Context, v *volume.Volume) error {
 	}
 	state, err := findState(ctx, v, true)
 	if state != "" {
-		return api.Errorf(api.InvalidArgument, "volume %s has %s; remove %s, or give --as-is if you have made the files match", v.Name(), danger, state)
+		return api.Errorf(api.InvalidArgument, "volume %s may have %s; remove %s, or give --as-is if the files match or are no VM's", v.Name(), danger, state)
 	}
 	return err
 }

@@ -61,6 +61,7 @@ func init() {
 	flags.StringVar(&f.group, "group", "", "let this `group` enter the mount, and so use every volume")
 	flags.BoolVar(&f.jsonLogs, "json", false, "log JSON, one object on each line")
 	// See agent.Options for what this, --group and --no-encryption gain, and when to turn them on.
+	flags.BoolVar(&f.ShowHoles, "show-holes", false, "show the zeros in volumes as holes, which cp skips; no program may then take such a file for a diff")
 	flags.BoolVar(&f.NoResend, "no-resend", false, "behave as on a kernel before 6.9, to try out what that means")
 	flags.BoolVar(&f.checkOnly, supervisor.CheckFlag, false, "only check the flags and the files that they name")
 	cobra.CheckErr(flags.MarkHidden(supervisor.CheckFlag))

@@ -23,6 +23,7 @@ all are verified and on disk.`,
   tidemark restore $SNAPSHOT /srv/vm1 memory state`,
 		Args: cobra.MinimumNArgs(2),
 	}
+	asIs := cmd.Flags().Bool("as-is", false, "restore even if a saved VM in DIR may not match the files beside it")
 	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, args []string) error {
 		host, err := r.ownHost(ctx)
 		if err != nil {
@@ -37,7 +38,7 @@ all are verified and on disk.`,
 			return err
 		}
 		progress, erase := progressBars()
-		images, err := files.Restore(ctx, hold, args[1], files.RestoreOptions{Names: args[2:], Progress: progress})
+		images, err := files.Restore(ctx, hold, args[1], files.RestoreOptions{Names: args[2:], Progress: progress, AsIs: *asIs})
 		erase()
 		for _, m := range images {
 			path := filepath.Join(args[1], m.Name)

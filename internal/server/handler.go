@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/base/strictjson"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/server/auth"
 	"github.com/tidemark/tidemark/internal/server/console"
@@ -38,7 +39,7 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequest),
 		connect.WithCompressMinBytes(maxRequest), // never compress, because replies are mostly checksums
-		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
+		connect.WithCodec(jsonCodec{strictjson.Plain}), connect.WithCodec(jsonCodec{strictjson.UTF8}),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(admitter.intercept)),
 		connect.WithRecover(func(_ context.Context, call connect.Spec, _ http.Header, value any) error {
 			return api.Errorf(api.Unavailable, "%v", panics.Error(call.Procedure, value))

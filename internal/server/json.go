@@ -8,19 +8,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/strictjson"
 )
 
 // jsonCodec is protojson with a fast path for chains. On those, protojson would take longer than
 // all the rest of the call (journal/stock-clients.md).
-type jsonCodec string
-
-func (c jsonCodec) Name() string { return string(c) }
-
-// Unmarshal refuses unknown fields. Otherwise a request with a misspelt "parent" would silently
-// start a new chain.
-func (jsonCodec) Unmarshal(data []byte, into any) error {
-	return protojson.Unmarshal(data, into.(proto.Message))
-}
+type jsonCodec struct{ strictjson.Codec }
 
 func (c jsonCodec) Marshal(reply any) ([]byte, error) { return c.MarshalAppend(nil, reply) }
 

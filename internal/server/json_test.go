@@ -44,7 +44,7 @@ func FuzzChainsInJSON(f *testing.F) {
 			&api.GetSnapshotResponse{Snapshot: &api.Snapshot{Namespace: kind}, Chain: chain},
 			&api.GetSnapshotResponse{Chain: chain[:1], Intact: true},
 		} {
-			ours, err := jsonCodec("").Marshal(reply)
+			ours, err := jsonCodec{}.Marshal(reply)
 			if want := []byte(protojson.Format(reply)); err != nil || !reflect.DeepEqual(parse(t, ours), parse(t, want)) {
 				t.Errorf("got %s, %v; want %s", ours, err, want)
 			}

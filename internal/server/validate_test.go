@@ -24,7 +24,7 @@ func TestUnknownFieldsAreRefusedOnEveryJSONPath(t *testing.T) {
 		func(context.Context, *api.AddLayersRequest) (*api.AddLayersResponse, error) {
 			return &api.AddLayersResponse{}, nil
 		},
-		connect.WithCodec(jsonCodec("json")))))
+		connect.WithCodec(jsonCodec{"json"}))))
 	node.EnableHTTP2 = true
 	node.StartTLS()
 	defer node.Close()
@@ -34,7 +34,7 @@ func TestUnknownFieldsAreRefusedOnEveryJSONPath(t *testing.T) {
 	} {
 		for _, compression := range []string{"identity", "gzip"} {
 			client := connect.NewClient[string, api.AddLayersResponse](node.Client(), node.URL+procedure,
-				speak, connect.WithCodec(literal{"json"}), connect.WithSendCompression(compression))
+				speak, connect.WithCodec(literal{jsonCodec{"json"}}), connect.WithSendCompression(compression))
 			for request, complaint := range map[string]string{
 				`{"parent": "l", "layers": [{"part_size": 1}, {"partSize": 1}]}`: "",
 				`{"parnet": "l"}`:                      `unknown field "parnet"`,

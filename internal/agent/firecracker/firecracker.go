@@ -237,6 +237,8 @@ func (c Capturer) create(ctx context.Context, v *volume.Volume, watch *volumefs.
 	if kind == "Full" {
 		watch.ExpectAllMemory()
 	}
+	watch.SetSaving(true)
+	defer watch.SetSaving(false)
 	// Like the request to pause, this one must have its answer before we resume the VM.
 	err = todo.process.call(context.WithoutCancel(ctx), http.MethodPut, "/snapshot/create", map[string]string{
 		"snapshot_type": kind,

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/base/holes"
 )
 
 // The agent lets nobody open a mapped memory file for writing, because the kernel would let that
@@ -162,7 +164,7 @@ func (o *opener) answerOpen(call seccompNotification) seccompResponse {
 
 // passReadOnly gives a caller a read-only descriptor of the memory file, and returns its number there.
 func (o *opener) passReadOnly(call seccompNotification) (uintptr, error) {
-	fd, err := unix.Open(o.memory, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	fd, err := unix.Open(o.memory, unix.O_RDONLY|unix.O_CLOEXEC|holes.AsZeros, 0) // mayFree needs the holes
 	if err != nil {
 		return 0, err
 	}

@@ -55,9 +55,12 @@ func (fs *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.S
 			return status
 		}
 		fs.o.Observer.Opened(node.directory.volume, pid)
+		out.Fh = fs.holesBit(in.Flags)
 		return fs.opened(node, &in.InHeader, in.Flags, out)
 	case *image:
-		return fs.openImage(node, in, out)
+		status := fs.openImage(node, in, out)
+		out.Fh |= fs.holesBit(in.Flags)
+		return status
 	case *port:
 		return node.open(in, out)
 	}
@@ -76,9 +79,9 @@ func (f *file) droppingPages() {
 func (fs *FS) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	switch node := fs.node(in.NodeId).(type) {
 	case *file:
-		fs.removeWriter(node, in.Fh)
+		fs.removeWriter(node, in.Fh&^hidesHoles)
 	case *image:
-		fs.closeImage(node, in.Fh)
+		fs.closeImage(node, in.Fh&^hidesHoles)
 	}
 }
 
@@ -231,7 +234,7 @@ func (fs *FS) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.Attr
 	if size, resizes := in.GetSize(); resizes && !isPort {
 		f, status := fs.writable(&in.InHeader, "truncate")
 		if status.Ok() {
-			status = fs.truncate(f, int64(size))
+			status = fs.truncate(f, int64(size), in.Pid)
 		}
 		if !status.Ok() {
 			return status
@@ -240,11 +243,11 @@ func (fs *FS) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.Attr
 	return fs.GetAttr(cancel, &fuse.GetAttrIn{InHeader: in.InHeader}, out)
 }
 
-// truncate resizes a file, unless it is a memory diff. A program that empties a diff and then
+// truncate resizes a file, unless it is a memory diff. A Firecracker that empties a diff and then
 // restores its size is starting a sparse file in which a hole means "unchanged". An unwritten page
-// of the diff already means that, so both steps succeed and do nothing. Any other size belongs to a
-// different VM, and is refused.
-func (fs *FS) truncate(f *file, size int64) fuse.Status {
+// of the diff already means that, so both steps succeed and do nothing. Nobody else may empty it, since
+// the holes that cp leaves may mean zeros. Any other size belongs to a different VM, and is refused.
+func (fs *FS) truncate(f *file, size int64, thread uint32) fuse.Status {
 	f.access.RLock()
 	defer f.access.RUnlock()
 	if size < f.content.Size() {
@@ -260,8 +263,11 @@ func (fs *FS) truncate(f *file, size int64) fuse.Status {
 			f.noteChange(after, before)
 		}
 		return fs.fileStatus(f, err)
-	case size == 0:
+	case size == 0 && f.directory.isSavedBy(thread):
 		return fuse.OK
+	case size == 0:
+		fs.o.Log.Warn("refused to empty a memory diff; write to it in place, as with `dd conv=notrunc`", "volume", f.directory.volume.Name())
+		return fuse.EINVAL
 	}
 	if writers := f.directory.diffWriters.Load(); writers != nil {
 		writers.wantedSize.Store(size)

@@ -43,6 +43,8 @@ type Options struct {
 	// UnusedMount is the ID of an earlier mount that no process was using when it ended, and whose
 	// last server has failed no request, or "".
 	UnusedMount string
+	// ShowHoles shows holes to every reader, and not only to those that ask with holes.AsZeros.
+	ShowHoles bool
 	// StateFile names the file of a VM's state, which checkpoints replace without going through the mount.
 	StateFile string
 	Handles   *Handles

@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/internal/base/holes"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -34,6 +35,18 @@ func (fs *FS) shownContent(f *file) sparse {
 	return f.content
 }
 
+// hidesHoles is set in the handle of a reader that has not asked for holes. They lie wherever a volume has zeros,
+// even written ones, and a program that takes the file for a diff would read them as "unchanged".
+const hidesHoles = 1 << 63
+
+// holesBit returns what to add to the handle of a file that is opened with some flags.
+func (fs *FS) holesBit(flags uint32) uint64 {
+	if fs.o.ShowHoles || flags&(unix.O_ACCMODE|holes.AsZeros) != unix.O_RDONLY {
+		return 0
+	}
+	return hidesHoles
+}
+
 // Lseek finds the next data or the next hole.
 func (fs *FS) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	var content sparse
@@ -47,6 +60,9 @@ func (fs *FS) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fus
 		content = node.content
 	default:
 		return stale
+	}
+	if in.Fh&hidesHoles != 0 {
+		content = solid(content.Size())
 	}
 	offset, found := seek(content, int64(in.Offset), in.Whence)
 	if fs.node(in.NodeId) == nil { // It was removed meanwhile, and so seemed to be empty.

@@ -47,6 +47,8 @@ type diffWriters struct {
 	written atomic.Pointer[spanSet]
 	// wantedSize is the last size that the diff was refused, or 0.
 	wantedSize atomic.Int64
+	// saving is set while a Firecracker writes a snapshot at the agent's request.
+	saving atomic.Bool
 }
 
 func (s *diffWriters) add(thread uint32) {
@@ -93,6 +95,17 @@ func (d *directory) noteDiffRange(written span) {
 	if ranges := writers.written.Load(); ranges != nil {
 		ranges.add(written)
 	}
+}
+
+// SetSaving says whether a Firecracker is writing a snapshot at the agent's request.
+func (w *Watch) SetSaving(saving bool) { w.writers.saving.Store(saving) }
+
+// isSavedBy reports whether a thread may be a Firecracker's that saves its VM. The agent cannot see into every jail.
+func (d *directory) isSavedBy(thread uint32) bool {
+	if writers := d.diffWriters.Load(); writers != nil && writers.saving.Load() {
+		return true
+	}
+	return isFirecracker(processOf(thread))
 }
 
 // ExpectAllMemory says that a VMM is about to write all the memory that its VM has.

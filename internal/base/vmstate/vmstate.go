@@ -1,11 +1,10 @@
-// Package vmstate recognises the state of a saved VM by its content, whatever its file is called.
+// Package vmstate finds the state of a saved VM by its content, whatever its file is called.
 //
 // A guest has its disks cached in its memory, so it corrupts a disk that has changed while it slept. The agent,
 // push and restore all use this package to refuse such a pair.
 package vmstate
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 )
@@ -14,47 +13,82 @@ import (
 type File struct {
 	Name string
 	Size int64
-	// ReadStart fills p from the start of the file. It may return io.EOF. It is nil if the file is not to be looked into.
+	// ReadStart fills p from the start of the file. It may return io.EOF.
 	ReadStart func(p []byte) error
+	// Fresh says that the file is known to match the disks, so that it matters only as a sign of a VM.
+	Fresh bool
 }
 
-const (
-	// imageUnit divides the sizes of memory and of most disks. A guest writes those, so it could forge a mark there.
-	imageUnit = 1 << 20
-	// markWithin is how near to the start of a state its mark is.
-	markWithin = 32
-)
+// imageUnit divides the sizes of memory and of most disks. A guest writes those, so it could forge a mark there.
+const imageUnit = 1 << 20
 
-// formats has the mark of each VMM's state, and how many files it takes to have that state, its memory and a disk.
-var formats = []struct {
-	mark  string
-	files int
-}{
-	{"\x00\x00\x64\x86\x84\x19\x10\x07", 3}, // Firecracker on x86
-	{"\x00\x00\xaa\xaa\x84\x19\x10\x07", 3}, // Firecracker on Arm
-	{"QEVM\x00\x00\x00\x03", 2},             // QEMU, whose stream may include the memory
-	{`{"snapshots":`, 3},                    // Cloud Hypervisor
-}
-
-// Find returns the name of a file that a known VMM has written as a VM's state, if the others could be
-// that VM's memory and disk. It returns "" if there is none.
+// Find returns the name of a file that may be a VM's state, or "".
+//
+// It fails safe: a state may be packed or encrypted in any way, so beside a guest's disk every file counts
+// unless it is known to be something else.
 func Find(files []File) (string, error) {
-	if len(files) < 2 {
-		return "", nil
+	marked, suspect, err := search(files)
+	if marked != "" || suspect == "" {
+		return marked, err
 	}
 	for _, file := range files {
-		if file.ReadStart == nil || file.Size%imageUnit == 0 {
-			continue
+		found, err := file.format()
+		if err != nil {
+			return "", err
 		}
-		start := make([]byte, min(file.Size, markWithin))
-		if err := file.ReadStart(start); err != nil && err != io.EOF {
-			return "", fmt.Errorf("checking whether %s is the state of a VM: %w", file.Name, err)
-		}
-		for _, format := range formats {
-			if len(files) >= format.files && bytes.Contains(start, []byte(format.mark)) {
-				return file.Name, nil
-			}
+		if found.kind == disk {
+			return suspect, nil
 		}
 	}
 	return "", nil
+}
+
+// FindMarked returns the name of a file that a known VMM has written as a VM's state, if the others could be
+// that VM's memory and disk. It returns "" if there is none.
+func FindMarked(files []File) (string, error) {
+	marked, _, err := search(files)
+	return marked, err
+}
+
+// search returns a file with a VMM's mark, or else one of no known format.
+func search(files []File) (marked, suspect string, err error) {
+	if len(files) < 2 {
+		return "", "", nil
+	}
+	for _, file := range files {
+		if file.Fresh || file.Size%imageUnit == 0 {
+			continue
+		}
+		found, err := file.format()
+		switch {
+		case err != nil:
+			return "", "", err
+		case found.kind == state && len(files) >= found.files:
+			return file.Name, "", nil
+		case found.kind == unknown:
+			suspect = file.Name
+		}
+	}
+	return "", suspect, nil
+}
+
+func (f File) format() (format, error) {
+	// The first length suffices for most files. The second has every mark, and a whole block of zstd.
+	const short, long = 4 << 10, 132 << 10
+	for _, length := range []int64{short, long} {
+		start := make([]byte, min(f.Size, length))
+		if err := f.ReadStart(start); err != nil && err != io.EOF {
+			return format{}, fmt.Errorf("checking whether %s belongs to a saved VM: %w", f.Name, err)
+		}
+		found := formatOf(unpacked(start))
+		// Packed or encrypted bytes have a mark of two bytes now and then, but a disk is made of sectors.
+		isChance := len(found.mark) == 2 && f.Size%512 != 0
+		if found.kind != unknown && !isChance {
+			return found, nil
+		}
+		if length == long && isBlank(start) {
+			return format{kind: harmless}, nil
+		}
+	}
+	return format{}, nil
 }
