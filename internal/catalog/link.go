@@ -93,7 +93,11 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 	if err != nil {
 		return added, err
 	}
-	return tx.onConfirmedLink(added, req.Parent, answer) // A retry rests on the link just as the first attempt did (L1).
+	added, err = tx.onConfirmedLink(added, req.Parent, answer) // A retry rests on the link just as the first attempt did (L1).
+	if errors.Is(err, schema.LayerCondemned) {
+		tx.refuseAfterAll(added.Hold)
+	}
+	return added, err
 }
 
 // AttachLink returns the live link to a parent on another shard, or zero for a root. If there is

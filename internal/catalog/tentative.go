@@ -53,6 +53,17 @@ func (tx *Tx) onConfirmedLink(added Added, parent ids.Layer, answer LinkAnswer) 
 	return added, err
 }
 
+// refuseAfterAll turns a grant into a refusal, because its tentative link has lost the parent. Its layers can never
+// be sealed, and a caller who hears only the refusal would never release their hold.
+func (tx *Tx) refuseAfterAll(h schema.Hold) {
+	id := tx.reclaimToken(h)
+	if h.Token.UnixMilli() >= tx.State.Horizon {
+		tx.PutToken(id, schema.TokenRecord{
+			Fingerprint: h.Fingerprint, Holder: h.ID.Holder, Outcome: schema.OutcomeRefused, Refusal: schema.LayerCondemned,
+		})
+	}
+}
+
 func repeatPin(link schema.Layer) NeedLink {
 	return NeedLink{LinkPin: LinkPin{link.Parent, link.Token}, EarlyHold: link.EarlyHold}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
@@ -55,9 +56,9 @@ func TestAnEarlyOpenOfTheLastReleaseIsRestored(t *testing.T) {
 	s.beginDoubt()
 	s.commit(func(tx *catalog.Tx) {
 		box, _ := tx.Sandbox(lost.Sandbox.Serial)
-		box.Expires = 1
+		box.Expires, tx.State.Horizon = 1, 2
 		tx.PutRow(schema.SandboxKey(box.ID.Serial), &box)
-		must(sandbox.Tidy(tx, box.ID.Serial, tx.Env.Now))
+		must(sandbox.Tidy(tx, box.ID.Serial, math.MaxInt64))
 		if box, _ = tx.Sandbox(box.ID.Serial); box.Stage != schema.SandboxLive {
 			t.Error("after its expiry, the sandbox has gone before its writer could come back")
 		}

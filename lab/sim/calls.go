@@ -204,7 +204,15 @@ func (w *world) resumeCollector(shard ids.Shard) clientCall {
 		b := &w.oracle.pauses[shard]
 		b.resuming++
 		b.since = 0
-		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{Alarm: true, PauseVersion: n.pauseVersion()})
+		resume := func() error {
+			_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{Alarm: true, PauseVersion: n.pauseVersion()})
+			return err
+		}
+		err := resume()
+		if reasonOf(err) == api.InvalidArgument { // The refusal says to vouch for an unclean stop first.
+			w.vouch(n.shardHistory)
+			err = resume()
+		}
 		if err == nil {
 			b.resuming--
 			b.resumed = moment(w.step)

@@ -225,9 +225,19 @@ func (r *ownershipChecker) holdWritten(c *shardHistory, was, is *schema.View, id
 	case id.Holder == 0:
 		r.linkReleased(is, old)
 	case r.w.early.forgotten[old.Token]: // A receipt may end the second hold of its token. The oracle knows the first.
+	case r.isRefusedUnheard(is, old):
 	case !slices.Contains(is.Fenced(0, maxSteps), id.Holder):
 		r.ended(id.String())
 	}
+}
+
+// isRefusedUnheard reports whether no client has been told of a hold, and its token is now refused because its link has lost the parent (L1).
+func (r *ownershipChecker) isRefusedUnheard(is *schema.View, hold schema.Hold) bool {
+	rec, _ := is.Token(is.RecordOf(hold.Token, hold.ID.Holder))
+	if rec.Outcome != schema.OutcomeRefused || rec.Refusal != schema.LayerCondemned {
+		return false
+	}
+	return !slices.ContainsFunc(r.w.oracle.requests, func(asked *request) bool { return asked.token == hold.Token && asked.made != nil })
 }
 
 func (r *ownershipChecker) chain(head ids.Layer) (chain []ids.Layer) {
