@@ -59,7 +59,7 @@ func TestAnEarlyOpenOfTheLastReleaseIsRestored(t *testing.T) {
 		box.Expires, tx.State.Horizon = 1, 2
 		tx.PutRow(schema.SandboxKey(box.ID.Serial), &box)
 		must(sandbox.Tidy(tx, box.ID.Serial, math.MaxInt64))
-		if box, _ = tx.Sandbox(box.ID.Serial); box.Stage != schema.SandboxLive {
+		if kept, found := tx.Sandbox(box.ID.Serial); !found || kept.Stage != schema.SandboxLive {
 			t.Error("after its expiry, the sandbox has gone before its writer could come back")
 		}
 	})
