@@ -17,7 +17,8 @@ const (
 	maxPartialPasses = int(12 * time.Hour / readBackEvery)
 	restBetweenReads = 100 * time.Millisecond
 	// An object counts as damaged if so many tries in a row fail, with this rest between them, while the store serves the head.
-	triesOfAnObject  = 6
+	// A try is two reads, each of which the store's client repeats for many seconds.
+	triesOfAnObject  = 2
 	restBetweenTries = 10 * time.Second
 )
 

@@ -16,8 +16,9 @@ The read-back took only a missing or a corrupt object for damage, and any error 
 
 ## How it was fixed
 
-After a failure the leader reads the head, which is in the same bucket. If that works and the object fails six times, 10 s apart, the object counts as damaged. `status` names it, and a new base makes it needless.
+After a failure the leader reads the head, which is in the same bucket. If that works and the object fails in two tries, 10 s apart, the object counts as damaged. `status` names it, and a new base makes it needless.
 Nothing is deleted or given up on that verdict, so a wrong one costs only a base.
+The first version waited for six tries, on the guess that a try fails at once. On real processes each took about 30 s, because the store's client repeats its requests, and the bug still showed after two minutes.
 
 The first rest now counts from the newest base, so a pass begins every ten minutes whoever leads.
 
