@@ -101,6 +101,8 @@ type agent struct {
 	kinds    atomic.Pointer[[]string] // the kinds of the present problems, for heartbeats
 
 	schedules sync.Map // a schedule by its volume's ID; a change needs the lock of the volume's name
+	// suspensions has the vmControl of each volume whose VM is being suspended.
+	suspensions sync.Map
 
 	// ready is closed once the fields below it are set.
 	ready      chan struct{}
@@ -266,6 +268,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 		return err
 	}
 	a.resumeFirecrackers(background)
+	a.releaseAbandonedVMs(background)
 	go a.fs.ReleaseForgotten(ctx)
 	a.adoptSchedules()
 	a.removeLeftovers()

@@ -126,7 +126,7 @@ func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 		a.notes.Forget(v)
 		a.trackers.Forget(v)
 		a.firecrackers().Forget(v)
-		err = errors.Join(a.endSchedule(v), os.RemoveAll(a.qemuDir(v)))
+		err = errors.Join(a.endSchedule(v), os.RemoveAll(a.qemuDir(v)), os.RemoveAll(a.pausePath(v)))
 	}
 	return err
 }

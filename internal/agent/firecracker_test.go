@@ -35,6 +35,7 @@ type fakeFirecracker struct {
 	devices      []byte
 	dirty        map[int]bool
 	beforePause  func()
+	afterPatch   func(was string)
 	duringCreate func()
 	afterSync    func()   // it runs before the reply
 	kinds        []string // of the snapshots so far
@@ -123,7 +124,11 @@ func (f *fakeFirecracker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if f.beforePause != nil && body["state"] == "Paused" {
 			f.beforePause()
 		}
+		was := f.state
 		f.state = strings.Replace(body["state"], "Resumed", "Running", 1)
+		if f.afterPatch != nil {
+			f.afterPatch(was)
+		}
 		f.receives = false
 		err = nil
 	case "PUT /snapshot/create":

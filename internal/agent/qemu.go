@@ -86,6 +86,11 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 			return nil, err
 		}
 	}
+	if resp.State != "" && !a.hasHadQEMU(v) {
+		if err := a.fs.WatchState(v); err != nil {
+			return nil, err
+		}
+	}
 	return resp, os.MkdirAll(a.qemuDir(v), 0o700)
 }
 
@@ -192,6 +197,7 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 	checkpoint, stats, err := a.captureQEMUEitherWay(ctx, v, vmm.QEMUOptions{
 		QMP: socket, Files: a.filesOf(v), WorkDir: a.qemuWorkDir(), Allowance: a.captures, Last: last,
 		Begin: func() error { return a.fs.NoteCapture(v) }, Freeze: watch.Freeze,
+		Check: a.qemuCheck(v, socket), Suspending: suspending[*vmm.QEMUControl](a, v),
 	})
 	if errors.Is(err, vmm.ErrNotRunning) {
 		return captured{}, fmt.Errorf("%w; --no-vm saves the disks without the VM", err)

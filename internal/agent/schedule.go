@@ -183,7 +183,13 @@ func (a *agent) saveOnSchedule(ctx context.Context, v *volume.Volume, req *api.C
 		return err
 	}
 	defer unlock()
-	if a.controlOf(v, req) == nil {
+	req = proto.CloneOf(req)
+	if a.overlooksFirecracker(v, req) {
+		// The checkpoint of one that was not attached is refused, and so reported.
+		if _, where := a.firecrackers().Attached(v); where != nil {
+			req.Vmm = &api.CheckpointVolumeRequest_Firecracker{Firecracker: where}
+		}
+	} else if a.controlOf(v, req) == nil {
 		if err := a.fs.CollectStores(ctx, v); err != nil {
 			return err
 		}
@@ -191,8 +197,14 @@ func (a *agent) saveOnSchedule(ctx context.Context, v *volume.Volume, req *api.C
 			return err
 		}
 	}
-	_, err = a.CheckpointVolume(ctx, proto.CloneOf(req))
+	_, err = a.CheckpointVolume(ctx, req)
 	return err
+}
+
+// overlooksFirecracker reports whether a request says nothing about a saved VM that a Firecracker is running.
+func (a *agent) overlooksFirecracker(v *volume.Volume, req *api.CheckpointVolumeRequest) bool {
+	isSilent := req.Vmm == nil && !req.AsIs
+	return isSilent && a.fs.RunningFirecracker(v) != 0 && a.mayHaveSavedVM(v)
 }
 
 func (a *agent) reportSchedule(v *volume.Volume, failure error) {

@@ -5,16 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"slices"
-	"syscall"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/agent/firecracker"
 	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
@@ -28,12 +22,6 @@ import (
 const exitTries = 10
 
 var errWorkedOn = errors.New("the VM was resumed, or its files were written, after its last checkpoint, so it was not ended; suspend it again")
-
-// A vmControl is a vmm.QEMUControl or a firecracker.Control.
-type vmControl interface {
-	Inspect(context.Context) (pid int, running bool, _ error)
-	SetRunning(context.Context, bool) error
-}
 
 func (a *agent) SuspendVolume(ctx context.Context, suspend *api.SuspendVolumeRequest) (*api.SuspendVolumeResponse, error) {
 	if err := a.checkRepeatable(ctx, suspend.Checkpoint); err != nil {
@@ -85,19 +73,6 @@ func (a *agent) lockSaving(ctx context.Context, name string) (unlock func(), err
 	return a.locks.lock(ctx, "save/"+name)
 }
 
-// controlOf returns the VMM that a checkpoint would capture, or nil.
-func (a *agent) controlOf(v *volume.Volume, req *api.CheckpointVolumeRequest) vmControl {
-	switch {
-	case req.GetFirecracker() != nil:
-		return firecracker.Control{Capturer: a.firecrackers(), Volume: v, Socket: req.GetFirecracker().Socket}
-	case req.GetQemu() != nil:
-		return vmm.QEMUControl{QMP: req.GetQemu().Socket, WorkDir: a.qemuWorkDir()}
-	case req.Vmm == nil && a.hasHadQEMU(v):
-		return vmm.QEMUControl{QMP: a.qemuSocket(v), WorkDir: a.qemuWorkDir()}
-	}
-	return nil
-}
-
 // saveForGood takes the steps before the close, and returns the snapshot that has all of the volume.
 func (a *agent) saveForGood(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (string, error) {
 	marked := markedFor(v, req)
@@ -108,28 +83,29 @@ func (a *agent) saveForGood(ctx context.Context, v *volume.Volume, req *api.Chec
 	if control == nil {
 		return a.saveFiles(ctx, v, req)
 	}
-	process, wasRunning, err := a.pauseVM(ctx, v, control)
+	defer a.releaseVM(ctx, v)
+	process, err := a.pauseVM(ctx, v, control, a.socketOf(v, req))
 	switch {
 	case marked != nil && isGone(err):
 		return a.confirmOrSaveAgain(ctx, v, req, marked)
 	case errors.Is(err, vmm.ErrNotRunning):
+		if isUnstartedSandbox(v, req) && a.fs.IsStateUnread(v) { // its QEMU has failed to start
+			return a.saveFiles(ctx, v, req)
+		}
 		return "", fmt.Errorf("%w; --no-vm saves the disks without the VM", err)
 	case err != nil:
 		return "", err
 	}
 	defer process.Release()
-	snapshot, err := a.saveAndKill(ctx, v, req, control, process)
-	if err == nil {
-		return snapshot, nil
+	for try := 1; ; try++ {
+		snapshot, err := a.saveAndKill(ctx, v, req, control, process)
+		if err == nil {
+			return snapshot, nil
+		}
+		if !errors.Is(err, errHasRun) || try == saveTries {
+			return "", err
+		}
 	}
-	cleanup := v.UnmarkSuspended(ctx)
-	if wasRunning {
-		cleanup = errors.Join(cleanup, control.SetRunning(context.WithoutCancel(ctx), true))
-	}
-	if cleanup != nil {
-		a.Log.Error("cannot undo a suspension that has failed, so its VM may still be paused", "volume", v.Name(), "error", cleanup)
-	}
-	return "", err
 }
 
 // markedFor returns the receipt of the checkpoint that an earlier try has taken, or nil. The volume must be
@@ -181,28 +157,6 @@ func isUnstartedSandbox(v *volume.Volume, req *api.CheckpointVolumeRequest) bool
 	return req.Vmm == nil && v.IsAsOpened() && v.Status().Sandbox != nil
 }
 
-// hasExited waits a moment for a process to exit. Unlike a signal, it is not misled by one that nobody has reaped.
-func hasExited(process *os.Process) bool {
-	exited := false
-	err := process.WithHandle(func(pidfd uintptr) {
-		ready, err := 0, error(unix.EINTR)
-		for err == unix.EINTR {
-			ready, err = unix.Poll([]unix.PollFd{{Fd: int32(pidfd), Events: unix.POLLIN}}, int(exitGrace.Milliseconds()))
-		}
-		exited = ready > 0
-	})
-	if err != nil { // the kernel has no handles of processes
-		return errors.Is(process.Signal(syscall.Signal(0)), os.ErrProcessDone)
-	}
-	return exited
-}
-
-// isGone reports whether a call has failed because its VMM has exited, or was exiting.
-func isGone(err error) bool {
-	signs := []error{vmm.ErrNotRunning, syscall.ENOENT, syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE, io.EOF}
-	return slices.ContainsFunc(signs, func(sign error) bool { return errors.Is(err, sign) })
-}
-
 // saveFiles is saveForGood for a volume with no VMM.
 func (a *agent) saveFiles(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (string, error) {
 	if err := a.awaitUnused(ctx, v); err != nil {
@@ -220,67 +174,4 @@ func (a *agent) saveFiles(ctx context.Context, v *volume.Volume, req *api.Checkp
 		return "", err
 	}
 	return saved.Snapshot.Id, v.MarkSuspended(ctx, saved.Snapshot.Id)
-}
-
-// pauseVM waits for any capture, because that would undo the pause when it ends.
-func (a *agent) pauseVM(ctx context.Context, v *volume.Volume, control vmControl) (_ *os.Process, wasRunning bool, _ error) {
-	unlock, err := a.lockCapture(ctx, v)
-	if err != nil {
-		return nil, false, err
-	}
-	defer unlock()
-	pid, running, err := control.Inspect(ctx)
-	if err != nil {
-		return nil, false, err
-	}
-	if pid <= 0 {
-		return nil, false, errors.New("the agent cannot see the VMM's process, so it could not end it; run the agent in the host's PID namespace")
-	}
-	process, err := os.FindProcess(pid)
-	if err == nil {
-		err = process.Signal(syscall.Signal(0))
-	}
-	if err != nil {
-		return nil, false, fmt.Errorf("the agent could not end the VMM: %w", err)
-	}
-	if !running {
-		return process, false, nil
-	}
-	if err := control.SetRunning(ctx, false); err != nil {
-		return nil, false, errors.Join(err, control.SetRunning(context.WithoutCancel(ctx), true))
-	}
-	return process, true, nil
-}
-
-// saveAndKill saves a VM that is paused, and kills its VMM unless the VM has worked since.
-func (a *agent) saveAndKill(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest, control vmControl, process *os.Process) (string, error) {
-	if err := v.UnmarkSuspended(ctx); err != nil {
-		return "", err
-	}
-	saved, err := a.CheckpointVolume(ctx, req)
-	if err != nil {
-		return "", err
-	}
-	unlock, err := a.lockCapture(ctx, v)
-	if err != nil {
-		return "", err
-	}
-	defer unlock()
-	pid, running, err := control.Inspect(ctx)
-	// A VMM that has died during the upload has left nothing that the snapshot lacks.
-	hasDied := isGone(err) && hasExited(process)
-	if err != nil && !hasDied {
-		return "", err
-	}
-	isAtRest := hasDied || pid == process.Pid && !running
-	if !isAtRest || v.HasChanges() {
-		return "", errWorkedOn
-	}
-	if err := v.MarkSuspended(ctx, saved.Snapshot.Id); err != nil {
-		return "", err
-	}
-	if err := process.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {
-		return "", err
-	}
-	return saved.Snapshot.Id, nil
 }

@@ -46,6 +46,7 @@ type standIn struct {
 	regions  [][]byte
 	isLoaded bool
 	quirk    string
+	ring     *ring
 }
 
 // An order is the body of the request PUT /test, which tells a standIn what to do.
@@ -53,6 +54,9 @@ type order struct {
 	Write, Balloon [2]int // the first page, and how many
 	KeepBusy       bool
 	Quirk, Version string
+	Drives         []string // paths that it opens for writing
+	// Undrained is for how many snapshots it leaves a request of an io_uring uncollected.
+	Undrained int
 }
 
 // These are what another release might do differently.
@@ -64,6 +68,7 @@ const (
 
 func serveStandIn(socket string) {
 	s := &standIn{fakeFirecracker: fakeFirecracker{version: "1.18.0", state: "Not started", config: "{}"}}
+	s.startProcessor()
 	mux := http.NewServeMux()
 	mux.Handle("/", &s.fakeFirecracker)
 	mux.HandleFunc("GET /machine-config", func(w http.ResponseWriter, _ *http.Request) {
@@ -153,6 +158,7 @@ func (s *standIn) obey(o order) (err error) {
 	if o.Version != "" {
 		s.version = o.Version
 	}
+	err = errors.Join(err, s.addDevices(o))
 	s.quirk = o.Quirk
 	if s.quirk == directDrive {
 		s.config = `{"drives": [{"is_read_only": true, "io_engine": "Async"}]}`
@@ -189,6 +195,7 @@ func (s *standIn) create(request map[string]string) error {
 	if s.state != "Paused" {
 		return errors.New("the VM is not paused")
 	}
+	s.drain()
 	s.page(0)[0]++ // saving a device can write to the memory
 	state := appendPageSums(appendPageSums(nil, s.regions[0]), s.regions[1])
 	checksum := ^crc64.Update(^uint64(0), crc64.MakeTable(0x95ac9329ac4bc9b5), state)

@@ -11,8 +11,6 @@ import (
 	"net"
 	"net/http"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 )
 
@@ -28,28 +26,7 @@ func (p process) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 }
 
 // pid returns the ID of the process that listens on the socket.
-func (p process) pid(ctx context.Context) (int, error) {
-	conn, err := p.dial(ctx, "", "")
-	if err != nil {
-		return 0, err
-	}
-	defer conn.Close()
-	raw, err := conn.(*net.UnixConn).SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	var peer *unix.Ucred
-	controlErr := raw.Control(func(fd uintptr) {
-		peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED)
-	})
-	if controlErr != nil {
-		return 0, controlErr
-	}
-	if err != nil {
-		return 0, err
-	}
-	return int(peer.Pid), nil
-}
+func (p process) pid(ctx context.Context) (int, error) { return vmm.Listener(ctx, p.socket) }
 
 // call sends body and decodes the reply into result. Either may be nil.
 func (p process) call(ctx context.Context, method, path string, body, result any) error {
@@ -101,6 +78,15 @@ type instance struct {
 	Version string `json:"vmm_version"`
 }
 
+func (i instance) isAtLeast(leastMajor, leastMinor int) bool {
+	var major, minor int
+	_, _ = fmt.Sscanf(i.Version, "%d.%d", &major, &minor) // an unreadable version counts as too old
+	return major > leastMajor || major == leastMajor && minor >= leastMinor
+}
+
+// finishesIO reports whether this release finishes a processor's access to a device before it pauses.
+func (i instance) finishesIO() bool { return i.isAtLeast(1, 19) }
+
 // inspect asks Firecracker for its state and version. It refuses a Firecracker whose diffs cannot
 // be trusted.
 func (p process) inspect(ctx context.Context) (instance, error) {
@@ -109,9 +95,7 @@ func (p process) inspect(ctx context.Context) (instance, error) {
 	if err != nil {
 		return info, err
 	}
-	var major, minor int
-	_, _ = fmt.Sscanf(info.Version, "%d.%d", &major, &minor) // an unreadable version counts as too old
-	if major < 1 || major == 1 && minor < 15 {
+	if !info.isAtLeast(1, 15) {
 		return info, fmt.Errorf("this is Firecracker %q, and those before 1.15.0 can write corrupt diffs", info.Version)
 	}
 	if info.State != "Running" && info.State != "Paused" {

@@ -28,6 +28,9 @@ const startTimeout = 5 * time.Second
 // An attachment is a note about the Firecracker of a volume, from which any server can track its VM.
 type attachment struct {
 	Identity string // from identify
+	Process  vmm.Process
+	// Socket and Directory are as in AttachOptions.
+	Socket, Directory string
 	// Userfaultfd is the number of Firecracker's descriptor. Its seccomp filter forbids making one once it has a VM,
 	// so it keeps this one open for us. That outlasts the agent's supervisor too.
 	Userfaultfd int
@@ -45,12 +48,28 @@ func (c Capturer) attachmentNote(v *volume.Volume) string {
 
 // attachmentOf returns a volume's note, or nil unless that is about the Firecracker with some identity.
 func (c Capturer) attachmentOf(v *volume.Volume, identity string) *attachment {
+	if a := c.lastAttachment(v); a.Identity == identity {
+		return &a
+	}
+	return nil
+}
+
+func (c Capturer) lastAttachment(v *volume.Volume) attachment {
 	text, _ := os.ReadFile(c.attachmentNote(v)) // what cannot be read does not parse
 	var a attachment
-	if json.Unmarshal(text, &a) != nil || a.Identity != identity {
-		return nil
+	if json.Unmarshal(text, &a) != nil {
+		return attachment{}
 	}
-	return &a
+	return a
+}
+
+// Attached returns the process of a volume's attached Firecracker and where it is, or zeros if none is alive.
+func (c Capturer) Attached(v *volume.Volume) (pid int, _ *api.Firecracker) {
+	a := c.lastAttachment(v)
+	if !a.Process.IsAlive() {
+		return 0, nil
+	}
+	return a.Process.PID, &api.Firecracker{Socket: a.Socket, Directory: a.Directory}
 }
 
 func (c Capturer) note(v *volume.Volume, a *attachment) error {
@@ -160,7 +179,11 @@ func (c Capturer) attach(ctx context.Context, v *volume.Volume, pid int, info in
 	if info.State != notStarted {
 		return nil, api.Errorf(api.InvalidArgument, "the Firecracker at %s has a VM already; attach a new one, before it boots or loads", o.Socket)
 	}
-	a := &attachment{Identity: identity, Loads: v.File(stateFile) != nil}
+	a := &attachment{Identity: identity, Socket: o.Socket, Directory: o.Directory, Loads: v.File(stateFile) != nil}
+	a.Process, err = vmm.Identify(pid)
+	if err != nil {
+		return nil, err
+	}
 	if a.Loads {
 		if err := o.CheckFit(info.Version); err != nil {
 			return nil, err
@@ -194,10 +217,11 @@ func lendUserfaultfd(ctx context.Context, pid int, version string) (int, error) 
 
 // finishLoad notes where a VM's memory is, and only then lets it run, because a balloon could replace all of a region.
 func (c Capturer) finishLoad(ctx context.Context, v *volume.Volume, pid int, a *attachment, o AttachOptions) (err error) {
+	// The state has the paths of the drives, and an absolute one leads to the volume in which the VM was saved.
+	if err := c.checkOwnership(ctx, v, process{o.Socket}, pid); err != nil {
+		return fmt.Errorf("the VM stays paused: %w", err)
+	}
 	if a.Regions == nil {
-		if err := c.checkOpenVolumes(v, pid, o.Socket); err != nil {
-			return err
-		}
 		a.Regions, err = vmm.MappedRegions(pid, c.Files(v))
 		if err != nil {
 			return fmt.Errorf("the VM stays paused, because for its Firecracker %s may not be volume %s: %w", o.Directory, v.Name(), err)

@@ -3,40 +3,75 @@ package firecracker
 import (
 	"context"
 	"fmt"
+	"maps"
 
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
 // A Control pauses and resumes a VM as its owner would. Unlike a capture's pause, this one outlasts the agent.
+// Its calls must not overlap a capture.
 type Control struct {
 	Capturer Capturer
 	Volume   *volume.Volume
 	Socket   string
+
+	pid  int
+	info instance
+	// atCapture is from the first capture since Watch, or nil.
+	atCapture wakeups
 }
 
-// Inspect returns Firecracker's process, and whether its VM is running. It must not overlap a capture.
-func (c Control) Inspect(ctx context.Context) (pid int, running bool, _ error) {
+// Inspect returns Firecracker's process, and whether its VM is running. It refuses the Firecracker of another volume.
+func (c *Control) Inspect(ctx context.Context) (pid int, running bool, err error) {
 	if err := c.Capturer.ResumeInterrupted(c.Volume); err != nil {
 		return 0, false, err
 	}
 	p := process{c.Socket}
-	pid, err := p.pid(ctx)
+	c.pid, err = p.pid(ctx)
 	if err != nil {
 		return 0, false, fmt.Errorf("calling Firecracker: %w", err)
 	}
-	if err := c.Capturer.checkOpenVolumes(c.Volume, pid, c.Socket); err != nil {
+	if err := c.Capturer.CheckVMM(ctx, c.Volume, c.pid); err != nil {
 		return 0, false, err
 	}
-	info, err := p.inspect(ctx)
-	return pid, info.State == "Running", err
+	c.info, err = p.inspect(ctx)
+	return c.pid, c.info.State == "Running", err
 }
 
-// SetRunning resumes or pauses the VM.
-func (c Control) SetRunning(ctx context.Context, running bool) error {
-	p := process{c.Socket}
-	if running {
-		return p.resume()
-	}
-	// Once the request is sent, we must have its answer before we resume the VM.
-	return p.setState(context.WithoutCancel(ctx), "Paused")
+// Pause pauses the VM that Inspect has found.
+func (c *Control) Pause(ctx context.Context) error {
+	return process{c.Socket}.pause(ctx, c.pid, c.info)
 }
+
+// Resume lets the VM of a process go on, if that process still has the socket. It first calls before.
+func (c *Control) Resume(ctx context.Context, pid int, before func()) error {
+	p := process{c.Socket}
+	if listener, err := p.pid(ctx); err != nil || listener != pid {
+		return err
+	}
+	if _, err := p.inspect(ctx); err != nil {
+		return err
+	}
+	before()
+	return p.resume()
+}
+
+// Watch makes the next capture the one with which HasRun compares.
+func (c *Control) Watch() { c.atCapture = nil }
+
+// noteCapture is called once Firecracker has saved its processors. The Control may be nil.
+func (c *Control) noteCapture() (err error) {
+	if c != nil && c.atCapture == nil {
+		c.atCapture, err = countWakeups(c.pid)
+	}
+	return err
+}
+
+// HasRun reports whether a paused VM may have run since its capture.
+func (c *Control) HasRun() (bool, error) {
+	now, err := countWakeups(c.pid)
+	return !maps.Equal(now, c.atCapture), err
+}
+
+// Close does nothing, because a Control keeps no connection.
+func (c *Control) Close() {}

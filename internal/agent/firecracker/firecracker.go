@@ -37,6 +37,10 @@ type Capturer struct {
 	Files func(*volume.Volume) vmm.Files
 	// Lock keeps two captures of one process apart, even if they are for different volumes.
 	Lock func(ctx context.Context, key string) (unlock func(), err error)
+	// CheckVMM returns an error if a process is not a volume's VMM.
+	CheckVMM func(ctx context.Context, v *volume.Volume, pid int) error
+	// Suspending returns the Control of the suspension that has a volume's VM paused, or nil.
+	Suspending func(*volume.Volume) *Control
 
 	Trackers  *vmm.Trackers
 	Allowance *vmm.Allowance
@@ -87,15 +91,7 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 	if err != nil {
 		return Capture{}, err
 	}
-	err = c.checkOpenVolumes(v, pid, socket)
-	if err != nil {
-		return Capture{}, err
-	}
-	drives, err := p.drives(ctx)
-	if err != nil {
-		return Capture{}, err
-	}
-	err = vmm.CheckDrives(pid, c.Files(v), drives)
+	err = c.checkOwnership(ctx, v, p, pid)
 	if err != nil {
 		return Capture{}, err
 	}
@@ -118,7 +114,7 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 	if err != nil {
 		return Capture{}, err
 	}
-	pause, err := c.whilePaused(ctx, v, p, last, func() (err error) {
+	pause, err := c.whilePaused(ctx, v, p, pid, last, func() (err error) {
 		capture.Checkpoint, err = c.snapshot(ctx, v, todo, directory)
 		return err
 	})
@@ -129,15 +125,28 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 	return capture, err
 }
 
-func (c Capturer) checkOpenVolumes(v *volume.Volume, pid int, socket string) error {
-	if open := c.FS.VolumesOpenIn(pid); len(open) > 0 && !open[v] {
-		return fmt.Errorf("the Firecracker at %s has its drives in another volume than %s", socket, v.Name())
+// checkOwnership returns an error unless a Firecracker is a volume's, and can write to no drive outside it.
+func (c Capturer) checkOwnership(ctx context.Context, v *volume.Volume, p process, pid int) error {
+	if err := c.CheckVMM(ctx, v, pid); err != nil {
+		return err
 	}
-	return nil
+	drives, err := p.drives(ctx)
+	if err != nil {
+		return err
+	}
+	return vmm.CheckDrives(pid, c.Files(v), drives)
+}
+
+// acceptState is called as soon as Firecracker has written a VM's state, and refuses one that lacks a drive's requests.
+func (c Capturer) acceptState(v *volume.Volume, pid int) error {
+	if err := checkDrained(pid); err != nil {
+		return err
+	}
+	return c.Suspending(v).noteCapture()
 }
 
 // whilePaused pauses a VM, calls work, and resumes the VM even if that fails. It returns how long it has paused the VM.
-func (c Capturer) whilePaused(ctx context.Context, v *volume.Volume, p process, last bool, work func() error) (time.Duration, error) {
+func (c Capturer) whilePaused(ctx context.Context, v *volume.Volume, p process, pid int, last bool, work func() error) (time.Duration, error) {
 	// Preparing may have taken long, and a VM that its owner has paused meanwhile must stay paused.
 	info, err := p.inspect(ctx)
 	if err != nil {
@@ -149,7 +158,10 @@ func (c Capturer) whilePaused(ctx context.Context, v *volume.Volume, p process, 
 		if err != nil {
 			return 0, err
 		}
-		return 0, work()
+		if err := checkBetweenInstructions(pid, info); err != nil {
+			return 0, err
+		}
+		return 0, untilDrained(work)
 	}
 	if last {
 		return 0, vmm.ErrNotPaused
@@ -160,11 +172,9 @@ func (c Capturer) whilePaused(ctx context.Context, v *volume.Volume, p process, 
 		return 0, err
 	}
 	start := time.Now()
-	// Do not cancel the request to pause. Once it is sent, we must have its answer before we resume
-	// the VM.
-	err = p.setState(context.WithoutCancel(ctx), "Paused")
+	err = p.pause(ctx, pid, info)
 	if err == nil {
-		err = work()
+		err = untilDrained(work)
 	}
 	resumeErr := p.resume()
 	pause := time.Since(start)
@@ -201,6 +211,9 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, todo plan, dir
 	}
 	err = c.create(ctx, v, watch, todo, kind, directory)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.acceptState(v, todo.pid); err != nil {
 		return nil, err
 	}
 	checkpoint, err := watch.Freeze(ctx)

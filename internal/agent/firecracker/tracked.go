@@ -117,6 +117,9 @@ func (c *trackedCapture) capture(ctx context.Context, tracker *vmm.Tracker) erro
 	var state []byte
 	err = c.pauseFor(ctx, func() (err error) {
 		state, err = c.takeState(ctx, func() (err error) {
+			if err := c.acceptState(c.volume, c.result.PID); err != nil {
+				return err
+			}
 			if err := rest.Take(); err != nil {
 				return err
 			}
@@ -136,7 +139,7 @@ func (c *trackedCapture) capture(ctx context.Context, tracker *vmm.Tracker) erro
 }
 
 func (c *trackedCapture) pauseFor(ctx context.Context, work func() error) error {
-	pause, err := c.whilePaused(ctx, c.volume, c.process, c.last, work)
+	pause, err := c.whilePaused(ctx, c.volume, c.process, c.result.PID, c.last, work)
 	c.result.Pause += pause
 	return err
 }

@@ -24,7 +24,7 @@ func TrackFromStart(ctx context.Context, v *volume.Volume, pid int, files Files,
 	if err := checkLastingPins(pid); err != nil {
 		return err
 	}
-	started, err := startTime(pid)
+	process, err := Identify(pid)
 	if err != nil {
 		return err
 	}
@@ -33,7 +33,7 @@ func TrackFromStart(ctx context.Context, v *volume.Volume, pid int, files Files,
 		return err
 	}
 	defer m.close()
-	return trackers.Use(v, fmt.Sprint(pid, started),
+	return trackers.Use(v, fmt.Sprint(process),
 		func() (*Tracker, error) { return trackQEMU(ctx, m, files) },
 		func(*Tracker) error { return nil })
 }

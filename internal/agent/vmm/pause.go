@@ -10,8 +10,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
 )
 
@@ -20,25 +18,14 @@ import (
 // does not outlive the kernel.
 type pauseNote struct {
 	QMP string
-	// PID and StartTime together identify the process, because process IDs are reused.
-	PID       int
-	StartTime uint64
+	Process
 }
 
 const pauseNotePattern = "paused-*"
 
-func startTime(pid int) (uint64, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0, err
-	}
-	stat, err := process.Stat()
-	return stat.Starttime, err
-}
-
 func newPauseNote(socket string, pid int) (pauseNote, error) {
-	started, err := startTime(pid)
-	return pauseNote{QMP: socket, PID: pid, StartTime: started}, err
+	process, err := Identify(pid)
+	return pauseNote{QMP: socket, Process: process}, err
 }
 
 func (n pauseNote) pathIn(dir string) string {
@@ -184,8 +171,7 @@ func (i Interruption) Resume(ctx context.Context) error {
 		// The agent died while it wrote the note, and so before it stopped the VM.
 		return os.Remove(i.path)
 	}
-	started, err := startTime(note.PID)
-	if err != nil || started != note.StartTime {
+	if !note.IsAlive() {
 		return os.Remove(i.path)
 	}
 	monitor, err := qmp.Dial(ctx, note.QMP)

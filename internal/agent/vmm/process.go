@@ -2,6 +2,7 @@ package vmm
 
 import (
 	"fmt"
+	"io"
 
 	"golang.org/x/sys/unix"
 
@@ -17,6 +18,9 @@ type processReader struct {
 	pid     int
 	address int64
 }
+
+// MemoryOf reads a process's memory by its addresses.
+func MemoryOf(pid int) io.ReaderAt { return processReader{pid: pid} }
 
 func (r processReader) ReadAt(p []byte, offset int64) (int, error) {
 	if err := r.ReadBatch(p, []layer.Extent{{Offset: offset, Length: int64(len(p))}}); err != nil {

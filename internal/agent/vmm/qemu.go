@@ -24,6 +24,10 @@ type QEMUOptions struct {
 	Freeze func(context.Context) (*volume.Checkpoint, error)
 	// Last says that this is the VM's last checkpoint, so its owner must have paused it.
 	Last bool
+	// Check, if set, returns an error unless a process is the volume's QEMU.
+	Check func(ctx context.Context, pid int) error
+	// Suspending, if set, has the VM paused. The capture borrows its connection, since a monitor takes only one.
+	Suspending *QEMUControl
 }
 
 // Stats describe one capture.
@@ -109,11 +113,14 @@ func (c *capture) prepare(ctx context.Context) error {
 
 // connect finds QEMU, and checks that its VM can be saved in the volume.
 func (c *capture) connect(ctx context.Context) (err error) {
-	c.monitor, err = dialMonitor(ctx, c.options.QMP)
+	c.monitor = c.options.Suspending.monitorAt(c.options.QMP)
+	if c.monitor == nil {
+		c.monitor, err = dialMonitor(ctx, c.options.QMP)
+	}
 	if err != nil {
 		return err
 	}
-	pid, err := c.monitor.PID()
+	pid, err := checkedPID(ctx, c.monitor, c.options.Check)
 	if err != nil {
 		return err
 	}
@@ -208,7 +215,7 @@ func (c *capture) close() {
 	if c.mapping != nil {
 		c.mapping.close()
 	}
-	if c.monitor != nil {
+	if c.monitor != nil && c.monitor != c.options.Suspending.monitorAt(c.options.QMP) {
 		c.monitor.Close()
 	}
 }

@@ -25,11 +25,11 @@ func CaptureTrackedQEMU(ctx context.Context, v *volume.Volume, o QEMUOptions, tr
 	if _, err := isRunning(c.monitor, o.Last); err != nil {
 		return nil, Stats{}, err
 	}
-	started, err := startTime(c.mapping.pid)
+	process, err := Identify(c.mapping.pid)
 	if err != nil {
 		return nil, Stats{}, err
 	}
-	err = trackers.Use(v, fmt.Sprint(c.mapping.pid, started),
+	err = trackers.Use(v, fmt.Sprint(process),
 		func() (*Tracker, error) { return c.startTracker(ctx) },
 		func(tracker *Tracker) error { return c.run(ctx, tracker) })
 	if err != nil {

@@ -91,6 +91,7 @@ func (fs *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Read
 	buffer = buffer[:in.Size]
 	switch node := fs.node(in.NodeId).(type) {
 	case *file:
+		fs.noteRead(node)
 		fs.o.Observer.ReadingDisk(node.directory.volume, node.name, int64(in.Offset))
 		n, err := node.content.ReadAt(ctx, buffer, int64(in.Offset))
 		switch {

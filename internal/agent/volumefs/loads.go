@@ -36,12 +36,38 @@ func (fs *FS) ReserveForFirecracker(v *volume.Volume, pid int) error {
 	return fs.o.Notes.replace(firecrackerKey(v), process)
 }
 
-// isFirecrackerRunning reports whether the last Firecracker that opened a file of a volume still runs.
-func (fs *FS) isFirecrackerRunning(v *volume.Volume) bool {
+func (fs *FS) isFirecrackerRunning(v *volume.Volume) bool { return fs.RunningFirecracker(v) != 0 }
+
+// RunningFirecracker returns the process of the last Firecracker that opened a file of a volume, or 0 unless that still runs.
+func (fs *FS) RunningFirecracker(v *volume.Volume) int {
 	noted := fs.o.Notes.get(firecrackerKey(v))
 	var pid int
-	_, err := fmt.Sscan(noted, &pid)
-	return err == nil && noted == identifyProcess(pid)
+	if _, err := fmt.Sscan(noted, &pid); err != nil || noted != identifyProcess(pid) {
+		return 0
+	}
+	return pid
+}
+
+// These are the keys of notes that say that WatchState was called, and that a process has read the state.
+func stateWatchedKey(v *volume.Volume) string { return fmt.Sprint(v.ID(), ".state-watched") }
+func stateReadKey(v *volume.Volume) string    { return fmt.Sprint(v.ID(), ".state-read") }
+
+// WatchState is called before a volume's first QEMU starts.
+func (fs *FS) WatchState(v *volume.Volume) error {
+	return fs.o.Notes.replace(stateWatchedKey(v), "yes")
+}
+
+// IsStateUnread reports whether it is known that no VMM has loaded a volume's saved VM.
+func (fs *FS) IsStateUnread(v *volume.Volume) bool {
+	return fs.o.Notes.get(stateWatchedKey(v)) != "" && fs.o.Notes.get(stateReadKey(v)) == ""
+}
+
+// noteRead is called before a process gets any bytes of a file.
+func (fs *FS) noteRead(f *file) {
+	v := f.directory.volume
+	if f.name == fs.o.StateFile && fs.o.Notes.replace(stateReadKey(v), "yes") != nil {
+		fs.o.Notes.remove(stateWatchedKey(v)) // this works on a full disk too
+	}
 }
 
 // identifyProcess returns a running process's ID and the time of its start, or "exited".

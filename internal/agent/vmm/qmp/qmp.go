@@ -69,8 +69,11 @@ func New(ctx context.Context, conn *net.UnixConn) (*Monitor, error) {
 func (m *Monitor) Close() { _ = m.conn.Close() }
 
 // PID returns the ID of the process that listens on the socket.
-func (m *Monitor) PID() (int, error) {
-	raw, err := m.conn.SyscallConn()
+func (m *Monitor) PID() (int, error) { return PeerOf(m.conn) }
+
+// PeerOf returns the ID of the process at the other end of a connection.
+func PeerOf(conn *net.UnixConn) (int, error) {
+	raw, err := conn.SyscallConn()
 	if err != nil {
 		return 0, err
 	}
