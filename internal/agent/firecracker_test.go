@@ -35,6 +35,7 @@ type fakeFirecracker struct {
 	devices      []byte
 	dirty        map[int]bool
 	beforePause  func()
+	patchError   error // the answer to a pause or a resume, which still takes effect
 	afterPatch   func(was string)
 	duringCreate func()
 	afterSync    func()   // it runs before the reply
@@ -130,7 +131,7 @@ func (f *fakeFirecracker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			f.afterPatch(was)
 		}
 		f.receives = false
-		err = nil
+		err = f.patchError
 	case "PUT /snapshot/create":
 		err = f.create(body)
 	}

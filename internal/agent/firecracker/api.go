@@ -19,7 +19,11 @@ const maxReplyBytes = 1 << 20
 var errRefused = errors.New("refused by Firecracker")
 
 // A process is a Firecracker, reached through its API socket.
-type process struct{ socket string }
+type process struct {
+	socket string
+	// outOfStepNote is the path of a file that names the process once it has refused a pause or a resume.
+	outOfStepNote string
+}
 
 func (p process) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "unix", p.socket)
@@ -69,7 +73,11 @@ func reasonIn(reply []byte) string {
 }
 
 func (p process) setState(ctx context.Context, state string) error {
-	return p.call(ctx, http.MethodPatch, "/vm", map[string]string{"state": state}, nil)
+	err := p.call(ctx, http.MethodPatch, "/vm", map[string]string{"state": state}, nil)
+	if errors.Is(err, errRefused) {
+		return errors.Join(err, p.noteOutOfStep(context.WithoutCancel(ctx)))
+	}
+	return err
 }
 
 // An instance is the part of Firecracker's InstanceInfo that matters here.

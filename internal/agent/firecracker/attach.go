@@ -100,7 +100,7 @@ func (c Capturer) Attach(ctx context.Context, v *volume.Volume, o AttachOptions)
 	if err != nil {
 		return nil, err
 	}
-	p := process{o.Socket}
+	p := c.processAt(v, o.Socket)
 	pid, err := p.awaitPID(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("calling Firecracker: %w", err)
@@ -218,7 +218,7 @@ func lendUserfaultfd(ctx context.Context, pid int, version string) (int, error) 
 // finishLoad notes where a VM's memory is, and only then lets it run, because a balloon could replace all of a region.
 func (c Capturer) finishLoad(ctx context.Context, v *volume.Volume, pid int, a *attachment, o AttachOptions) (err error) {
 	// The state has the paths of the drives, and an absolute one leads to the volume in which the VM was saved.
-	if err := c.checkOwnership(ctx, v, process{o.Socket}, pid); err != nil {
+	if err := c.checkOwnership(ctx, v, c.processAt(v, o.Socket), pid); err != nil {
 		return fmt.Errorf("the VM stays paused: %w", err)
 	}
 	if a.Regions == nil {
@@ -234,7 +234,7 @@ func (c Capturer) finishLoad(ctx context.Context, v *volume.Volume, pid int, a *
 		_ = vmm.RegisterFromStart(pid, a.Userfaultfd, a.Regions) // otherwise its working set is only larger
 	}
 	if !o.Paused {
-		if err := (process{o.Socket}).setState(ctx, "Resumed"); err != nil {
+		if err := c.processAt(v, o.Socket).setState(ctx, "Resumed"); err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,7 @@ func (c *Control) Inspect(ctx context.Context) (pid int, running bool, err error
 	if err := c.Capturer.ResumeInterrupted(c.Volume); err != nil {
 		return 0, false, err
 	}
-	p := process{c.Socket}
+	p := c.Capturer.processAt(c.Volume, c.Socket)
 	c.pid, err = p.pid(ctx)
 	if err != nil {
 		return 0, false, fmt.Errorf("calling Firecracker: %w", err)
@@ -40,12 +40,12 @@ func (c *Control) Inspect(ctx context.Context) (pid int, running bool, err error
 
 // Pause pauses the VM that Inspect has found.
 func (c *Control) Pause(ctx context.Context) error {
-	return process{c.Socket}.pause(ctx, c.pid, c.info)
+	return c.Capturer.processAt(c.Volume, c.Socket).pause(ctx, c.pid, c.info)
 }
 
 // Resume lets the VM of a process go on, if that process still has the socket. It first calls before.
 func (c *Control) Resume(ctx context.Context, pid int, before func()) error {
-	p := process{c.Socket}
+	p := c.Capturer.processAt(c.Volume, c.Socket)
 	if listener, err := p.pid(ctx); err != nil || listener != pid {
 		return err
 	}

@@ -77,7 +77,7 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 	if err != nil {
 		return Capture{}, err
 	}
-	p := process{socket}
+	p := c.processAt(v, socket)
 	pid, err := p.pid(ctx)
 	if err != nil {
 		return Capture{}, fmt.Errorf("calling Firecracker: %w", err)
@@ -147,6 +147,9 @@ func (c Capturer) acceptState(v *volume.Volume, pid int) error {
 
 // whilePaused pauses a VM, calls work, and resumes the VM even if that fails. It returns how long it has paused the VM.
 func (c Capturer) whilePaused(ctx context.Context, v *volume.Volume, p process, pid int, last bool, work func() error) (time.Duration, error) {
+	if err := p.checkInStep(pid); err != nil {
+		return 0, err
+	}
 	// Preparing may have taken long, and a VM that its owner has paused meanwhile must stay paused.
 	info, err := p.inspect(ctx)
 	if err != nil {
@@ -289,7 +292,7 @@ func (c Capturer) ResumeInterrupted(v *volume.Volume) error {
 	}
 	// An empty note is from an agent that died before it paused the VM.
 	if len(socket) > 0 {
-		if err := (process{string(socket)}).resume(); err != nil {
+		if err := c.processAt(v, string(socket)).resume(); err != nil {
 			return err
 		}
 	}
@@ -312,4 +315,5 @@ func (c Capturer) Forget(v *volume.Volume) {
 	// No later volume has its ID, so a note that stays does no harm.
 	_ = os.Remove(c.pausedNote(v))
 	_ = os.Remove(c.attachmentNote(v))
+	_ = os.Remove(c.outOfStepNote(v))
 }
