@@ -26,6 +26,7 @@ const (
 type witnesses struct {
 	further    ration
 	majorities gather.Turns
+	layers     *Layers
 	peers      Peers
 	doubt      func() // has the buckets compared again
 
@@ -36,9 +37,9 @@ type witnesses struct {
 	speeds   map[string]*hedge.Hedger // how long a peer takes to agree
 }
 
-func newWitnesses(peers Peers, doubt func()) *witnesses {
+func newWitnesses(layers *Layers, peers Peers, doubt func()) *witnesses {
 	return &witnesses{
-		peers: peers, doubt: doubt,
+		layers: layers, peers: peers, doubt: doubt,
 		troubled: map[string]time.Time{}, denied: map[string]time.Time{}, speeds: map[string]*hedge.Hedger{},
 	}
 }

@@ -131,7 +131,7 @@ func TestCommittees(t *testing.T) {
 			addresses[1].target.Store(c.twin)
 			for range 100 {
 				wantError(t, "confirm", nodes[0].confirmAfresh(c.twin), errUnwitnessed)
-				wantError(t, "confirm", nodes[0].byCommittee(newWitnesses(nodes[0], func() {}), c.twin), errUnwitnessed)
+				wantError(t, "confirm", nodes[0].byCommittee(newWitnesses(nodes[0].Layers, nodes[0], func() {}), c.twin), errUnwitnessed)
 			}
 		},
 		"AZoneDoesNotVouchForItselfByBeingQuicker": func(t *testing.T, c *comparingCluster) {
@@ -146,7 +146,7 @@ func TestCommittees(t *testing.T) {
 				}
 			}
 			wantError(t, "confirm", nodes[0].confirmAfresh(c.twin), errUnwitnessed)
-			wantError(t, "confirm", nodes[0].byCommittee(newWitnesses(nodes[0], func() {}), c.twin), errUnwitnessed)
+			wantError(t, "confirm", nodes[0].byCommittee(newWitnesses(nodes[0].Layers, nodes[0], func() {}), c.twin), errUnwitnessed)
 		},
 		"NoMinorityVouchesForItselfByBeingQuicker": func(t *testing.T, c *comparingCluster) {
 			c.names = strings.Split("abcdefg", "")
@@ -255,5 +255,5 @@ func TestCommittees(t *testing.T) {
 
 // confirmAfresh puts a new layer to witnesses that remember no earlier denial.
 func (n *comparingNode) confirmAfresh(bucket *memoryBucket) error {
-	return newWitnesses(n, func() {}).confirm(n.t.Context(), Sought{Keys: []string{n.Key(n.upload(bucket).ID)}})
+	return newWitnesses(n.Layers, n, func() {}).confirm(n.t.Context(), Sought{Keys: []string{n.Key(n.upload(bucket).ID)}})
 }

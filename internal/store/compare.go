@@ -99,7 +99,7 @@ type Comparison struct {
 func (l *Layers) CompareWith(peers Peers, problems *health.Registry) *Comparison {
 	l.unshared.set(errUncompared)
 	c := &Comparison{layers: l, peers: peers, problems: problems, wake: task.NewNotifier()}
-	l.witnesses = newWitnesses(peers, func() { c.doubted.Store(true) })
+	l.witnesses = newWitnesses(l, peers, func() { c.doubted.Store(true) })
 	return c
 }
 

@@ -100,7 +100,7 @@ func (p *poll) run(ctx context.Context) error {
 	deniers := append(p.deniers, p.witnesses.recentDeniers(p.awaited)...)
 	switch isForSeal := p.sought.Record == 0; {
 	case p.hasEnough() && isForSeal && p.found < p.majority:
-		return p.witnesses.confirmByMajority(ctx, p.sought.Keys[len(p.sought.Keys)-1])
+		return p.witnesses.confirmByMajority(ctx, p.sought.Keys)
 	case p.hasEnough():
 	case len(deniers) > p.found:
 		return fmt.Errorf("%w; it differs from %s", errUnwitnessed, strings.Join(deniers, ", "))
@@ -108,23 +108,6 @@ func (p *poll) run(ctx context.Context) error {
 		return ErrBusy
 	}
 	return nil
-}
-
-// confirmByMajority has most peers look for one object of the node's present seals. A committee is not enough
-// by itself: a find is quicker than a denial, so a few nodes that share a copy would be each other's committee.
-func (w *witnesses) confirmByMajority(ctx context.Context, key string) error {
-	turn := w.majorities.Join(func() error {
-		p := &poll{committee: w.choose(), witnesses: w, sought: Sought{Keys: []string{key}}}
-		p.first += p.majority - p.needed
-		p.needed, p.spares = p.majority, len(p.unasked)
-		return p.run(context.Background())
-	})
-	select {
-	case <-turn.Done:
-		return turn.Err
-	case <-ctx.Done():
-		return fmt.Errorf("most other nodes have yet to look in their buckets: %w", ctx.Err())
-	}
 }
 
 func (p *poll) hasEnough() bool {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -83,18 +85,24 @@ func (l *Layers) Witness(ctx context.Context, sought Sought) (found bool, _ erro
 	if sought.Record == inLog {
 		own = l.Log(sought.Shard).guard
 	}
-	guards := make([]*guard, len(sought.Keys))
-	for i, key := range sought.Keys {
-		guards[i] = own
+	var keys []string
+	var guards []*guard
+	for _, key := range sought.Keys {
+		places := []*guard{own}
 		if id, isLayer := l.repository.ParseKey(key); isLayer {
-			guards[i] = l.guardOf(id)
+			places[0] = l.guardOf(id)
+		} else if isBeacon := strings.HasPrefix(key, probe.Prefix); isBeacon {
+			places = l.guards
+		}
+		for _, g := range places {
+			keys, guards = append(keys, key), append(guards, g)
 		}
 	}
 	// A 404 takes longer than a find, and an answer that comes too late stops nothing. So the first one ends the search.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	runs := l.planRuns(sought.Keys, guards)
-	errs := make([]error, len(sought.Keys))
+	runs := l.planRuns(keys, guards)
+	errs := make([]error, len(keys))
 	inParallel(len(runs), func(r int) {
 		run := runs[r]
 		for k, head := range run.glance(ctx) {

@@ -320,7 +320,7 @@ func TestWitnesses(t *testing.T) {
 		"ADenialThatComesTooLateStillCounts": func(t *testing.T, c *comparingCluster) {
 			nodes, addresses := c.startRedirectable()
 			var doubted atomic.Bool // No comparison follows, since a peer that is so slow would miss that too.
-			w := newWitnesses(nodes[0], func() { doubted.Store(true) })
+			w := newWitnesses(nodes[0].Layers, nodes[0], func() { doubted.Store(true) })
 			confirm := func() error {
 				return w.confirm(t.Context(), Sought{Keys: []string{nodes[0].Key(nodes[0].upload(c.twin).ID)}})
 			}

@@ -21,6 +21,9 @@ Up to five nodes a committee is a majority, and nothing changes.
 
 **Cost.** At 24 nodes a seal that comes alone takes 15 HEADs in place of 3, and one or two more round trips. 200 seals at once take at most 36 more than before. Capacity on many machines was not measured again.
 
-**What is left.** The sampled object may be in both buckets while another of its batch is only in the copy. That needs a copy that is fed from the original. Objects of the log still need only a committee.
+**What is left.** Objects of the log still need only a committee.
+
+**Review.** The sampled object may be in both buckets while another of its batch is only in the copy. The author thought that this needs a copy that is fed from the original.
+[It does not](one-layer-vouched-for-a-copy.md).
 
 **Tests.** `TestCommittees/NoMinorityVouchesForItselfByBeingQuicker` and `TestSealsShareTheirMajority` in `internal/store`. `TestTheCostOfASealDoesNotGrowWithTheCluster` asserted the old cost, and is now `TestASealCostsOneCommitteeAndOneMajority`.
