@@ -4777,9 +4777,10 @@ type NamespaceDeletionPage struct {
 	SkipTrash     bool                    `protobuf:"varint,2,opt,name=skip_trash,json=skipTrash,proto3" json:"skip_trash,omitempty"`
 	Stage         uint32                  `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"` // this and `listing_token` say where the search goes on
 	ListingToken  string                  `protobuf:"bytes,4,opt,name=listing_token,json=listingToken,proto3" json:"listing_token,omitempty"`
-	Snapshots     []*Snapshot             `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                                                                                           // only `id` and `undeletions`
-	Sandboxes     []*DeleteSandboxRequest `protobuf:"bytes,6,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`                                                                                           // only the token, the ID and what is expected
-	NameSums      map[string]uint64       `protobuf:"bytes,7,rep,name=name_sums,json=nameSums,proto3" json:"name_sums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // a checksum of the names of each snapshot that had any
+	Snapshots     []*Snapshot             `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                                                                                                         // only `id` and `undeletions`
+	Sandboxes     []*DeleteSandboxRequest `protobuf:"bytes,6,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`                                                                                                         // only the token, the ID and what is expected
+	NameSums      map[string]uint64       `protobuf:"bytes,7,rep,name=name_sums,json=nameSums,proto3" json:"name_sums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`               // a checksum of the names of each snapshot that had any
+	AfterRefusals map[string]uint64       `protobuf:"bytes,8,rep,name=after_refusals,json=afterRefusals,proto3" json:"after_refusals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // what each snapshot's deletion cites, if that is not 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4859,6 +4860,13 @@ func (x *NamespaceDeletionPage) GetSandboxes() []*DeleteSandboxRequest {
 func (x *NamespaceDeletionPage) GetNameSums() map[string]uint64 {
 	if x != nil {
 		return x.NameSums
+	}
+	return nil
+}
+
+func (x *NamespaceDeletionPage) GetAfterRefusals() map[string]uint64 {
+	if x != nil {
+		return x.AfterRefusals
 	}
 	return nil
 }
@@ -5749,7 +5757,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05share\x18\x04 \x01(\tR\x05share\"n\n" +
 	"\x19PlanShardDeletionResponse\x125\n" +
 	"\x04plan\x18\x01 \x01(\v2!.tidemark.v1.PlanDeletionResponseR\x04plan\x12\x1a\n" +
-	"\bunlinked\x18\x02 \x03(\tR\bunlinked\"\x91\x03\n" +
+	"\bunlinked\x18\x02 \x03(\tR\bunlinked\"\xb1\x04\n" +
 	"\x15NamespaceDeletionPage\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1d\n" +
 	"\n" +
@@ -5758,10 +5766,14 @@ const file_peer_proto_rawDesc = "" +
 	"\rlisting_token\x18\x04 \x01(\tR\flistingToken\x123\n" +
 	"\tsnapshots\x18\x05 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12?\n" +
 	"\tsandboxes\x18\x06 \x03(\v2!.tidemark.v1.DeleteSandboxRequestR\tsandboxes\x12M\n" +
-	"\tname_sums\x18\a \x03(\v20.tidemark.v1.NamespaceDeletionPage.NameSumsEntryR\bnameSums\x1a;\n" +
+	"\tname_sums\x18\a \x03(\v20.tidemark.v1.NamespaceDeletionPage.NameSumsEntryR\bnameSums\x12\\\n" +
+	"\x0eafter_refusals\x18\b \x03(\v25.tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntryR\rafterRefusals\x1a;\n" +
 	"\rNameSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc3\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a@\n" +
+	"\x12AfterRefusalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc3\x01\n" +
 	"\n" +
 	"EventPlace\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x04R\alineage\x12\x12\n" +
@@ -5888,7 +5900,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 96)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -5986,216 +5998,218 @@ var file_peer_proto_goTypes = []any{
 	(*SnapshotChoice)(nil),               // 93: tidemark.v1.SnapshotChoice
 	nil,                                  // 94: tidemark.v1.ReadHoldersResponse.HoldersEntry
 	nil,                                  // 95: tidemark.v1.NamespaceDeletionPage.NameSumsEntry
-	(*AddLayersRequest)(nil),             // 96: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 97: tidemark.v1.Terms
-	(*Name)(nil),                         // 98: tidemark.v1.Name
-	(*Dropped)(nil),                      // 99: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 100: tidemark.v1.Relative
-	(*Hold)(nil),                         // 101: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 102: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 103: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 104: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 105: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 106: tidemark.v1.ListHoldsRequest
-	(*PlanDeletionRequest)(nil),          // 107: tidemark.v1.PlanDeletionRequest
-	(*PlanDeletionResponse)(nil),         // 108: tidemark.v1.PlanDeletionResponse
-	(*DeleteSandboxRequest)(nil),         // 109: tidemark.v1.DeleteSandboxRequest
-	(*Event)(nil),                        // 110: tidemark.v1.Event
-	(*ListNamespacesRequest)(nil),        // 111: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 112: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 113: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 114: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 115: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 116: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 117: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 118: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 119: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 120: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 121: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 122: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 123: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 124: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 125: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 126: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 127: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 128: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 129: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 130: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 131: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 132: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 133: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 134: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 135: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 136: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 137: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 138: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 139: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 140: tidemark.v1.ListNamespacesResponse
+	nil,                                  // 96: tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
+	(*AddLayersRequest)(nil),             // 97: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 98: tidemark.v1.Terms
+	(*Name)(nil),                         // 99: tidemark.v1.Name
+	(*Dropped)(nil),                      // 100: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 101: tidemark.v1.Relative
+	(*Hold)(nil),                         // 102: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 103: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 104: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 105: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 106: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 107: tidemark.v1.ListHoldsRequest
+	(*PlanDeletionRequest)(nil),          // 108: tidemark.v1.PlanDeletionRequest
+	(*PlanDeletionResponse)(nil),         // 109: tidemark.v1.PlanDeletionResponse
+	(*DeleteSandboxRequest)(nil),         // 110: tidemark.v1.DeleteSandboxRequest
+	(*Event)(nil),                        // 111: tidemark.v1.Event
+	(*ListNamespacesRequest)(nil),        // 112: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 113: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 114: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 115: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 116: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 117: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 118: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 119: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 120: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 121: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 122: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 123: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 124: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 125: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 126: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 127: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 128: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 129: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 130: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 131: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 132: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 133: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 134: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 135: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 136: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 137: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 138: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 139: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 140: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 141: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	96,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	97,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	97,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	97,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	98,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	98,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	16,  // 3: tidemark.v1.ShardLoad.others:type_name -> tidemark.v1.SleepingLoad
 	15,  // 4: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
 	62,  // 5: tidemark.v1.JoinShardResponse.policies:type_name -> tidemark.v1.AccountPolicy
-	98,  // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
-	99,  // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	99,  // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
+	100, // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
 	45,  // 8: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	100, // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	101, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	101, // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	102, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
 	94,  // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	0,   // 12: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	102, // 13: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	103, // 13: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
 	57,  // 14: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
 	58,  // 15: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
 	60,  // 16: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
 	62,  // 17: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
 	61,  // 18: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
 	62,  // 19: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	103, // 20: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	104, // 21: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	104, // 20: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	105, // 21: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
 	78,  // 22: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	105, // 23: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	106, // 23: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
 	78,  // 24: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
 	51,  // 25: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	106, // 26: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	107, // 27: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
-	108, // 28: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
-	105, // 29: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
-	109, // 30: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
+	107, // 26: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	108, // 27: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
+	109, // 28: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
+	106, // 29: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
+	110, // 30: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
 	95,  // 31: tidemark.v1.NamespaceDeletionPage.name_sums:type_name -> tidemark.v1.NamespaceDeletionPage.NameSumsEntry
-	86,  // 32: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
-	86,  // 33: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
-	110, // 34: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
-	86,  // 35: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
-	111, // 36: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	112, // 37: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	93,  // 38: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
-	113, // 39: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	1,   // 40: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	6,   // 41: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 42: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 43: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	114, // 44: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	115, // 45: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	116, // 46: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	117, // 47: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	118, // 48: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	119, // 49: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	120, // 50: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 51: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 52: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	18,  // 53: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	24,  // 54: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	20,  // 55: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
-	22,  // 56: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
-	26,  // 57: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	53,  // 58: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	121, // 59: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	122, // 60: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 61: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 62: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	28,  // 63: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
-	30,  // 64: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	32,  // 65: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	34,  // 66: tidemark.v1.PeerService.FindLink:input_type -> tidemark.v1.FindLinkRequest
-	36,  // 67: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	39,  // 68: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	41,  // 69: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	38,  // 70: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	43,  // 71: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	46,  // 72: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	48,  // 73: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	50,  // 74: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 75: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 76: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 77: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	51,  // 78: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	51,  // 79: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	102, // 80: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	55,  // 81: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	123, // 82: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	56,  // 83: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	63,  // 84: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	65,  // 85: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	67,  // 86: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	69,  // 87: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	75,  // 88: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	71,  // 89: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	73,  // 90: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	77,  // 91: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	80,  // 92: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	82,  // 93: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	92,  // 94: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	91,  // 95: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	89,  // 96: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
-	83,  // 97: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
-	88,  // 98: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
-	124, // 99: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 100: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	125, // 101: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	126, // 102: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 103: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	127, // 104: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	127, // 105: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	128, // 106: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	129, // 107: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	130, // 108: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	125, // 109: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 110: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	17,  // 111: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	19,  // 112: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	25,  // 113: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21,  // 114: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
-	23,  // 115: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
-	27,  // 116: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	54,  // 117: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	131, // 118: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	132, // 119: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	133, // 120: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 121: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	29,  // 122: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	31,  // 123: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	33,  // 124: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	35,  // 125: tidemark.v1.PeerService.FindLink:output_type -> tidemark.v1.FindLinkResponse
-	37,  // 126: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	40,  // 127: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	42,  // 128: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	134, // 129: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	44,  // 130: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	47,  // 131: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	49,  // 132: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	135, // 133: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	105, // 134: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	105, // 135: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 136: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	52,  // 137: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	52,  // 138: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	136, // 139: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	136, // 140: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	137, // 141: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	59,  // 142: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	64,  // 143: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	66,  // 144: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	68,  // 145: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	70,  // 146: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	76,  // 147: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	72,  // 148: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	74,  // 149: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	79,  // 150: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	81,  // 151: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	138, // 152: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	139, // 153: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	140, // 154: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	90,  // 155: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
-	84,  // 156: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
-	86,  // 157: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
-	99,  // [99:158] is the sub-list for method output_type
-	40,  // [40:99] is the sub-list for method input_type
-	40,  // [40:40] is the sub-list for extension type_name
-	40,  // [40:40] is the sub-list for extension extendee
-	0,   // [0:40] is the sub-list for field type_name
+	96,  // 32: tidemark.v1.NamespaceDeletionPage.after_refusals:type_name -> tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
+	86,  // 33: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
+	86,  // 34: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
+	111, // 35: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
+	86,  // 36: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
+	112, // 37: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	113, // 38: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	93,  // 39: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	114, // 40: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	1,   // 41: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	6,   // 42: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 43: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 44: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	115, // 45: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	116, // 46: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	117, // 47: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	118, // 48: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	119, // 49: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	120, // 50: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	121, // 51: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 52: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 53: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	18,  // 54: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	24,  // 55: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	20,  // 56: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
+	22,  // 57: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
+	26,  // 58: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	53,  // 59: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	122, // 60: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	123, // 61: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 62: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 63: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	28,  // 64: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	30,  // 65: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	32,  // 66: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	34,  // 67: tidemark.v1.PeerService.FindLink:input_type -> tidemark.v1.FindLinkRequest
+	36,  // 68: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	39,  // 69: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	41,  // 70: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	38,  // 71: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	43,  // 72: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	46,  // 73: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	48,  // 74: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	50,  // 75: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 76: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 77: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 78: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	51,  // 79: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	51,  // 80: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	103, // 81: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	55,  // 82: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	124, // 83: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	56,  // 84: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	63,  // 85: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	65,  // 86: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	67,  // 87: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	69,  // 88: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	75,  // 89: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	71,  // 90: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	73,  // 91: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	77,  // 92: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	80,  // 93: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	82,  // 94: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	92,  // 95: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	91,  // 96: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	89,  // 97: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
+	83,  // 98: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
+	88,  // 99: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
+	125, // 100: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 101: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	126, // 102: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	127, // 103: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 104: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	128, // 105: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	128, // 106: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	129, // 107: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	130, // 108: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	131, // 109: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	126, // 110: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 111: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	17,  // 112: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	19,  // 113: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	25,  // 114: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21,  // 115: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	23,  // 116: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	27,  // 117: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	54,  // 118: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	132, // 119: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	133, // 120: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	134, // 121: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 122: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	29,  // 123: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	31,  // 124: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	33,  // 125: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	35,  // 126: tidemark.v1.PeerService.FindLink:output_type -> tidemark.v1.FindLinkResponse
+	37,  // 127: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	40,  // 128: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	42,  // 129: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	135, // 130: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	44,  // 131: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	47,  // 132: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	49,  // 133: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	136, // 134: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	106, // 135: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	106, // 136: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 137: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	52,  // 138: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	52,  // 139: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	137, // 140: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	137, // 141: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	138, // 142: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	59,  // 143: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	64,  // 144: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	66,  // 145: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	68,  // 146: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	70,  // 147: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	76,  // 148: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	72,  // 149: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	74,  // 150: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	79,  // 151: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	81,  // 152: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	139, // 153: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	140, // 154: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	141, // 155: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	90,  // 156: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
+	84,  // 157: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
+	86,  // 158: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
+	100, // [100:159] is the sub-list for method output_type
+	41,  // [41:100] is the sub-list for method input_type
+	41,  // [41:41] is the sub-list for extension type_name
+	41,  // [41:41] is the sub-list for extension extendee
+	0,   // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -6217,7 +6231,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   95,
+			NumMessages:   96,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -50,6 +50,8 @@ type deletion struct {
 
 	mu    sync.Mutex
 	reply *api.DeleteNamespaceResponse
+	// uncited has the serial of each refusal that has stopped a deletion, by snapshot.
+	uncited map[string]uint64
 }
 
 // Delete deletes what the request's page token names, and puts what it finds next into the reply's.
@@ -61,12 +63,21 @@ func Delete(ctx context.Context, cluster Cluster, req *api.DeleteNamespaceReques
 	if err := refusePattern(ctx, cluster, req); err != nil {
 		return nil, err
 	}
-	d := &deletion{cluster: cluster, req: req, emptiesTrash: page.Stage <= liveSandboxes, reply: &api.DeleteNamespaceResponse{}}
+	d := &deletion{
+		cluster: cluster, req: req, emptiesTrash: page.Stage <= liveSandboxes,
+		reply: &api.DeleteNamespaceResponse{}, uncited: map[string]uint64{},
+	}
 	if err := forEach(page.Sandboxes, func(box *api.DeleteSandboxRequest) error { return d.deleteSandbox(ctx, box) }); err != nil {
 		return nil, err
 	}
-	if err := forEach(page.Snapshots, func(s *api.Snapshot) error { return d.deleteSnapshot(ctx, s, page.NameSums[s.Id]) }); err != nil {
+	if err := forEach(page.Snapshots, func(s *api.Snapshot) error { return d.deleteSnapshot(ctx, page, s) }); err != nil {
 		return nil, err
+	}
+	// This may be a late try of a call that has listed those snapshots as left. So only the caller's next request cites the refusals.
+	page.AfterRefusals = d.uncited
+	if len(d.uncited) > 0 {
+		page.Snapshots = slices.DeleteFunc(page.Snapshots, func(s *api.Snapshot) bool { return d.uncited[s.Id] == 0 })
+		return d.replyWith(page)
 	}
 	page.Sandboxes, page.Snapshots, page.NameSums = nil, nil, nil
 	page.ListingToken, err = d.find(ctx, page)
@@ -79,7 +90,11 @@ func Delete(ctx context.Context, cluster Cluster, req *api.DeleteNamespaceReques
 	if page.Stage == finished {
 		return d.reply, nil
 	}
-	encoded, err := proto.Marshal(page)
+	return d.replyWith(page)
+}
+
+func (d *deletion) replyWith(next *api.NamespaceDeletionPage) (*api.DeleteNamespaceResponse, error) {
+	encoded, err := proto.Marshal(next)
 	d.reply.NextPageToken = base64.RawURLEncoding.EncodeToString(encoded)
 	return d.reply, err
 }
@@ -184,16 +199,16 @@ func (d *deletion) sortLive(ctx context.Context, page *api.NamespaceDeletionPage
 	if err != nil {
 		return err
 	}
+	if !d.ownsAll(names) {
+		d.leave(s.Id, api.LeftNamed)
+		return nil
+	}
 	if !s.SandboxDeleted {
 		d.add(page, s, names)
 		return nil
 	}
 	// A name keeps a checkpoint beyond its sandbox. The last stage lists the names that begin with the namespace.
 	for _, name := range names {
-		if !d.ownsName(name) {
-			d.leave(s.Id, api.LeftNamed)
-			break
-		}
 		if !strings.Contains(name, "/") {
 			d.leave(name, api.LeftName)
 		}
@@ -238,34 +253,35 @@ func (d *deletion) deleteSandbox(ctx context.Context, req *api.DeleteSandboxRequ
 	return d.note(req.Sandbox, &d.reply.Sandboxes, err)
 }
 
-// deleteSnapshot deletes a snapshot with the names that it had when it was found. Their sum is 0 if it had none.
-func (d *deletion) deleteSnapshot(ctx context.Context, s *api.Snapshot, nameSum uint64) error {
-	req := &api.DeleteSnapshotRequest{Snapshot: s.Id, Undeletions: &s.Undeletions, Caller: d.req.Caller}
+// deleteSnapshot deletes a snapshot of a page, with the names that it had when it was found. If it has
+// others now, its shard is left to refuse, since only a refusal that the shard has recorded stops a late try.
+func (d *deletion) deleteSnapshot(ctx context.Context, page *api.NamespaceDeletionPage, s *api.Snapshot) error {
+	req := &api.DeleteSnapshotRequest{Snapshot: s.Id, Undeletions: &s.Undeletions, AfterRefusal: new(page.AfterRefusals[s.Id]), Caller: d.req.Caller}
 	req.TrashForMs, req.TrashMode = d.stay()
-	if nameSum != 0 {
+	if nameSum := page.NameSums[s.Id]; nameSum != 0 {
 		names, err := d.namesOf(ctx, s.Id)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case slices.ContainsFunc(names, func(name string) bool { return !d.ownsName(name) }):
-			d.leave(s.Id, api.LeftNamed)
-			return nil
-		case len(names) > 0 && sumOf(names) != nameSum:
-			d.leave(s.Id, api.LeftChanged)
-			return nil
 		}
-		req.Names = names
+		if sumOf(names) == nameSum && d.ownsAll(names) {
+			req.Names = names
+		}
 	}
-	return d.note(s.Id, &d.reply.Snapshots, d.send(ctx, req))
-}
-
-// send deletes a snapshot. If a squash has replaced that meanwhile, the listing may have missed the copy.
-func (d *deletion) send(ctx context.Context, req *api.DeleteSnapshotRequest) error {
 	reply, err := d.cluster.DeleteSnapshot(ctx, req)
-	if wasLive := !d.emptiesTrash; wasLive && reply.GetReplacedBy() != "" {
+	if refusal := reply.GetUncitedRefusal(); refusal != nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.uncited[s.Id] = refusal.Serial
+		return nil
+	}
+	if wasLive := !d.emptiesTrash; wasLive && reply.GetReplacedBy() != "" { // The listing may have missed a squash's copy.
 		d.leave(reply.ReplacedBy, api.LeftChanged)
 	}
-	return err
+	return d.note(s.Id, &d.reply.Snapshots, err)
+}
+
+func (d *deletion) ownsAll(names []string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool { return !d.ownsName(name) })
 }
 
 // ownsName reports whether a name is the namespace's, and the caller may remove it.
