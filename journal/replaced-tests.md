@@ -204,3 +204,17 @@ The promise check sets `GOMAXPROCS`, so its nodes never change their number of t
 
 The same model read the new tests for ways to fail by chance, and the older ones that parse a command's output or intercept PUTs. It mended three, of which none had been seen to fail.
 The test of colours and the SDKs' `asAdmin` took a notice of a wait for output. `TestTheRepeatOfAnAbandonedPinGivesWay` took a late second try for the repeat.
+
+## After the fixes to lifespans, the trash, deletions and seals
+
+A model that wrote none of these changes read them. The verdicts rest on reading, and it did not run the planted bugs.
+
+| Change | Verdict |
+|---|---|
+| `TestARuleReadsEachLayerTwiceHoweverManyItKeeps` and `trustsEverySuccessor` have gone. | So have the trusted readings. Their replacement is stricter about damage. No test now bounds how often a rule reads a layer. |
+| `TestAMistakenPruneOrANewRuleCanBeUndone` and `TestAWorkerWithNoTrashAppliesNoNewRule` count only the time of deleting. | Stricter |
+| Retention's planted bugs moved to the new code. | They break the same conditions. `headExpires` now also changes what a listing shows. |
+| Three tests of a trash that yields now want it to stay. `trash_room_test.go`, `allTrashYields` and `yieldIgnoresLeast` have gone. | The mechanism is gone. The tests still check that room can be freed, and `trashYields` catches any early emptying. |
+| `TestTheSampleOfALosingHistoryReportsNoLoss` goes through `Check`. | As strict. The confirmation has moved there. |
+| `TestTheRouteOfABatchableCallAddsNoStep` exempts `DeleteSnapshot`. | Right for today's route, but a check that is added to it later would pass unseen. |
+| `TestTheCostOfASealDoesNotGrowWithTheCluster` has become two tests. | Looser, by just the recorded cost of the majority. The tests of committees kept their strength through `byCommittee`. Neither test counts beacons. |
