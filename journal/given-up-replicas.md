@@ -41,5 +41,5 @@ Disks with no head also wait if the counter shows a later start than theirs. The
 ## What is left
 
 - If the counter goes back with the head, and every disk in reach is as old, nothing is left that knows. The guarantees exclude that.
-- A replica that is damaged when it returns, and is still a member, is rebuilt without keeping its files.
+- A replica that is damaged when it returns [is kept too](bugs/a-damaged-replica-was-not-kept.md), but cannot be salvaged until it is mended.
 - `salvage --disk` reads the kept files only if it is given their own path, since only an operator can choose between two histories. A first try read only their rows, which after a kill lacked the last commits.

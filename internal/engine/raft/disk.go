@@ -34,6 +34,7 @@ import (
 //	shard-3/replica-2/differs  the nodes whose rows differ from those, if any ever did
 //	shard-3/aside              a replica that was dropped, while its files are being deleted
 //	shard-3/given-up-TIME      a replica that may be of another history, which is kept for an operator
+//	shard-3/damaged-TIME       the same, for a replica that is too damaged to show its history
 //	shard-3/loading            the rows that a recovery loads from the bucket
 const (
 	walDir       = "wal"

@@ -19,6 +19,10 @@ import (
 // maxGivenUp is how many such directories a node keeps for one shard.
 const maxGivenUp = 3
 
+// damagedDir is for files that are too damaged to show their group. Most such are needless,
+// so they are counted apart, and displace no replica that is known to be of another group.
+const damagedDir = "damaged-%d"
+
 // A past says which history a replica's files are of. It is zero if they have no commit of a leader.
 type past struct {
 	committed bool
@@ -67,23 +71,40 @@ func (k *supervisor) displaceFiles(list cluster.Members) error {
 	if k.past.mayBeLastCopy(list) {
 		return k.giveUpFiles()
 	}
+	if k.damage != nil && !transient(k.damage) && !k.past.committed {
+		return k.keepFiles(damagedDir)
+	}
 	return k.dropFiles()
 }
 
+// setDamageAside keeps the files of a damaged replica, unless they show that it has followed the group which is to rebuild it.
+func (k *supervisor) setDamageAside(pass cluster.Pass) error {
+	switch {
+	case !k.past.committed:
+		return k.keepFiles(damagedDir)
+	case k.past.group != cluster.Group(pass.Term):
+		return k.giveUpFiles()
+	}
+	return nil
+}
+
 // giveUpFiles keeps the replica's files for an operator.
-func (k *supervisor) giveUpFiles() error {
-	earlier, err := numbered(k.dir(""), givenUpDir)
+func (k *supervisor) giveUpFiles() error { return k.keepFiles(givenUpDir) }
+
+// keepFiles moves the replica's files to a new directory with some pattern, and deletes the oldest such directories.
+func (k *supervisor) keepFiles(pattern string) error {
+	earlier, err := numbered(k.dir(""), pattern)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	dir := k.dir(fmt.Sprintf(givenUpDir, time.Now().UnixNano()))
+	dir := k.dir(fmt.Sprintf(pattern, time.Now().UnixNano()))
 	if err := k.moveFiles(dir); err != nil {
 		return err
 	}
 	k.log.Warn("keeping a replica that may have commits which the shard lacks; delete it when you are sure", "dir", dir)
 	slices.Sort(earlier)
 	for ; len(earlier) >= maxGivenUp; earlier = earlier[1:] {
-		oldest := k.dir(fmt.Sprintf(givenUpDir, earlier[0]))
+		oldest := k.dir(fmt.Sprintf(pattern, earlier[0]))
 		err := dirs.RemoveAll(context.Background(), oldest)
 		k.log.Warn("deleting the oldest replica that was kept", "dir", oldest, "limit", maxGivenUp, "error", fmt.Sprint(err))
 	}

@@ -60,6 +60,9 @@ func LocateGivenUp(path string) (dir, placeOfCopy string, isGivenUp bool) {
 	var shard uint64
 	parent := filepath.Dir(path)
 	_, notGivenUp := fmt.Sscanf(filepath.Base(path), givenUpDir, new(uint64))
+	if notGivenUp != nil {
+		_, notGivenUp = fmt.Sscanf(filepath.Base(path), damagedDir, new(uint64))
+	}
 	_, notInShard := fmt.Sscanf(filepath.Base(parent), shardDir, &shard)
 	if notGivenUp != nil || notInShard != nil {
 		return "", "", false

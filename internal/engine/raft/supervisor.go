@@ -242,6 +242,9 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 	case err != nil || k.removed():
 		return err
 	}
+	if err := k.setDamageAside(pass); err != nil {
+		return err
+	}
 	return k.startOver(ctx, lead, pass)
 }
 
