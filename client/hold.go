@@ -146,6 +146,7 @@ func (c *Client) OpenHold(ctx context.Context, id string) (*Hold, error) {
 }
 
 // OpenHold is Client.OpenHold, but if the Hold ever replaces a lost hold, the new one is journalled for an owner.
+// After a salvage, deletion waits for the Hold if the journal has the ticket of any holder; see Host.TakeTicket.
 func (j *Journal) OpenHold(ctx context.Context, id, owner string) (*Hold, error) {
 	hold, err := j.c.OpenHold(ctx, id)
 	if err != nil {

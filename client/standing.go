@@ -215,6 +215,12 @@ func (l *ledger) checkHolds(ctx context.Context, t *ticket) error {
 
 func (l *ledger) answersFor(t *ticket, h *Hold) bool {
 	hold, n := h.current()
+	h.signing.Lock()
+	openedHere := h.journal != nil && h.journal.ledger == l
+	h.signing.Unlock()
+	if openedHere { // Journal.OpenHold does not learn the ID of the hold's own holder.
+		return true
+	}
 	if holderOfHold(hold.GetId()) != holderNumber(t.Holder) {
 		return false
 	}

@@ -66,7 +66,11 @@ func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, err
 		if err := a.startJournal(ctx, dir); err != nil {
 			return nil, err
 		}
-		return a.journal.OpenHold(ctx, target, owner)
+		hold, err := a.journal.OpenHold(ctx, target, owner)
+		if err == nil {
+			go a.takeOwnTicket(context.WithoutCancel(ctx), dir)
+		}
+		return hold, err
 	}
 	host, err := a.ownHostFor(ctx, owner)
 	if err != nil {
@@ -92,6 +96,17 @@ func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, err
 // takeTicket is for a run that makes no request. The earlier run may have handed its ticket back.
 func (a *attachment) takeTicket(ctx context.Context, hold *client.Hold) {
 	_ = a.Host(hold.Request().GetHolder()).Journalled(a.journal, "").TakeTicket(ctx) // The hold works without one.
+}
+
+// takeOwnTicket is for a run that was given its hold. It runs in the background, since that hold works while shard 0 is down.
+func (a *attachment) takeOwnTicket(ctx context.Context, dir string) {
+	host, err := a.ownHolder(ctx, dir)
+	if err == nil {
+		err = host.Journalled(a.journal, "").TakeTicket(ctx)
+	}
+	if err != nil && !errors.Is(err, client.ErrClosed) {
+		fmt.Fprintln(os.Stderr, "tidemark: attach has no ticket, so deletion will not wait for it after a salvage:", escapeLines(err.Error()))
+	}
 }
 
 // pinName pins what a name points to now. The hold of an earlier boot says nothing about that, and its VM has ended.

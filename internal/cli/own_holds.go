@@ -50,12 +50,9 @@ func (r *remote) ownHostFor(ctx context.Context, owner string) (*client.Host, er
 	if err != nil {
 		return nil, err
 	}
-	host := r.Host(cmp.Or(r.holder, os.Getenv("TIDEMARK_HOLDER")))
-	if host.ID() == "" {
-		host, err = r.registerCLI(reach, dir)
-		if err != nil {
-			return nil, err
-		}
+	host, err := r.ownHolder(reach, dir)
+	if err != nil {
+		return nil, err
 	}
 	if err := r.releaseLeftovers(ctx, dir); err != nil && ctx.Err() == nil {
 		fmt.Fprintln(os.Stderr, "tidemark: an earlier run left holds, and the next will try again to release them:", escapeLines(err.Error()))
@@ -65,6 +62,14 @@ func (r *remote) ownHostFor(ctx context.Context, owner string) (*client.Host, er
 	}
 	err = r.startJournal(ctx, dir)
 	return host.Citing(r.cited...).WithGrant(r.grant).Journalled(r.journal, owner), err
+}
+
+// ownHolder returns the holder that the user has named, or else that of this machine's command line.
+func (r *remote) ownHolder(ctx context.Context, dir string) (*client.Host, error) {
+	if id := cmp.Or(r.holder, os.Getenv("TIDEMARK_HOLDER")); id != "" {
+		return r.Host(id), nil
+	}
+	return r.registerCLI(ctx, dir)
 }
 
 // interrupted explains a refusal that is about something of the run's own. It hides the reason, whose exit

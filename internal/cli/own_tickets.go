@@ -36,4 +36,11 @@ func (r *remote) endJournalsOf(ctx context.Context, dir string, holds []string) 
 			_, _ = r.recoverJournal(ctx, path, isVM)
 		}
 	}
+	// The journal of an attach that was given its hold has only a ticket.
+	paths, _ = journalsIn(dir, func(owner string) bool { return !isVM(owner) })
+	for _, path := range paths {
+		if client.JournalHasTickets(path) {
+			_, _ = r.recoverJournal(ctx, path, isVM)
+		}
+	}
 }
