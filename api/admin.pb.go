@@ -1438,6 +1438,9 @@ type DryRunMarkResponse struct {
 	GarbageBytes  int64                  `protobuf:"varint,3,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	Examples      []string               `protobuf:"bytes,4,rep,name=examples,proto3" json:"examples,omitempty"` // layer IDs
 	DeadLinks     []*DeadLink            `protobuf:"bytes,5,rep,name=dead_links,json=deadLinks,proto3" json:"dead_links,omitempty"`
+	// A sentence for each snapshot or sandbox that leaves the trash, and each sandbox that expires, now or within
+	// an hour. Their layers are not yet garbage. It has up to 1,000 snapshots and 1,000 sandboxes, and says if there are more.
+	Due           []string `protobuf:"bytes,6,rep,name=due,proto3" json:"due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1503,6 +1506,13 @@ func (x *DryRunMarkResponse) GetExamples() []string {
 func (x *DryRunMarkResponse) GetDeadLinks() []*DeadLink {
 	if x != nil {
 		return x.DeadLinks
+	}
+	return nil
+}
+
+func (x *DryRunMarkResponse) GetDue() []string {
+	if x != nil {
+		return x.Due
 	}
 	return nil
 }
@@ -2326,14 +2336,15 @@ const file_admin_proto_rawDesc = "" +
 	"dead_links\x18\x02 \x03(\v2\x15.tidemark.v1.DeadLinkR\tdeadLinks\"C\n" +
 	"\bDeadLink\x12!\n" +
 	"\fparent_shard\x18\x01 \x01(\rR\vparentShard\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\"\xcc\x01\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"\xde\x01\n" +
 	"\x12DryRunMarkResponse\x12\x18\n" +
 	"\ascanned\x18\x01 \x01(\x03R\ascanned\x12%\n" +
 	"\x0egarbage_layers\x18\x02 \x01(\x03R\rgarbageLayers\x12#\n" +
 	"\rgarbage_bytes\x18\x03 \x01(\x03R\fgarbageBytes\x12\x1a\n" +
 	"\bexamples\x18\x04 \x03(\tR\bexamples\x124\n" +
 	"\n" +
-	"dead_links\x18\x05 \x03(\v2\x15.tidemark.v1.DeadLinkR\tdeadLinks\"z\n" +
+	"dead_links\x18\x05 \x03(\v2\x15.tidemark.v1.DeadLinkR\tdeadLinks\x12\x10\n" +
+	"\x03due\x18\x06 \x03(\tR\x03due\"z\n" +
 	"\fCheckRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06sample\x18\x02 \x01(\x03R\x06sample\x12\x1d\n" +

@@ -16,8 +16,9 @@ func init() {
 		Use:   "dry-run",
 		Short: "Say what the collector would reclaim, and change nothing",
 		Long: `Dry-run runs a full mark on every shard. On a big catalog that takes minutes.
-It then counts the snapshots that rules and expiries would delete, whose layers are
-not yet garbage.`,
+It then names what leaves the trash and the sandboxes that expire, now or within an
+hour, and counts the snapshots that rules and expiries would delete. The layers of
+all those are not yet garbage.`,
 		Example: `  tidemark gc pause && tidemark gc dry-run`,
 		Args:    cobra.NoArgs,
 	}
@@ -26,12 +27,17 @@ not yet garbage.`,
 		if err != nil {
 			return err
 		}
+		var due []string
 		r.heading("SHARD", "SCANNED", "GARBAGE", "SIZE", "EXAMPLES")
 		_, err = onEveryShard(ctx, r, func(shard uint32) (*api.DryRunMarkResponse, error) {
 			return reports(shard)
 		}, func(m *api.DryRunMarkResponse) []any {
+			due = append(due, m.Due...)
 			return []any{m.Scanned, m.GarbageLayers, byteCount(m.GarbageBytes), strings.Join(m.Examples[:min(len(m.Examples), 3)], " ")}
 		})
+		for _, sentence := range due {
+			fmt.Fprintln(cmd.ErrOrStderr(), escapeLine(sentence))
+		}
 		if err != nil {
 			return err
 		}

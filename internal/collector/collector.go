@@ -76,7 +76,8 @@ type Collector struct {
 	// Revoked reports whether a credential has been revoked. It is nil if there are no credentials.
 	Revoked func(credential string) bool
 
-	clearings atomic.Uint64 // how many decisions have cleared findings
+	clearings  atomic.Uint64 // how many decisions have cleared findings
+	hasScanned atomic.Bool   // one scan of the bucket has had an answer about every layer
 }
 
 const (

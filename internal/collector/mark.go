@@ -77,6 +77,7 @@ func (c *Collector) DryRun(ctx context.Context, deadLinks []*api.DeadLink) (*api
 	report := &api.DryRunMarkResponse{}
 	garbage := inspect.Garbage{}
 	view := c.Arbiter.Committed()
+	report.Due = describeDue(view.View, c.Clock.Wall().Add(dryRunLooksAhead).UnixMilli())
 	trace := func(leaf uint64) {
 		for _, l := range inspect.TraceWithLinks(view.View, leaf, garbage) {
 			if l.IsLink {
