@@ -12,7 +12,10 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 	"github.com/tidemark/tidemark/internal/salvage"
+	"github.com/tidemark/tidemark/internal/security/keyring"
+	"github.com/tidemark/tidemark/internal/shipper"
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
@@ -39,8 +42,14 @@ It prints one time on each line, and says on standard error what each is.`,
 		Example: `  tidemark backup list --config /etc/tidemark/node.toml`,
 		Args:    cobra.NoArgs,
 	}
-	onBucket(list, func(ctx context.Context, _ config.Node, layers *store.Layers, _ []string) error {
-		points, err := salvage.Points(ctx, layers)
+	onBucket(list, func(ctx context.Context, c config.Node, layers *store.Layers, _ []string) error {
+		var keys bucketlog.Keys
+		if ring, err := keyring.Read(ctx, layers, c.MasterKey); err == nil {
+			keys = shipper.KeysOf(ring)
+		} else {
+			fmt.Fprintf(list.ErrOrStderr(), "The logs may reach further back than this shows, since the keyring does not open: %v.\n", err)
+		}
+		points, err := salvage.Points(ctx, layers, keys)
 		for _, point := range points {
 			fmt.Fprintln(list.OutOrStdout(), backup.ID(point.At))
 		}

@@ -93,14 +93,20 @@ func (r *remote) salvage(cmd *cobra.Command, o salvage.Options) error {
 	if err := store.Patiently(ctx, func() error { return o.Store.Check(ctx) }); err != nil {
 		return err
 	}
-	ring, err := keyring.Read(ctx, o.Store, o.Node.MasterKey)
+	var nodeDirs []string
+	for _, path := range o.Disks {
+		disk, err := salvage.LocateDisk(path)
+		if err != nil {
+			return err
+		}
+		nodeDirs = append(nodeDirs, disk.NodeDir)
+		o.Revoked = append(o.Revoked, auth.RevokedIn(disk.NodeDir)...)
+	}
+	ring, err := keyring.ReadWithCopies(ctx, o.Store, o.Node.MasterKey, nodeDirs)
 	if err != nil {
 		return fmt.Errorf("opening the keyring: %w; see docs/how-to/encryption.md", err)
 	}
 	o.Keys = shipper.KeysOf(ring)
-	for _, dir := range o.Disks {
-		o.Revoked = append(o.Revoked, auth.RevokedIn(dir)...)
-	}
 	var printing sync.Mutex
 	printTo := func(w io.Writer) func(string) {
 		return func(line string) {
@@ -124,6 +130,9 @@ func (r *remote) salvage(cmd *cobra.Command, o salvage.Options) error {
 	bucket := strings.TrimSuffix(first.URL+"/"+first.Bucket+"/"+first.Prefix, "/")
 	lines := append(plan.Account(), fmt.Sprintf(salvagePlan, o.Store.Repository(), bucket, strings.Join(o.Node.Founders, ", ")))
 	return r.confirmed(cmd, strings.Join(lines, "\n"), func(ctx context.Context) error {
+		if err := keyring.PutBack(ctx, o.Store, o.Node.MasterKey, ring); err != nil {
+			return fmt.Errorf("putting the disks' root keys back: %w; run the salvage again", err)
+		}
 		undo, err := plan.Carry(ctx)
 		if err != nil {
 			return err

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"path/filepath"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/health"
@@ -14,7 +13,7 @@ import (
 // in a repository that has no keyring.
 func (n *node) openKeyring(ctx context.Context) error {
 	options := keyring.Options{
-		Bucket: n.layers, MasterFile: n.config.MasterKey, CacheFile: filepath.Join(n.config.Dir, "keyring.json"), Log: n.log,
+		Bucket: n.layers, MasterFile: n.config.MasterKey, CacheFile: keyring.FileIn(n.config.Dir), Log: n.log,
 		FoundsOnlyWithMaster: n.config.Credential != "",
 	}
 	err := askStore(ctx, n.log, func(ctx context.Context) (err error) {

@@ -23,6 +23,9 @@ import (
 // A run that follows an unfinished one takes its name, ignores what that has written, and does not repeat its wait.
 // It also takes the generation with which the other would have finished, so of two runs at once only one can finish.
 
+// namePrefix begins the name of a salvage, which is part of its bases' names.
+const namePrefix = "salvage"
+
 var errOvertaken = errors.New("another salvage has begun since this one")
 
 // A run carries out a plan.
@@ -45,7 +48,7 @@ func (p *Plan) Carry(ctx context.Context) (undo time.Time, _ error) {
 			return undo, err
 		}
 	}
-	r := &run{Plan: p, name: cmp.Or(p.Store.UnfinishedSalvage(), "salvage"+rand.Text())}
+	r := &run{Plan: p, name: cmp.Or(p.Store.UnfinishedSalvage(), namePrefix+rand.Text())}
 	r.epoch = r.name + "-" + rand.Text()
 	p.Progress("ending the old cluster")
 	cluster, err := p.Store.Supersede(ctx, store.Restore{Unfinished: r.name})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -67,36 +68,31 @@ func (p *Plan) checkCluster(cluster ids.Repository) error {
 	return nil
 }
 
-func (p *Plan) readDisk(ctx context.Context, path string) error {
+// A Disk is a node's directory, or a replica that the node has given up.
+type Disk struct {
+	// NodeDir also has the node's root keys and revocations.
+	NodeDir string
+
+	files, placeOfCopy string
+	givenUp            bool
+}
+
+// LocateDisk interprets one of Options.Disks.
+func LocateDisk(path string) (Disk, error) {
 	absolute, err := filepath.Abs(path)
+	if engineDir, placeOfCopy, givenUp := raft.LocateGivenUp(absolute); givenUp {
+		return Disk{NodeDir: filepath.Dir(engineDir), files: path, placeOfCopy: placeOfCopy, givenUp: true}, nil
+	}
+	return Disk{NodeDir: path, files: filepath.Join(path, "catalog")}, err
+}
+
+func (p *Plan) readDisk(ctx context.Context, path string) error {
+	disk, err := LocateDisk(path)
 	if err != nil {
 		return err
 	}
-	dir, files := path, filepath.Join(path, "catalog")
-	engineDir, placeOfCopy, givenUp := raft.LocateGivenUp(absolute)
-	if givenUp {
-		dir, files = filepath.Dir(engineDir), path
-	}
-	text, err := os.ReadFile(filepath.Join(dir, "repository"))
-	if err != nil {
-		return fmt.Errorf("%w: name the dir of an old node: %w", ErrOptions, err)
-	}
-	cluster, _, _ := strings.Cut(string(text), " ")
-	if err := p.checkCluster(ids.Repository(cluster)); err != nil {
-		return err
-	}
-	lock, err := dirs.LockSoon(dir, "a node")
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	copied := filepath.Join(p.dir, "disk")
-	defer os.RemoveAll(copied)
-	if err := os.CopyFS(filepath.Join(copied, placeOfCopy), os.DirFS(files)); err != nil {
-		return err
-	}
-	failures, err := raft.ReadReplicas(copied, func(shard ids.Shard, at engine.Position, rows engine.Reader) error {
-		return p.offer(ctx, shard, at, replicaOrigin{path, givenUp}, func(visit func(key, value []byte) error) (failure error) {
+	failures, err := p.visitReplicas(disk, func(shard ids.Shard, at engine.Position, rows engine.Reader) error {
+		return p.offer(ctx, shard, at, replicaOrigin{path, disk.givenUp}, func(visit func(key, value []byte) error) (failure error) {
 			err := rows.Scan([]byte(" "), []byte("\x7f"), func(key, value []byte) bool {
 				failure = visit(key, value)
 				return failure == nil
@@ -105,12 +101,91 @@ func (p *Plan) readDisk(ctx context.Context, path string) error {
 		})
 	})
 	for shard, failure := range failures {
-		if givenUp {
+		if disk.givenUp {
 			return failure
 		}
-		p.diskDamage[shard] = append(p.diskDamage[shard], fmt.Errorf("its replica in %s cannot be read: %w", dir, failure))
+		p.diskDamage[shard] = append(p.diskDamage[shard], fmt.Errorf("its replica in %s cannot be read: %w", disk.NodeDir, failure))
 	}
 	return errors.Join(err, ctx.Err())
+}
+
+// checkOwnDisk refuses to take a log for whole if the node's own directory, which is about to be emptied, knows of a later head.
+func (p *Plan) checkOwnDisk() error {
+	sourceIsChosen := !p.To.IsZero() || len(p.Disks) > 0 || p.Database != ""
+	if sourceIsChosen {
+		return nil
+	}
+	disk, err := LocateDisk(p.Node.Dir)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(disk.files); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var behind []ids.Shard
+	failures, err := p.visitReplicas(disk, func(id ids.Shard, _ engine.Position, rows engine.Reader) error {
+		if int(id) >= len(p.shards) || !p.shards[id].chosen.Whole {
+			return nil
+		}
+		view := schema.NewView(id, rows)
+		own, logged := view.State(), p.shards[id].chosen.state()
+		if own.Secret == logged.Secret && own.Shipping.Below > logged.NextSerial() {
+			behind = append(behind, id)
+		}
+		return view.Err()
+	})
+	if len(behind) > 0 {
+		return fmt.Errorf("the bucket is a copy or has been rolled back, since %s has confirmed writes that the logs of the shards %v lack; "+
+			"give --disk for each old node", p.Node.Dir, behind)
+	}
+	for _, failure := range failures {
+		err = errors.Join(err, failure)
+	}
+	if err != nil {
+		p.Progress(fmt.Sprintf("%s cannot be compared with the logs: %v", p.Node.Dir, err))
+	}
+	return nil
+}
+
+// visitReplicas is raft.ReadReplicas on a copy of a disk.
+func (p *Plan) visitReplicas(disk Disk, visit raft.VisitReplica) (failures map[ids.Shard]error, _ error) {
+	text, err := os.ReadFile(filepath.Join(disk.NodeDir, "repository"))
+	if err != nil {
+		return nil, fmt.Errorf("%w: name the dir of an old node: %w", ErrOptions, err)
+	}
+	cluster, _, _ := strings.Cut(string(text), " ")
+	if err := p.checkCluster(ids.Repository(cluster)); err != nil {
+		return nil, err
+	}
+	lock, err := dirs.LockSoon(disk.NodeDir, "a node")
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	copied := filepath.Join(p.dir, "disk")
+	defer os.RemoveAll(copied)
+	if err := os.CopyFS(filepath.Join(copied, disk.placeOfCopy), followingLinks{os.DirFS(disk.files)}); err != nil {
+		return nil, err
+	}
+	return raft.ReadReplicas(copied, visit)
+}
+
+// followingLinks shows each symbolic link as what it leads to. ReadReplicas would write through the copy of a link, to the old disk.
+type followingLinks struct{ fs.FS }
+
+func (f followingLinks) ReadDir(name string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(f.FS, name)
+	if err != nil {
+		return nil, err
+	}
+	for i, entry := range entries {
+		target, err := fs.Stat(f.FS, filepath.Join(name, entry.Name()))
+		if err != nil {
+			return nil, err
+		}
+		entries[i] = fs.FileInfoToDirEntry(target)
+	}
+	return entries, nil
 }
 
 // offer copies the rows of a replica, unless a later one has been found.

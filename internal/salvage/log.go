@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,12 +83,19 @@ type search struct {
 	headDamage error
 	savedHeads map[uint64]string // by lineage
 	bases      []string          // in order
-	damage     []error
+	// dates has the earliest time that is known for each base. A listing's is no proof that a base
+	// is too late, since a copy of the bucket gives every object a new time.
+	dates  map[string]int64
+	damage []error
+}
+
+func newSearch(log Log, space *scratch.Space, q Query) *search {
+	return &search{Log: log, Query: q, space: space, savedHeads: map[uint64]string{}, dates: map[string]int64{}}
 }
 
 // Find returns the latest rows that a log gives.
 func Find(ctx context.Context, log Log, space *scratch.Space, q Query) (*Version, error) {
-	s := &search{Log: log, Query: q, space: space, savedHeads: map[uint64]string{}}
+	s := newSearch(log, space, q)
 	best, err := s.run(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("shard %d: %w", log.Shard, err)
@@ -115,7 +123,8 @@ func (s *search) run(ctx context.Context) (best *Version, _ error) {
 		}
 		found := &Version{Rows: s.space.NewTable()}
 		err := s.from(ctx, name, found)
-		if errors.Is(err, errTooLate) {
+		_, unreadable := errors.AsType[*bucketlog.DamageError](err)
+		if errors.Is(err, errTooLate) || unreadable && s.isTooLate(s.dates[name]) {
 			found.Rows.Clear()
 			continue
 		}
@@ -198,10 +207,20 @@ func (s *search) add(object s3.Object) {
 	case s.head != nil && lineage > s.head.Lineage: // no head has ever named it
 	case bucketlog.IsSavedHead(object.Key):
 		s.savedHeads[lineage] = object.Key
-	case bucketlog.IsBase(object.Key) && !s.isTooLate(object.Written):
+	case bucketlog.IsBase(object.Key):
 		s.bases = append(s.bases, object.Key)
+		s.date(object.Key, object.Written)
 	}
 }
+
+// date notes a time, unless it is 0, by which a base had been taken.
+func (s *search) date(base string, unixMilli int64) {
+	if known := s.dates[base]; unixMilli != 0 {
+		s.dates[base] = min(cmp.Or(known, unixMilli), unixMilli)
+	}
+}
+
+func isState(key []byte) bool { return string(key) == string(rune(schema.TableState)) }
 
 var errTooLate = errors.New("the write is from after the chosen time")
 
@@ -209,7 +228,7 @@ var errTooLate = errors.New("the write is from after the chosen time")
 func (s *search) applyTo(v *Version) bucketlog.Apply {
 	return func(writes *engine.Batch) error {
 		err := writes.Each(func(_ engine.Op, key, value []byte) error {
-			if s.Before.IsZero() || string(key) != string(rune(schema.TableState)) {
+			if s.Before.IsZero() || !isState(key) {
 				return nil
 			}
 			var state schema.State
@@ -231,15 +250,26 @@ func (s *search) from(ctx context.Context, name string, v *Version) error {
 	if err != nil {
 		return err
 	}
+	s.date(name, base.Taken)
+	if base.Taken != 0 && s.isTooLate(s.dates[name]) {
+		return errTooLate
+	}
 	point, err := s.LoadBase(ctx, base, s.applyTo(v))
 	if err != nil {
 		return err
+	}
+	if undated := v.state().Shipping.WrittenAt == 0; undated && s.isTooLate(s.dates[name]) {
+		return errTooLate
 	}
 	v.At = point.At
 	r := replay{search: s, version: v, point: point}
 	head, err := s.headOf(ctx, base.Lineage)
 	if err != nil {
 		return err
+	}
+	if head != nil && head.BeforeHole {
+		v.bases = head.Bases
+		return r.upToHole(ctx, *head)
 	}
 	if head != nil {
 		v.bases = head.Bases
@@ -289,6 +319,17 @@ func (r *replay) upTo(ctx context.Context, head bucketlog.Head) (arrived bool, _
 		return true, nil
 	}
 	return err == nil, r.unlessDamage(err)
+}
+
+// upToHole gives a whole version only if the chosen time comes before the hole. It also looks for later
+// segments, since the leader that met the hole may have been deposed by one that had none.
+func (r *replay) upToHole(ctx context.Context, head bucketlog.Head) error {
+	if index := r.point.At.Index; head.Start.Index <= index && index <= head.End.Index {
+		if _, err := r.upTo(ctx, head); err != nil || r.version.Whole {
+			return err
+		}
+	}
+	return r.bySegments(ctx, head.Lineage)
 }
 
 func (r *replay) unlessDamage(err error) error {

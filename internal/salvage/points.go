@@ -1,15 +1,20 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backup"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
-	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A Point is a time to which a salvage can go back.
@@ -18,8 +23,8 @@ type Point struct {
 	What string
 }
 
-// Points lists them, oldest first. It goes by listings, so it needs no key and notices no damage.
-func Points(ctx context.Context, layers *store.Layers) (points []Point, _ error) {
+// Points lists them, oldest first. It reports no damage, and dates a base that it cannot read by the listing.
+func Points(ctx context.Context, layers *store.Layers, keys bucketlog.Keys) (points []Point, _ error) {
 	backups, err := backup.List(ctx, layers)
 	if err != nil {
 		return nil, err
@@ -28,11 +33,16 @@ func Points(ctx context.Context, layers *store.Layers) (points []Point, _ error)
 		at, _ := backup.ParseID(id)
 		points = append(points, Point{at, "a backup by an earlier version"})
 	}
-	reach, err := reachOfLogs(ctx, layers)
+	reach, holes, err := pointsOfLogs(ctx, layers, keys)
 	if err != nil || reach.IsZero() {
 		return points, err
 	}
-	points = append(points, Point{reach, "the start of the logs; any later time will do too"})
+	start := Point{reach, "the start of the logs; any later time will do too"}
+	holes = slices.DeleteFunc(holes, func(hole Point) bool { return !hole.At.After(reach) })
+	if len(holes) > 0 {
+		start.What += ", unless it is in a hole"
+	}
+	points = append(append(points, start), holes...)
 	salvages, err := layers.Salvages(ctx)
 	for _, s := range salvages {
 		if s.At.After(reach) {
@@ -43,26 +53,98 @@ func Points(ctx context.Context, layers *store.Layers) (points []Point, _ error)
 	return points, err
 }
 
-// reachOfLogs returns a time by which every shard had a base that is still there, or zero.
-func reachOfLogs(ctx context.Context, layers *store.Layers) (time.Time, error) {
-	const precision = time.Second // of a listing's times
+// pointsOfLogs returns a time from which every shard can be salvaged, or zero, and the end of each hole in a log.
+func pointsOfLogs(ctx context.Context, layers *store.Layers, keys bucketlog.Keys) (reach time.Time, holes []Point, _ error) {
 	shards, err := layers.CountLogs(ctx, 1)
 	if err != nil {
-		return time.Time{}, err
+		return time.Time{}, nil, err
 	}
-	var latest int64
-	for id := range ids.Shard(shards) {
-		found := false
-		err := logOf(layers, nil, id).each(ctx, "", func(object s3.Object) bool {
-			found = bucketlog.IsBase(object.Key)
-			if found {
-				latest = max(latest, object.Written)
+	shardsAtFirst := shards
+	for id := range shards {
+		log := logOf(layers, keys, ids.Shard(id))
+		bases, err := log.oldestBases(ctx)
+		if err != nil || len(bases) == 0 {
+			return time.Time{}, nil, err
+		}
+		oldest := bases[0]
+		if id == 0 && oldest.Name != "" {
+			state, err := log.stateIn(ctx, oldest.Base)
+			if err != nil {
+				return time.Time{}, nil, err
 			}
-			return !found
-		})
-		if err != nil || !found {
-			return time.Time{}, err
+			shardsAtFirst = cmp.Or(state.Shards, shards)
+		}
+		// A salvage lets a shard start empty if that was added after the chosen time.
+		needsNoBase := id >= shardsAtFirst && oldest.beginsLog
+		if !needsNoBase && oldest.usableFrom.After(reach) {
+			reach = oldest.usableFrom
+		}
+		for _, base := range bases[1:] {
+			if !base.bySalvage {
+				holes = append(holes, Point{base.usableFrom, fmt.Sprintf("the end of a hole in the log of shard %d; a time in that hole takes the shard back to its start", id)})
+			}
 		}
 	}
-	return time.UnixMilli(latest).Add(precision), nil
+	return reach, holes, nil
+}
+
+// An oldestBase is the first that is left of a lineage.
+type oldestBase struct {
+	bucketlog.Base // zero if it cannot be read
+	usableFrom     time.Time
+	beginsLog      bool // the shard never had an earlier one
+	bySalvage      bool
+}
+
+// oldestBases returns one for each lineage, in order.
+func (l Log) oldestBases(ctx context.Context) (bases []oldestBase, _ error) {
+	const precision = time.Second // of a listing's times
+	s := newSearch(l, nil, Query{})
+	if err := s.survey(ctx); err != nil {
+		return nil, err
+	}
+	var last uint64
+	for _, name := range s.bases {
+		lineage, _ := bucketlog.LineageOf(name)
+		if lineage == last {
+			continue
+		}
+		last = lineage
+		base, err := l.DescribeBase(ctx, name)
+		if err != nil && s.noteIfDamage(err) == nil {
+			return nil, err
+		}
+		s.date(name, base.Taken)
+		head, err := s.headOf(ctx, lineage)
+		if err != nil {
+			return nil, err
+		}
+		found := oldestBase{Base: base, bySalvage: strings.Contains(name, namePrefix)}
+		if head != nil {
+			found.beginsLog = lineage == 1 && head.Start == base.At
+			for _, named := range head.Bases {
+				s.date(named.Name, named.Taken)
+			}
+		}
+		found.usableFrom = time.UnixMilli(s.dates[name]).Add(precision)
+		bases = append(bases, found)
+	}
+	return bases, nil
+}
+
+// stateIn reads a base as far as its state. That is zero if the base is damaged.
+func (l Log) stateIn(ctx context.Context, base bucketlog.Base) (state schema.State, _ error) {
+	errFound := errors.New("found the state")
+	_, err := l.LoadBase(ctx, base, func(rows *engine.Batch) error {
+		return rows.Each(func(_ engine.Op, key, value []byte) error {
+			if !isState(key) {
+				return nil
+			}
+			return cmp.Or(state.Decode(value), errFound)
+		})
+	})
+	if _, damaged := errors.AsType[*bucketlog.DamageError](err); damaged || errors.Is(err, errFound) {
+		err = nil
+	}
+	return state, err
 }

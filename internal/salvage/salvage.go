@@ -139,7 +139,10 @@ func (p *Plan) read(ctx context.Context) (err error) {
 	if p.Node.Shards < len(p.shards) {
 		return fmt.Errorf("%w: the repository has had %d shards; set shards to at least %[2]d in every node's file", ErrOptions, len(p.shards))
 	}
-	return onEach(ctx, p.shards[1:], p.choose)
+	if err := onEach(ctx, p.shards[1:], p.choose); err != nil {
+		return err
+	}
+	return p.checkOwnDisk()
 }
 
 // findOtherShards takes any sign of a shard for enough. Nobody would ever report or delete the objects of one that was left out.

@@ -19,6 +19,9 @@ type baseJob struct {
 	next    func() (rowBatch, bool)
 	stop    func()
 
+	// lastHead is the saved head of the lineage before a hole, if any. No other object has its last entries.
+	lastHead []bucketlog.Object
+
 	queue    []bucketlog.Object // made, and not yet uploaded
 	uploaded []string
 	base     bucketlog.Base // it has a name once all the objects are made
@@ -40,11 +43,19 @@ func (s *Shipper) newBaseJob(lineage uint64) (*baseJob, error) {
 		return nil, fmt.Errorf("reading the rows for a base: %w", err)
 	}
 	s.mu.Lock()
-	name := s.newName()
+	name, beforeHole := s.newName(), s.draft.beforeHole
 	s.mu.Unlock()
 	job := &baseJob{lineage: lineage, point: view.Point(), view: view}
 	job.writer = s.Archive.NewBase(lineage, name, job.point, taken)
 	job.next, job.stop = iter.Pull(batches(view, s.Sizes.Part))
+	if beforeHole != nil && s.keep() > 0 {
+		saved, err := s.Archive.SaveHead(*beforeHole, name)
+		if err != nil {
+			job.close()
+			return nil, err
+		}
+		job.lastHead = []bucketlog.Object{saved}
+	}
 	return job, nil
 }
 
@@ -107,6 +118,7 @@ func (j *baseJob) makeObjects() error {
 		return err
 	}
 	base, list, err := j.writer.Finish()
+	j.queue = append(j.queue, j.lastHead...)
 	j.base, j.queue = base, append(j.queue, list)
 	return err
 }

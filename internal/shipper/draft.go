@@ -22,6 +22,8 @@ type draft struct {
 	origin, sealed []byte
 	// awaitsBase says that the lineage has yet to begin, which it does with a base (G17).
 	awaitsBase bool
+	// beforeHole is the end of the lineage that this draft has given up. It is saved with the base that the draft awaits.
+	beforeHole *bucketlog.Head
 	// ready is a base that has been uploaded, and that the log has yet to reach.
 	ready *bucketlog.Base
 	// recent has the last of the segments that the draft has added, and cuts counts all of those.
@@ -96,6 +98,7 @@ func (s *Shipper) begin(ctx context.Context, old *draft, found Found) (*draft, e
 func (d *draft) startAt(point engine.Point) {
 	d.head.Start, d.head.End, d.head.Members = point.At, point.At, point.Members
 	d.awaitsBase = false
+	d.beforeHole = nil
 }
 
 // unusedLineage returns a lineage above that of every object in the bucket. There may be some if a head
@@ -147,9 +150,10 @@ func (s *Shipper) restart(d *draft, lineage uint64, cause error) {
 		return
 	}
 	s.Log.Warn("the log in the bucket begins anew with a base", "shipped", d.head.End, "cause", cause)
-	writer := d.head.Writer
-	d.head = nextLineage(d.head)
-	d.head.Writer = writer
+	last := d.head
+	last.BeforeHole = true
+	d.head, d.beforeHole = nextLineage(last), &last
+	d.head.Writer = last.Writer
 	d.awaitsBase, d.ready = true, nil
 	d.recent, d.cuts = nil, 0
 }

@@ -37,3 +37,20 @@ Since then, a majority has given way to [a committee](../witness-committee.md). 
 ## How it ended
 
 No design can close it, since the nodes get the same bytes as after a deliberate move. Its test could never pass, and is gone.
+
+## A second look
+
+A model that tested cb26539d showed it on real processes: six snapshots were confirmed into the copy, and `status` said that all was well.
+
+Take two runs. In both, the store's directory is copied while its gateway holds requests, and the gateway then sends everything to the copy. In the first the operator later destroys the original, as after a failover.
+In the second the operator destroys the copy. Until then the nodes get the same bytes from the same address in both, so they confirm in both or in neither.
+A third run, in which the store only pauses, gives them those bytes too. A node that confirms nothing there is of no use.
+
+| Option | Why it does not close it |
+|---|---|
+| A nonce or a lease in the bucket | The copy has it. |
+| Pinning the store's address or certificate | Behind a gateway neither changes, and healthy stores change both. |
+| Watching the time of the bucket's marker | It would notice a copy that was made through the S3 API, but not one that keeps times, as this one did. Not built. |
+| Reading from the original too | No address leads there. |
+
+What can be saved is the way out, and [its runbook was wrong](a-runbook-salvaged-the-wrong-log.md).

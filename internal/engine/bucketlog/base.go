@@ -27,6 +27,7 @@ type manifest struct {
 	Version int          `json:"version"`
 	Point   engine.Point `json:"point"`
 	Parts   []Ref        `json:"parts"`
+	Taken   int64        `json:"taken,omitempty"` // Bases of row format 11 lack it.
 }
 
 // A BaseWriter makes the objects of one base. The caller uploads them.
@@ -42,7 +43,7 @@ func (a Archive) NewBase(lineage uint64, unique string, point engine.Point, take
 	return &BaseWriter{
 		archive: a, unique: unique,
 		base:     Base{Lineage: lineage, At: point.At, Taken: taken},
-		manifest: manifest{Version: baseVersion, Point: point},
+		manifest: manifest{Version: baseVersion, Point: point, Taken: taken},
 	}
 }
 

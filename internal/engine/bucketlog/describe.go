@@ -14,7 +14,7 @@ func IsBase(name string) bool { return strings.HasSuffix(name, ".base") }
 // IsSegment reports whether an object is a segment.
 func IsSegment(name string) bool { return strings.HasSuffix(name, ".segment") }
 
-// DescribeBase returns as much as LoadBase needs of what a head would say of a base.
+// DescribeBase returns as much as LoadBase needs of what a head would say of a base, and its time if it records that.
 func (a Archive) DescribeBase(ctx context.Context, name string) (Base, error) {
 	ref, contents, err := a.readByName(ctx, name)
 	if err != nil {
@@ -25,7 +25,7 @@ func (a Archive) DescribeBase(ctx context.Context, name string) (Base, error) {
 		return Base{}, a.corrupt(name, "%v", err)
 	}
 	lineage, _ := LineageOf(name)
-	return Base{Ref: ref, Lineage: lineage, At: m.Point.At}, nil
+	return Base{Ref: ref, Lineage: lineage, At: m.Point.At, Taken: m.Taken}, nil
 }
 
 // DescribeSegment returns what a head would say of a segment.
@@ -41,7 +41,7 @@ func (a Archive) DescribeSegment(ctx context.Context, name string) (Segment, err
 	return Segment{Ref: ref, After: header.After, End: header.End}, nil
 }
 
-// IsSavedHead reports whether an object is the copy of a head that a salvage has replaced.
+// IsSavedHead reports whether an object is the copy of a head that a salvage, or the lineage after a hole, has replaced.
 func IsSavedHead(name string) bool { return strings.HasSuffix(name, ".head") }
 
 // SaveHead makes a copy of a head, which is the only object that has the last entries of its lineage.

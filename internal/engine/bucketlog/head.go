@@ -29,6 +29,9 @@ type Head struct {
 	// Final says that its writer had stopped granting.
 	Final bool `json:"final,omitempty"`
 
+	// BeforeHole is set only in a saved head. It says that later entries were committed, and are in no log.
+	BeforeHole bool `json:"before_hole,omitempty"`
+
 	// Lineage rises whenever the log begins anew, as after a hole (G17). It has no entry up to Start.
 	Lineage uint64          `json:"lineage"`
 	Start   engine.Position `json:"start"`
