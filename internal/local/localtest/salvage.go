@@ -35,6 +35,9 @@ func Salvage(t testing.TB, cluster *local.Cluster, flags ...string) string {
 	t.Helper()
 	for _, node := range cluster.Nodes() {
 		node.Kill()
+		if len(flags) == 0 { // The logs alone are to be salvaged, which is refused beside a better disk.
+			succeed(t, os.RemoveAll(node.Dir))
+		}
 	}
 	file := SalvageFile(t, cluster.Nodes()[0].Config, time.Millisecond)
 	output := runLab(t, append([]string{"salvage", "--config", file, "--yes", "--even-if-running"}, flags...)...) // the check would only take time
