@@ -76,8 +76,7 @@ type Collector struct {
 	// Revoked reports whether a credential has been revoked. It is nil if there are no credentials.
 	Revoked func(credential string) bool
 
-	clearings  atomic.Uint64 // how many decisions have cleared findings
-	hasScanned atomic.Bool   // one scan of the bucket has had an answer about every layer
+	clearings atomic.Uint64 // how many decisions have cleared findings
 }
 
 const (

@@ -34,7 +34,6 @@ type bucketScan struct {
 		listed []store.Listed
 		ended  bool
 	}
-	passedOver  bool // it has left out some layers
 	silence     silence
 	listsAtOnce int // how many listings it asks for in parallel
 	listings    int // how many it has asked for, and not yet paid for
@@ -61,7 +60,7 @@ type findings struct {
 }
 
 func newBucketScan(c *Collector, after uint64, state schema.State) *bucketScan {
-	return &bucketScan{Collector: c, after: after, passedOver: after > 0, skipFrom: max(state.NextSerial(), 1), skipTo: state.EndOfBlock(), listsAtOnce: ids.HashPrefixes}
+	return &bucketScan{Collector: c, after: after, skipFrom: max(state.NextSerial(), 1), skipTo: state.EndOfBlock(), listsAtOnce: ids.HashPrefixes}
 }
 
 // newBackgroundScan returns a scan that asks for one listing at a time. Parsing one takes a core
@@ -111,10 +110,6 @@ func (b *bucketScan) next(ctx context.Context) (findings, error) {
 	}
 	b.after = bound
 	found.last = bound == lastSerial
-	b.passedOver = b.passedOver || len(found.unanswered) > 0
-	if found.last && !b.passedOver {
-		b.hasScanned.Store(true)
-	}
 	found.interval = max(pause, time.Duration(max(found.layers, found.objects))*pausePerObject)
 	return found, nil
 }
@@ -305,16 +300,6 @@ func (b *bucketScan) noteRowless(ctx context.Context, objects map[uint64]store.L
 		if exists {
 			rowless = append(rowless, o)
 		}
-	}
-	state := view.State()
-	mayBeLastCopy := func(o store.Listed) bool { return isEarlierOrphan(view.View, &state, o.ID) }
-	if slices.ContainsFunc(rowless, mayBeLastCopy) && !b.bucketIsWhole(ctx, &state) {
-		all := len(rowless)
-		rowless = slices.DeleteFunc(rowless, mayBeLastCopy)
-		found.orphans += all - len(rowless)
-	}
-	if view.Err() != nil {
-		return view.Err()
 	}
 	for some := range slices.Chunk(rowless, b.Sizes.Batch) {
 		unaccounted, err := arbiter.Decide(ctx, b.Arbiter, arbiter.Background, func(tx *catalog.Tx) (count int, _ error) {

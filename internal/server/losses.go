@@ -43,12 +43,3 @@ func (c calls) RepeatRequests(ctx context.Context, req *api.RepeatRequestsReques
 func (c calls) RecallHolder(ctx context.Context, req *api.RecallHolderRequest) (*api.RecallHolderResponse, error) {
 	return via((*Local).RecallHolder, (*peer).RecallHolder).on(ctx, c, 0, req)
 }
-
-// CountLosses adds what the collector knows to the shard's answer.
-func (l *Local) CountLosses(ctx context.Context, req *api.CountLossesRequest) (*api.CountLossesResponse, error) {
-	losses, err := l.Shard.CountLosses(ctx, req)
-	if err == nil {
-		losses.AllFound = l.Collector.FoundAll()
-	}
-	return losses, err
-}

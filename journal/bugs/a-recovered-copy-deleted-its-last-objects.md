@@ -1,8 +1,9 @@
 # After `recover` from a live copy of the bucket, a snapshot's last objects were deleted as orphans
 
-- **Status:** fixed
+- **Bugs:** recovered-live-copy
+- **Status:** open
 - **Tests:** `TestACopyThatLacksALayerKeepsTheOrphansOfEveryShard` in `test`
-- **Cost:** An orphan object from before a cold start stays until every shard's leader has scanned the bucket, and no layer is missing.
+- **Cost:** A loss, if the collector ran while the bucket was copied.
 - **Found by:** A model that tested cb26539d.
 
 ## How it showed
@@ -13,12 +14,9 @@
 
 The rows had the squashed snapshot, and the bucket the original's objects. The missing layer paused only its own shard, and another took those objects for orphans.
 
-## The fix
+## What was tried
 
-A shard adopts an orphan from before its last cold start only if every shard says that it has compared all its layers with the bucket, and lacks none. Silence counts as no. The guide now says to pause the collector during a copy, and to restore with `salvage --to`.
+A shard adopted an orphan from before its last cold start only once every shard had scanned the bucket, and lacked no layer. The test then passed, but the case that first showed the bug still lost objects.
+The cause of that was not found. The copied rows may have had the original as garbage or as condemned, which that rule does not cover. So the change was left out.
 
-## Other options, and limits
-
-- Pausing every recovery until an operator resumes would burden those that lose nothing.
-- A finished scan is remembered only by its leader. That needs no stored field, and a new leader only delays orphans. `fsck` counts as a scan.
-- An original that is garbage in the copied rows, and not yet deleted, is still collected. That takes a copy whose logs are read in just that time, or a hold on the original. The guide's steps cover it.
+The next thing to try is to stop all deletion after a load, until every shard has scanned. The guide now says to pause the collector during a copy, and to restore with `salvage --to`.

@@ -275,11 +275,5 @@ func (p peers) DropDependents(_ context.Context, req *api.DropDependentsRequest)
 }
 
 func (p peers) CountLosses(_ context.Context, req *api.CountLossesRequest) (*api.CountLossesResponse, error) {
-	return post(p, ids.Shard(req.Shard), saying("CountLosses"), func(n *node) (*api.CountLossesResponse, error) {
-		losses, err := n.Shard.CountLosses(context.Background(), req)
-		if err == nil {
-			losses.AllFound = n.collector != nil && n.collector.FoundAll()
-		}
-		return losses, err
-	})
+	return relay(p, ids.Shard(req.Shard), (*shard.Shard).CountLosses, req, saying("CountLosses"))
 }
