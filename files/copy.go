@@ -43,20 +43,16 @@ type copyJob struct {
 	options  client.PublishOptions
 }
 
-// Copy publishes a snapshot of one repository in another, with the same layers, byte for byte, and the same labels.
+// Copy publishes a snapshot, or a sandbox's head, of one repository in another, with the same layers, byte for byte, and the same labels.
 // It sends only the layers that its base lacks, and reads the others back. A repeat returns the same copy, unless that has an expiry.
 //
 // It returns both a snapshot and an error only if it could not yet release a hold of its own.
 func Copy(ctx context.Context, from, to *client.Host, snapshot string, o CopyOptions) (_ Copied, err error) {
-	hold, err := from.Pin(ctx, snapshot)
+	hold, original, err := pinOriginal(ctx, from, snapshot)
 	if err != nil {
 		return Copied{}, err
 	}
 	defer func() { err = errors.Join(err, hold.Release(ctx)) }()
-	original, _, err := from.Citing(hold.ID()).Snapshot(ctx, hold.Snapshot())
-	if err != nil {
-		return Copied{}, err
-	}
 	j := &copyJob{job: &job{host: to, tempDir: o.TempDir, progress: o.Progress}, original: hold}
 	defer j.close()
 	j.options = client.PublishOptions{

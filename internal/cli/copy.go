@@ -11,7 +11,6 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/local/clusterfile"
@@ -101,16 +100,6 @@ func (r *remote) copyTo(ctx context.Context, receiver *client.Host, snapshot str
 	sender, err := r.ownHost(ctx)
 	if err != nil {
 		return files.Copied{}, err
-	}
-	if isSandbox(snapshot) {
-		box, err := r.Sandbox(ctx, snapshot)
-		if err != nil {
-			return files.Copied{}, err
-		}
-		if box.Head == "" {
-			return files.Copied{}, fmt.Errorf("%w: %s has nothing to copy", api.SandboxEmpty, snapshot)
-		}
-		snapshot = box.Head
 	}
 	progress, erase := progressBars()
 	defer erase()
