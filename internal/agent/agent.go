@@ -211,7 +211,6 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	background := context.WithoutCancel(ctx)
 	go a.noteKinds(background)
 	go a.life.KeepAlive(background)
-	go a.life.FenceEarlier(background)
 
 	resends := !a.NoResend && fusedev.Resend(from.Device)
 	handlesDir := filepath.Join(a.State, "open")
@@ -231,6 +230,10 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	if err != nil {
 		return err
 	}
+	go func() {
+		a.manager.AwaitRecoveredHolds(background)
+		a.life.FenceEarlier(background)
+	}()
 	a.notes, err = volumefs.LoadNotes(a.notesDir(), a.manager.Volumes())
 	if err != nil {
 		return err

@@ -164,6 +164,12 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 	defer unlock()
 	done := v.UseReserve(capturedFiles(v)...)
 	defer done()
+	if v.IsRecovered() {
+		return a.captureRecovered(ctx, v, req)
+	}
+	if a.controlOf(v, req) != nil {
+		_ = v.Sync() // A VMM syncs its disks while its VM is paused, and then finds less to do, or this error.
+	}
 	switch req.Vmm.(type) {
 	case *api.CheckpointVolumeRequest_Firecracker:
 		return a.captureFirecracker(ctx, v, req.GetFirecracker(), req.Last)

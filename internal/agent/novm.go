@@ -50,19 +50,26 @@ func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (capture
 	if err == nil {
 		err = a.fs.Exclusively(v, memory, func(file *volume.File) error { return file.RepeatChanges(ctx) })
 	}
-	for _, name := range vmFiles {
-		if err == nil {
-			err = checkpoint.RemoveFile(name)
-		}
-	}
-	if err == nil && v.File(noVMFile) == nil {
-		err = checkpoint.SetFile(noVMFile, nil)
+	if err == nil {
+		err = leaveOutVMFiles(checkpoint)
 	}
 	if err != nil {
 		checkpoint.Discard()
 		return captured{}, err
 	}
 	return captured{checkpoint: checkpoint, leftOut: &sum, omit: memory}, nil
+}
+
+func leaveOutVMFiles(checkpoint *volume.Checkpoint) error {
+	for _, name := range vmFiles {
+		if err := checkpoint.RemoveFile(name); err != nil {
+			return err
+		}
+	}
+	if checkpoint.Volume().File(noVMFile) != nil {
+		return nil
+	}
+	return checkpoint.SetFile(noVMFile, nil)
 }
 
 // vmMemoryOf returns the name of the file that has a VM's memory, or "". A file that is not mapped may be

@@ -183,6 +183,9 @@ func (a *agent) saveOnSchedule(ctx context.Context, v *volume.Volume, req *api.C
 		return err
 	}
 	defer unlock()
+	if v.IsRecovered() {
+		return nil // only its owner can say that the files of a crash are wanted, and its error asks for that
+	}
 	req = proto.CloneOf(req)
 	if a.overlooksFirecracker(v, req) {
 		// The checkpoint of one that was not attached is refused, and so reported.

@@ -75,6 +75,9 @@ func (a *agent) lockSaving(ctx context.Context, name string) (unlock func(), err
 
 // saveForGood takes the steps before the close, and returns the snapshot that has all of the volume.
 func (a *agent) saveForGood(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (string, error) {
+	if v.IsRecovered() {
+		return "", v.Broken()
+	}
 	marked := markedFor(v, req)
 	control := a.controlOf(v, req)
 	if control == nil && marked != nil {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -77,6 +78,11 @@ type delta struct {
 	priority priority // of the change that is being made
 	untidy   bool     // there may be data or marked blocks past the file's end
 	mapSum   uint32   // of the header and the map, as the map file has them
+	// unflushedPages has the numbers of the map's pages that have changed since the last flush.
+	unflushedPages map[int64]struct{}
+
+	hasUnflushedData atomic.Bool
+	logged           *header // as the flush log has it, or nil; it needs that log's lock
 
 	mu     sync.RWMutex
 	header header
@@ -136,7 +142,7 @@ func openFiles(path string, flags int, dir *directory) (*delta, error) {
 	if err != nil {
 		return nil, errors.Join(err, data.Close())
 	}
-	return &delta{data: data, mapFile: mapFile, dir: dir, onOverlayfs: isOnOverlayfs(data)}, nil
+	return &delta{data: data, mapFile: mapFile, dir: dir, onOverlayfs: isOnOverlayfs(data), unflushedPages: map[int64]struct{}{}}, nil
 }
 
 // loadDelta opens a delta that an earlier process made.
@@ -264,12 +270,14 @@ func (d *delta) applyEdit(e edit, mayExceedBudget bool) error {
 	d.mu.Lock()
 	d.blocks.set(number, next)
 	d.mu.Unlock()
+	d.unflushedPages[number] = struct{}{}
 	d.dir.budget.mapBytes.add(growth)
 	return nil
 }
 
 // resize changes the file's size in one step, which is the write of the header.
-func (d *delta) resize(size int64, removed bool) error {
+// It tells the log, if one is given, before it frees any data.
+func (d *delta) resize(size int64, removed bool, log *flushLog) error {
 	h := header{Size: size, Inherits: min(size, d.header.Inherits), Removed: removed}
 	if size > d.header.Size {
 		if err := d.tidy(); err != nil {
@@ -282,6 +290,9 @@ func (d *delta) resize(size int64, removed bool) error {
 	}
 	if err := d.shrink(h); err != nil {
 		return err
+	}
+	if log != nil {
+		log.cut(d)
 	}
 	d.untidy = true
 	_ = d.tidy() // this only frees space; it is repeated before the file grows
@@ -325,6 +336,7 @@ func (d *delta) writeData(p []byte, offset int64) error {
 		return err
 	}
 	_, err := d.data.WriteAt(p, offset)
+	d.hasUnflushedData.Store(true)
 	return err
 }
 
@@ -380,11 +392,11 @@ func (d *delta) write(p []byte, offset int64, below fetched) error {
 	if end <= size {
 		return d.overwrite(p, offset, partial)
 	}
-	if err := d.resize(end, false); err != nil {
+	if err := d.resize(end, false, nil); err != nil {
 		return err
 	}
 	if err := d.overwrite(p, offset, partial); err != nil {
-		return errors.Join(err, d.resize(size, false))
+		return errors.Join(err, d.resize(size, false, nil)) // no flush has seen the larger size
 	}
 	return nil
 }

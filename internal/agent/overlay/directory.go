@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/agent/witness"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 )
 
 const (
@@ -66,6 +67,7 @@ func writeDamageMark(dir, why string) {
 	if err := os.Symlink(why, path); err != nil {
 		_ = os.Symlink(why[max(0, len(why)-inlineLink):], path) // there is nothing else to try
 	}
+	_ = dirs.Sync(dir) // so that OpenFlushed finds it too
 }
 
 // checkDamageMark returns an error unless a directory certainly has no mark of damage.

@@ -58,6 +58,13 @@ func (o *Overlay) foldInto(ctx context.Context, below, g *generation) error {
 			return err
 		}
 	}
+	o.log.mu.Lock()
+	defer o.log.mu.Unlock()
+	if o.log.mayHave(g) {
+		if err := o.flush(g); err != nil {
+			return err
+		}
+	}
 	return o.drop(g, o.inventory.markFolded)
 }
 

@@ -4,8 +4,8 @@
 // Changes go to the newest of a stack of generations. Freeze starts a new one, so that the older
 // ones can be read without changing meanwhile, and Rebase drops those that a new base includes.
 //
-// A change has reached the kernel before its call returns, so it outlives the process. Nothing is
-// synced, so a directory must not be opened after a reboot. Within a boot, every read is checked
+// A change has reached the kernel before its call returns, so it outlives the process. Only Flush
+// syncs, and after a reboot only OpenFlushed may open a directory. Within a boot, every read is checked
 // against checksums that are not on the disk; see package witness.
 package overlay
 
@@ -51,6 +51,7 @@ type Overlay struct {
 
 	dir       *directory
 	inventory *inventory
+	log       *flushLog
 
 	// freezing is read-locked during each change, so that the change falls wholly on one side of a
 	// freeze. Nobody waits for the base while holding it.
@@ -68,6 +69,8 @@ type Options struct {
 	// Frozen is the last generation that the caller may yet pass to Rebase. A generation with no
 	// changes leaves no trace in the directory, and its number must not be used again.
 	Frozen uint64
+	// Volatile names a file of which Flush keeps only the size, such as a VM's memory.
+	Volatile string
 	// Witness has the checksums against which the directory is checked.
 	Witness witness.Dir
 	// MapBytes bounds the memory of the block maps. A change that needs more fails with ENOSPC.
@@ -80,6 +83,19 @@ type Options struct {
 // Open loads the changes in a directory, which Init has prepared. They stay frozen, below a new
 // generation.
 func Open(path string, base Base, options Options) (*Overlay, error) {
+	return openWith(path, base, options, func(dir *directory, list *inventory) ([]*generation, uint64, error) {
+		if err := list.check(options); err != nil {
+			return nil, 0, err
+		}
+		generations, err := loadGenerations(dir, options.Included, list)
+		return generations, list.lastFolded(), err
+	})
+}
+
+// A loader returns a directory's generations, oldest first, and a number up to which no new one may be.
+type loader func(*directory, *inventory) ([]*generation, uint64, error)
+
+func openWith(path string, base Base, options Options, load loader) (*Overlay, error) {
 	dir := &directory{path: path, witness: options.Witness, fault: options.Fault, budget: newBudget(options.MapBytes, options.Pool)}
 	for _, place := range dir.placesOfMark() {
 		if err := checkDamageMark(place); err != nil {
@@ -87,14 +103,11 @@ func Open(path string, base Base, options Options) (*Overlay, error) {
 		}
 	}
 	list := &inventory{dir: dir, files: fileNames{}}
-	if err := list.check(options); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	generations, err := loadGenerations(dir, options.Included, list)
+	generations, used, err := load(dir, list)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	last := max(options.Included, options.Frozen, list.lastFolded())
+	last := max(options.Included, options.Frozen, used)
 	if len(generations) > 0 {
 		last = max(last, generations[len(generations)-1].number)
 	}
@@ -104,7 +117,7 @@ func Open(path string, base Base, options Options) (*Overlay, error) {
 	}
 	dir.budget.mapBytes.admitLoaded()
 	dir.budget.deltas.admitLoaded()
-	o := &Overlay{dir: dir, inventory: list}
+	o := &Overlay{dir: dir, inventory: list, log: newFlushLog(dir, options.Volatile)}
 	o.Writer = o.WriterOf(Newest)
 	o.current = newView(base, append(generations, newGeneration(dir, last+1)))
 	// The kernel tells a new descriptor of a failure of which it has told nobody yet.

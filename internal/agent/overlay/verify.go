@@ -108,11 +108,15 @@ func (d *delta) checkWriteback(files ...*os.File) error {
 	defer d.asking.Unlock()
 	for _, file := range files {
 		err := d.writebackError(file)
-		if errors.Is(err, unix.EIO) || errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		if isFailedWriteback(err) {
 			return d.dir.markDamaged(fmt.Errorf("%s could not be written to the disk: %w", file.Name(), err))
 		}
 	}
 	return d.dir.damage() // the kernel may have told another caller
+}
+
+func isFailedWriteback(err error) bool {
+	return errors.Is(err, unix.EIO) || errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)
 }
 
 // writebackError starts no write, unless there is no other way to find a loss. Overlayfs passes the

@@ -72,7 +72,17 @@ func (w Writer) Create(name string) error {
 func (w Writer) Remove(name string) error { return w.resize(change{name: name, removes: true}, 0) }
 
 func (w Writer) resize(c change, size int64) error {
-	c.apply = func(d *delta, _ fetched) error { return d.resize(size, c.removes) }
+	var log *flushLog
+	if !c.creates {
+		log = w.overlay.log
+		log.mu.Lock()
+		defer log.mu.Unlock()
+		// A removal must not outlast the copy that mv has made before it. For the error, see flushLog.cut.
+		if log.exists && (c.removes || !log.isKnown) {
+			_ = w.overlay.flush(nil)
+		}
+	}
+	c.apply = func(d *delta, _ fetched) error { return d.resize(size, c.removes, log) }
 	return w.change(context.Background(), c) // it needs nothing from the base
 }
 

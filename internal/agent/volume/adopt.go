@@ -172,6 +172,8 @@ func (a *adoption) volume(id uint64) error {
 		}
 	case record.Boot == m.options.BootID:
 		return a.intact(id, record)
+	case overlay.HasFlushed(m.disk.path(volumesDir, id), record.Base.Generation):
+		return a.intact(id, record.recovered(m.options.BootID))
 	case overlay.HasChanges(m.disk.path(volumesDir, id), record.Base.Generation):
 		a.broken(id, record, ErrRebooted)
 	case m.options.MayLackStores != nil && m.options.MayLackStores(id):
@@ -195,7 +197,10 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		a.broken(id, record, fmt.Errorf("%w: the record of its memory image is gone", ErrDamaged))
 		return nil
 	}
-	options := overlay.Options{Included: record.Base.Generation, Fault: m.options.fault}
+	if image != nil {
+		m.migrateMemory(id, &record, image)
+	}
+	options := overlay.Options{Included: record.Base.Generation, Volatile: record.Memory, Fault: m.options.fault}
 	options.MapBytes = m.options.MapBytes
 	options.Pool = &m.overlays
 	options.Witness = m.disk.witnessOf(volumesDir, id)
@@ -207,7 +212,11 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 	if record.Omitted != nil {
 		omitted = a.chain(*record.Omitted)
 	}
-	changes, err := overlay.Open(m.disk.path(volumesDir, id), overlayBase(base, omitted, record.Base.Omits), options)
+	open := overlay.Open
+	if record.Rebooted != nil {
+		open = overlay.OpenFlushed
+	}
+	changes, err := open(m.disk.path(volumesDir, id), overlayBase(base, omitted, record.Base.Omits), options)
 	if unreadable(err) {
 		return err
 	}
@@ -255,9 +264,7 @@ func (a *adoption) broken(id uint64, record volumeRecord, why error) *Volume {
 		record.Name = DamagedName(id)
 	}
 	if record.Next != nil {
-		// If the disk was full, that checkpoint may even have been confirmed to its caller.
-		why = fmt.Errorf("%w; it was publishing layer %s, so its last snapshot is the one with that head if there is one, and otherwise %q",
-			why, headOf(record.Next.Chain.Layers), record.Snapshot)
+		why = withUnknownOutcome(why, record.Next, record.Snapshot)
 		record.Snapshot = ""
 	}
 	a.m.log.Error("a volume cannot be used", "volume", record.Name, "snapshot", record.Snapshot, "error", why)

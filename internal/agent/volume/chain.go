@@ -43,6 +43,8 @@ type chain struct {
 	// moved. If hosts need grants, the chain cites that hold to get one of its own. It is set
 	// before inherited is closed.
 	foreignHold string
+	// sponsor is the extension of a recovered volume. A pin cites its hold too, since a fence may have ended foreignHold.
+	sponsor atomic.Pointer[chain]
 	// standIn has the same layers under another hold, and is read instead (see rescue.go).
 	standIn atomic.Pointer[chain]
 
@@ -227,7 +229,7 @@ func (c *chain) pin(ctx context.Context) (*client.Hold, error) {
 	if err != nil {
 		return nil, err
 	}
-	cited, err := holdsOf(ctx, c) // the old hold may still be in force
+	cited, err := holdsOf(ctx, c.sponsor.Load(), c) // the old hold may still be in force
 	if err != nil {
 		return nil, err
 	}

@@ -34,6 +34,7 @@ import (
 //	volumes/ID/record      a volumeRecord
 //	volumes/ID/snapshot    a link that names the last checkpoint, before the record can
 //	volumes/ID/inventory   the files that the volume's overlay must have
+//	volumes/ID/flushed     what the overlay has synced, for use after a reboot
 //	volumes/ID/receipts/   a receipt for its open, and for each checkpoint that had a token
 //	volumes/ID/damaged     a link that says why the volume is damaged, if it is
 //	volumes/ID/unused      a mark that the volume is being created or closed
@@ -97,6 +98,10 @@ type volumeRecord struct {
 	Image    uint64   `json:"image,omitempty"`
 	Snapshot string   `json:"snapshot,omitempty"` // the one that was opened, or the last checkpoint
 	Base     position `json:"base"`
+	// Memory is the name of the file that the image shows.
+	Memory string `json:"memory,omitempty"`
+	// Rebooted is set if the volume has been recovered; see reboot.go.
+	Rebooted *rebootRecord `json:"rebooted,omitempty"`
 	// Last is the receipt of Snapshot, unless that is newer; see lastReceipt.
 	Last *receipt.Receipt `json:"last,omitempty"`
 	// Work is the receipt of the checkpoint on which the volume's saved changes depend, or nil if it has saved none.
@@ -292,9 +297,17 @@ func (d *disk) read(kind string, id uint64, record any) error {
 	return json.Unmarshal(text, record)
 }
 
-// write replaces a record in one step. It does not sync, because no file that a
-// record describes is used after a reboot.
+// write makes or replaces a record in one step. It does not sync, so it is not for a volume that may have synced writes.
 func (d *disk) write(kind string, id uint64, record any) error {
+	return d.writeWith(replaceFile, kind, id, record)
+}
+
+// rewriteVolume replaces a volume's record so that a power cut leaves the old one or the new one.
+func (d *disk) rewriteVolume(id uint64, record volumeRecord) error {
+	return d.writeWith(replaceWhole, volumesDir, id, record)
+}
+
+func (d *disk) writeWith(replace func(path string, text []byte) error, kind string, id uint64, record any) error {
 	text, err := json.Marshal(record)
 	if err != nil {
 		return err
@@ -303,7 +316,7 @@ func (d *disk) write(kind string, id uint64, record any) error {
 		if err := d.fault("write a record"); err != nil {
 			return err
 		}
-		return replaceFile(filepath.Join(d.path(kind, id), recordFile), text)
+		return replace(filepath.Join(d.path(kind, id), recordFile), text)
 	})
 	if err != nil {
 		return err
@@ -315,6 +328,17 @@ func (d *disk) write(kind string, id uint64, record any) error {
 // replaceFile makes or replaces a file in one step, and does not sync it.
 func replaceFile(path string, text []byte) error {
 	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// replaceWhole is replaceFile, but syncs the text before it gets the name. Unlike dirs.WriteFile, it has changed nothing if it fails.
+func replaceWhole(path string, text []byte) error {
+	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+		return err
+	}
+	if err := dirs.Sync(path + ".new"); err != nil {
 		return err
 	}
 	return os.Rename(path+".new", path)

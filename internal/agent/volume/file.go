@@ -132,14 +132,31 @@ func (f *File) PunchHole(ctx context.Context, offset, length int64) error {
 	return f.v.afterChange(f.v.overlay.PunchHole(ctx, f.name, offset, length))
 }
 
-// Sync reports whether the local disk has lost any write. It neither uploads nor flushes the data.
-// Every write already survives a crash of the process. Flushing would not make it survive a crash of
-// the machine, because volumes are not used again after a reboot; only a checkpoint does that.
+// Sync is Volume.Sync. For the memory file it flushes nothing, since a VM does not outlive its machine.
 func (f *File) Sync() error {
-	if err := f.v.overlay.Check(); err != nil {
+	if f.v.image != nil && f.v.image.file == f.name {
+		return f.v.checkWrites()
+	}
+	return f.v.Sync()
+}
+
+// Sync makes the changes to all files but the memory file outlast a crash of the machine; see reboot.go. It uploads nothing.
+func (v *Volume) Sync() error {
+	if v.broken != nil {
+		return v.broken
+	}
+	if err := v.checkWrites(); err != nil {
 		return err
 	}
-	return f.v.recordUnsaved()
+	return v.overlay.Flush()
+}
+
+// checkWrites reports whether the local disk has lost any write, or a reboot could hide their loss.
+func (v *Volume) checkWrites() error {
+	if err := v.overlay.Check(); err != nil {
+		return err
+	}
+	return v.recordUnsaved()
 }
 
 // afterChange is given the outcome of a change, and returns it.

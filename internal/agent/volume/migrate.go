@@ -14,7 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/receipt"
 )
 
-// This file turns what agents kept before package receipt into receipts.
+// This file takes over what agents kept before package receipt, and before synced writes outlasted a reboot.
 
 // migrate gives a record with checkpoints the receipt that it lacks. Nothing says whether they had changes, so they count as work.
 func (r *volumeRecord) migrate() {
@@ -106,4 +106,12 @@ func (m *Manager) migrateOpening(name string, text []byte) error {
 		r.Token = call.GetToken()
 	}
 	return v.receipts().Create(receipt.OpenKey, r)
+}
+
+// migrateMemory gives a record the name of its memory file. If the disk is full, the disk gets that with the record's next change.
+func (m *Manager) migrateMemory(id uint64, record *volumeRecord, image *Image) {
+	if record.Memory == "" {
+		record.Memory = image.file
+		_ = m.disk.write(volumesDir, id, *record)
+	}
 }

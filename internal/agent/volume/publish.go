@@ -49,12 +49,13 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if earlier, err := v.Published(ctx, o); earlier != nil || err != nil {
 		return earlier, err
 	}
-	if err := cmp.Or(v.checkTerms(), v.checkLabels(o.Labels)); err != nil {
+	if err := cmp.Or(v.checkRecovered(o), v.checkTerms(), v.checkLabels(o.Labels)); err != nil {
 		return nil, err
 	}
 	if err := v.settleExtension(ctx); err != nil {
 		return nil, err
 	}
+	v.holdUnderExtension(ctx)
 	to, err := v.destinationOf(ctx, o)
 	if err != nil {
 		return nil, err
@@ -87,6 +88,9 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	} else if err == nil && !o.Last {
 		v.mergeInBackground()
 	}
+	if snapshot != nil && v.record.Base.Generation < generation {
+		_ = v.overlay.FlushAgain() // what a reboot recovers should not lack these writes, though the snapshot has them
+	}
 	if snapshot == nil || v.next == nil {
 		return snapshot, err
 	}
@@ -116,7 +120,7 @@ func (v *Volume) extendsBase(c *chain) bool {
 }
 
 func (v *Volume) save(record volumeRecord) error {
-	if err := v.m.disk.write(volumesDir, v.id, record); err != nil {
+	if err := v.m.disk.rewriteVolume(v.id, record); err != nil {
 		return err
 	}
 	v.setRecord(record)
@@ -124,7 +128,7 @@ func (v *Volume) save(record volumeRecord) error {
 }
 
 func (v *Volume) saveDurably(record volumeRecord) error {
-	if err := v.m.disk.write(volumesDir, v.id, record); err != nil {
+	if err := v.m.disk.rewriteVolume(v.id, record); err != nil {
 		return err
 	}
 	if err := v.m.disk.syncVolume(v.id); err != nil {

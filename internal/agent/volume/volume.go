@@ -20,18 +20,19 @@ import (
 // A Volume is a set of files that can be read, written and checkpointed. It is safe
 // for concurrent use.
 type Volume struct {
-	m       *Manager
-	id      uint64
-	name    string
-	made    time.Time
-	image   *Image           // may be nil
-	overlay *overlay.Overlay // nil if it is broken
-	broken  error            // why it could not be adopted
-	kept    []func()         // each releases a chain or an image that a broken volume keeps
-	needs   []*chain         // those of them that its unsaved writes lie on
-	unknown bool             // it is broken, and nothing says which chains it needs
-	synced  atomic.Uint64    // a generation whose directory is known to outlast a power cut
-	syncing sync.Mutex       // held while synced is raised
+	m        *Manager
+	id       uint64
+	name     string
+	made     time.Time
+	image    *Image           // may be nil
+	overlay  *overlay.Overlay // nil if it is broken
+	broken   error            // why it could not be adopted
+	rebooted *rebootRecord    // as in the record
+	kept     []func()         // each releases a chain or an image that a broken volume keeps
+	needs    []*chain         // those of them that its unsaved writes lie on
+	unknown  bool             // it is broken, and nothing says which chains it needs
+	synced   atomic.Uint64    // a generation whose directory is known to outlast a power cut
+	syncing  sync.Mutex       // held while synced is raised
 
 	ctx    context.Context // ends when the volume or its Manager is closed
 	cancel context.CancelCauseFunc
@@ -61,7 +62,7 @@ type Volume struct {
 func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
 	none := make(chan struct{})
 	close(none)
-	v := &Volume{m: m, id: id, name: record.Name, record: record, publishing: newTurn(), last: none}
+	v := &Volume{m: m, id: id, name: record.Name, record: record, rebooted: record.Rebooted, publishing: newTurn(), last: none}
 	now := time.Now()
 	age := now.Sub(time.UnixMicro(record.Made))
 	v.made = now.Add(-max(age, 0)) // the clock may have been set back
@@ -110,9 +111,13 @@ func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
 	if err := overlay.Init(dir, v.m.options.fault); err != nil {
 		return err
 	}
+	_, isInBase := v.base.Sizes()[o.Memory]
+	if _, isNew := newFiles[o.Memory]; isInBase || isNew {
+		v.record.Memory = o.Memory
+	}
 	v.overlay, err = overlay.Open(dir, v.base, overlay.Options{
 		Witness: v.m.disk.witnessOf(volumesDir, v.id), Fault: v.m.options.fault,
-		MapBytes: v.m.options.MapBytes, Pool: &v.m.overlays,
+		MapBytes: v.m.options.MapBytes, Pool: &v.m.overlays, Volatile: v.record.Memory,
 	})
 	if err != nil {
 		return err
@@ -215,6 +220,9 @@ func (v *Volume) Status() Status {
 		status.Err = cmp.Or(v.image.holding().problem(), status.Err)
 	}
 	status.Err = cmp.Or(base.problem(), v.checkTerms(), status.Err)
+	if v.IsRecovered() {
+		status.Err = errors.Join(v.rebootProblem(), status.Err)
+	}
 	status.AtRisk = base.atRisk() || v.image != nil && v.image.holding().atRisk()
 	if omitted != nil && omitted.atRisk() {
 		status.AtRisk = true
@@ -250,9 +258,9 @@ func (c *chain) status() []LayerStatus {
 	return layers
 }
 
-// Broken returns why the volume could not be adopted from an earlier Manager, or nil. A broken volume
-// does not know its files, and can only be closed.
-func (v *Volume) Broken() error { return v.broken }
+// Broken returns why the volume must not be served, or nil. Unless it has been recovered,
+// it does not know its files, and can only be closed.
+func (v *Volume) Broken() error { return cmp.Or(v.broken, v.rebootProblem()) }
 
 // MarkDamaged is for a caller who knows that the volume lacks a write which has been acknowledged.
 // Its reads, changes and checkpoints fail with ErrDamaged from then on, also after a restart.

@@ -163,7 +163,12 @@ func (fs *FS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) 
 
 func (fs *FS) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.OK }
 
-func (fs *FS) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
+func (fs *FS) FsyncDir(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	if d, isDirectory := fs.node(in.NodeId).(*directory); isDirectory {
+		return fs.statusOf(d, "", d.volume.Sync())
+	}
+	return fuse.OK
+}
 
 // ReadDir lists in the order of the names' hashes, and uses those as positions. A
 // listing that takes several requests then skips nothing while other names come and go.

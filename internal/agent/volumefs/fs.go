@@ -199,8 +199,10 @@ func (fs *FS) show(v *volume.Volume) *directory {
 		d.image.paths = append(d.image.paths, fs.imagePath(d))
 	}
 	// The kernel may know these nodes from an earlier server.
-	for _, content := range v.Files() {
-		fs.fileNode(d, content.Name())
+	if v.Broken() == nil {
+		for _, content := range v.Files() {
+			fs.fileNode(d, content.Name())
+		}
 	}
 	fs.nodes.Store(d.id, d)
 	fs.directories[v.Name()] = d

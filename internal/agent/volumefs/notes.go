@@ -16,7 +16,7 @@ import (
 
 // Notes keeps what the next server must know about the files of volumes. Each note is a symbolic
 // link whose target is its value, because making one is atomic, and takes no block of a full disk.
-// No volume can be used after a reboot, so only the notes that tell of a loss are synced.
+// No volume is served after a reboot, so only the notes that tell of a loss are synced.
 type Notes struct {
 	dir string
 

@@ -1,6 +1,6 @@
 // Package witness keeps notes of what a directory on the local disk must have.
 //
-// A volume's files are never synced, so a disk can lose or undo any part of them without a word, and
+// A volume's files are synced only on request, so a disk can lose or undo any part of them without a word, and
 // with no reboot. The notes are on a tmpfs, which lasts exactly as long as those files are valid: it
 // outlives the process, but not the boot, and no fault or copy of a disk can bring back an old one.
 //

@@ -1,0 +1,159 @@
+package volume
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/base/waits"
+)
+
+// A volume that had synced writes when its machine stopped is recovered: it has those writes, and new holds on
+// its chain, so that a checkpoint can save them. It is never served again, because it lacks the other writes.
+
+// A rebootRecord has what a recovered volume has lost.
+type rebootRecord struct {
+	// Sandbox is the place that it had. That ends with the fence of the earlier boot.
+	Sandbox *client.SandboxWriter `json:"sandbox,omitempty"`
+	// Next is the checkpoint that was under way, whose outcome it cannot learn.
+	Next *position `json:"next,omitempty"`
+	// Snapshot is the one that it had before that checkpoint.
+	Snapshot string `json:"snapshot,omitempty"`
+}
+
+// recovered returns the record of an earlier boot as this boot uses it. The disk gets that with its next
+// change, and until then each Manager works it out again.
+func (r volumeRecord) recovered(boot string) volumeRecord {
+	var lost rebootRecord
+	if r.Rebooted != nil {
+		lost = *r.Rebooted
+	}
+	if r.Sandbox != nil {
+		lost.Sandbox = r.Sandbox
+	}
+	if r.Next != nil {
+		lost.Next = r.Next
+		lost.Snapshot = r.Snapshot
+		r.Snapshot = ""
+	}
+	r.Rebooted = &lost
+	r.Boot = boot
+	r.Image = 0
+	r.Sandbox = nil
+	r.Next = nil
+	r.Published = nil
+	r.Extension = nil
+	r.Writer.Holder = "" // it is another writer, so retention keeps its checkpoints from before the crash
+	return r
+}
+
+// IsRecovered reports whether the volume has only what was synced before its machine stopped.
+func (v *Volume) IsRecovered() bool { return v.rebooted != nil }
+
+// LostMemory returns the name of a recovered volume's memory file, whose changes are never synced, or "".
+func (v *Volume) LostMemory() string {
+	if !v.IsRecovered() {
+		return ""
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.record.Memory
+}
+
+// rebootProblem says what to do with a recovered volume, and returns nil for any other.
+func (v *Volume) rebootProblem() error {
+	lost := v.rebooted
+	if lost == nil {
+		return nil
+	}
+	if !v.HasChanges() {
+		return rebootError("the writes that were synced have been saved; close it, and open its last snapshot")
+	}
+	flags := "--as-is"
+	if v.LostMemory() != "" {
+		flags = "--no-vm"
+	}
+	if lost.Sandbox != nil {
+		flags += " --save-as NEW-SANDBOX"
+	}
+	var err error = rebootError(fmt.Sprintf("of the writes since the volume's last checkpoint, only those that were synced are left; "+
+		"save them with `tidemark volume checkpoint %s %s` and close it, or close it with --discard", v.name, flags))
+	if lost.Next != nil {
+		err = withUnknownOutcome(err, lost.Next, lost.Snapshot)
+	}
+	return err
+}
+
+// A rebootError is ErrRebooted with other advice.
+type rebootError string
+
+func (e rebootError) Error() string      { return "the machine has restarted, and " + string(e) }
+func (rebootError) Is(target error) bool { return target == ErrRebooted }
+
+// withUnknownOutcome tells of a checkpoint that was under way. If the disk was full, it may even have been confirmed to its caller.
+func withUnknownOutcome(err error, next *position, earlier string) error {
+	return fmt.Errorf("%w; it was publishing layer %s, so its last snapshot is the one with that head if there is one, and otherwise %q",
+		err, headOf(next.Chain.Layers), earlier)
+}
+
+// checkRecovered refuses a checkpoint whose caller could take it for one from before the crash. It needs the lock Volume.publishing.
+func (v *Volume) checkRecovered(o PublishOptions) error {
+	lost := v.rebooted
+	if lost == nil {
+		return nil
+	}
+	isForLostPlace := lost.Sandbox != nil && v.record.Sandbox == nil && o.SaveAs == ""
+	mayHaveSnapshot := lost.Next != nil && o.Token != "" && o.Token == lost.Next.Token
+	hasStaleMemory := v.record.Memory != "" && o.Omit != v.record.Memory
+	if isForLostPlace || mayHaveSnapshot || hasStaleMemory {
+		return v.rebootProblem()
+	}
+	return nil
+}
+
+// AwaitRecoveredHolds waits until each recovered volume has its new holds, has been refused them, or is closed. The
+// earlier boot must not be fenced before that, because its holds may be all that keeps the layers under the synced writes.
+func (m *Manager) AwaitRecoveredHolds(ctx context.Context) {
+	wait := waits.For("new holds for the volumes of the last boot")
+	defer wait.End()
+	for _, v := range m.Volumes() {
+		if !v.IsRecovered() {
+			continue
+		}
+		ctx, cancel := within(ctx, v.ctx)
+		var pause backoff.Backoff
+		for {
+			err := v.holdChains(ctx)
+			if !api.ReasonOf(err).Retryable() || pause.Wait(ctx) != nil {
+				break
+			}
+			wait.Failed(err)
+		}
+		cancel()
+	}
+}
+
+// holdUnderExtension lets a new grant give a recovered volume the holds that it was refused. It needs the lock Volume.publishing.
+func (v *Volume) holdUnderExtension(ctx context.Context) {
+	if v.IsRecovered() && v.extension != nil {
+		v.base.sponsor.Store(v.extension)
+		_ = v.holdChains(ctx) // the upload tries to do without, and says why it cannot
+	}
+}
+
+func (v *Volume) holdChains(ctx context.Context) error {
+	v.mu.Lock()
+	chains := []*chain{v.base, v.omitted}
+	v.mu.Unlock()
+	for _, c := range chains {
+		if c == nil || c.depth() == 0 {
+			continue
+		}
+		if _, err := c.reader(ctx, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
