@@ -25,3 +25,8 @@ Commands made the same mistake with the journals of an earlier boot, whose holds
 ## What is left
 
 A copy of the whole disk that is newer than the last heartbeat which the catalog remembers, on a machine with the same UUID and cards, has exactly the state of a reboot. Only never fencing after a reboot would close that.
+
+## Review
+
+The counter was written by its path. While the state directory's disk was away, a heartbeat put a file into the empty mount point. The counter now keeps its directory open.
+`TestAServerThatCannotStartWaitsWhileItsDiskIsRepaired` showed that in two runs, and in a bad way. Its cleanup unmapped a dirty file that no server served, which froze the whole test process and its timeout.

@@ -97,7 +97,11 @@ func Begin(ctx context.Context, o Options) (*Life, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Life{o: o, renewed: make(chan struct{}, 1), directory: directory, beats: openBeatCounter(filepath.Dir(o.Path))}
+	beats, err := openBeatCounter(filepath.Dir(o.Path))
+	if err != nil {
+		return nil, err
+	}
+	l := &Life{o: o, renewed: make(chan struct{}, 1), directory: directory, beats: beats}
 	l.load()
 	if l.record.Current != nil && l.record.Current.Boot == boot {
 		l.current = *l.record.Current
