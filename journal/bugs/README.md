@@ -16,6 +16,136 @@ Each links to its file in the journal, which tells how it showed, what caused it
 
 Where a second engineer broke a fix and mended it, that is told in the same journal file, under "Review", and has no row of its own.
 
+## Found at cb26539d and since
+
+Models found these. The counts above leave them out, except that a few were open already.
+
+| Class | Bugs | Fixed | Open or fixed in part |
+|---|--:|--:|--:|
+| Lost data | 54 | 50 | 4 |
+| Wrong answer | 40 | 40 | 0 |
+| Hang | 8 | 7 | 1 |
+| Leak | 6 | 5 | 1 |
+| Slight | 7 | 7 | 0 |
+
+| Class | What goes wrong | State | Tests | Cost | |
+|---|---|---|---|---|---|
+| Lost data | A host that a salvage has lost, and that stays away for longer, is not waited for. | Open | `TestDeletionWaitsForALostHostThatStaysAway` in `test` |  | [Journal](../../journal/bugs/deletion-did-not-wait-for-a-host-that-a-salvage-had-lost.md) |
+| Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
+| Lost data | After `recover` from a live copy of the bucket, a snapshot's last objects are deleted. | Open | `TestACopyThatLacksALayerKeepsTheOrphansOfEveryShard` in `test` |  | [Journal](../../journal/bugs/a-recovered-copy-deleted-its-last-objects.md) |
+| Lost data | A copy with other files replaces its original for good. | Open | `TestASnapshotThatAFalseCopyReplacesStaysInTheTrash` in `test` |  | [Journal](../../journal/bugs/a-false-copy-replaced-its-original.md) |
+| Lost data | A repeated suspend named a deleted snapshot, and closed the only copy. | Fixed | `TestARepeatedSuspensionSavesAgainWhatHasBeenDeleted` and `TestARepeatedSuspensionSavesAKilledVMAgain` in `internal/agent` | One more read of the catalog for each suspension. Its repeat waits while the catalog is down. | [Journal](../../journal/bugs/a-repeated-suspend-named-a-deleted-snapshot.md) |
+| Lost data | A second suspend kept the first one's expiry. | Fixed | `TestASuspensionGetsTheSnapshotThatItAsksFor` in `internal/agent` | The repeat of a failed suspension with a lifetime makes another, empty snapshot. | [Journal](../../journal/bugs/a-second-suspend-kept-the-first-ones-expiry.md) |
+| Lost data | A schedule skipped, and a close dropped, work whose checkpoint was gone. | Fixed | `TestWorkWhoseCheckpointIsGoneCountsAsUnsaved` and `TestAScheduleReliesOnlyOnACheckpointThatLasts` in `internal/agent` | A plain volume that has saved work takes one read of the catalog at its close, and at each idle turn of its schedule. While the catalog is down, only `--discard` closes it. | [Journal](../../journal/bugs/a-close-dropped-work-whose-checkpoint-was-gone.md) |
+| Lost data | A reboot dropped writes whose fsync had returned. | Fixed | `TestSyncedWritesCanBeSavedAfterAReboot` and `TestARebootedSandboxIsSavedWithoutItsVMAndUnderAnotherName` in `internal/agent` | An `fsync` flushes the host's disk, twice if it has new blocks. A checkpoint takes one more sync, and a VM's first flushes its disks. After a reboot, a volume with synced writes needs a checkpoint or `--discard`. | [Journal](../../journal/bugs/a-reboot-dropped-synced-writes.md) |
+| Lost data | One layer vouched for others that were only in a copy of a bucket. | Fixed | `TestAnOlderUploadDoesNotVouchForACopy`, `TestOneBucketDoesNotVouchForACopyOfAnother` in `internal/store` | Above five nodes, seals share a PUT and a DELETE in each bucket. | [Journal](../../journal/bugs/one-layer-vouched-for-a-copy.md) |
+| Lost data | A late page of a namespace's deletion deleted a snapshot that was listed as left. | Fixed | `TestNoLatePageDeletesASnapshotThatWasListedAsLeft` in `test` | One more call for a page with a snapshot whose deletion was ever refused. | [Journal](../../journal/bugs/a-late-page-deleted-what-was-listed-as-left.md) |
+| Lost data | A bare pin or add was answered before the bucket had it. Lost disks took the hold, and its layers were deleted. | Fixed | `TestOnlyATicketHolderIsAnsweredEarly` in `internal/shard` | With no ticket, a pin, add or release waits for a write to the bucket. | [Journal](../../journal/bugs/an-answered-hold-was-lost-without-a-ticket.md) |
+| Lost data | A plain `gc resume` vouches for an unclean stop, and a held layer is deleted. | Fixed | `TestOnlyItsOwnFlagVouchesForAnUncleanStop` in `internal/shard` | Other resumes are refused until `--unclean-stop`. | [Journal](../../journal/bugs/a-plain-resume-vouched-for-an-unclean-stop.md) |
+| Lost data | A waiting `gc resume --unclean-stop` vouches for a later crash. | Fixed | `TestAWaitingResumeVouchesForNoLaterCrash` in `client` | A resume from before a crashed shard has started must be run again. | [Journal](../../journal/bugs/a-waiting-resume-vouched-for-a-later-crash.md) |
+| Lost data | `gc resume --restored` gives a host that the salvage has lost no time to return. | Fixed | `TestDeletionWaitsForTheHostsThatASalvageMayHaveLost` in `test` | 45 s after a salvage. | [Journal](../../journal/bugs/deletion-did-not-wait-for-a-host-that-a-salvage-had-lost.md) |
+| Lost data | `gc pause` misses the shards that are added while it waits. | Fixed | `TestAPauseCoversTheShardsThatWereAddedWhileItWaited` in `test` | None. | [Journal](../../journal/bugs/a-pause-missed-the-shards-that-were-added-meanwhile.md) |
+| Lost data | Containers share a holder, so one's fence ends another's holds. | Fixed | `TestContainersOfOneMachineShareNoHolder` in `test` | After 500 new containers, a credential can start 500 an hour, unless its quota is raised. | [Journal](../../journal/bugs/containers-shared-the-holder-of-their-commands.md) |
+| Lost data | An earlier boot's suspect has a living host powered off long before `after`. | Fixed | `TestAnEarlierBootsSuspectDoesNotShortenTheWaitForItsMachine` in `internal/hosts` | None. | [Journal](../../journal/bugs/an-earlier-boots-suspect-powered-off-a-living-host.md) |
+| Lost data | `release` ends a living host's hold if shard 0 does not answer. | Fixed | `TestAnothersHoldIsNotReleasedWhileShard0IsSilent` in `internal/server` | Releasing another's hold needs shard 0. | [Journal](../../journal/bugs/a-release-took-shard-0s-silence-for-a-dead-holder.md) |
+| Lost data | A clone with the same identifiers fences its silent original. | Fixed | `TestACloneWithTheSameIdentifiersFencesNoSilentOriginal` in `internal/agent` | One small sync for each heartbeat, and one row for each agent every ten minutes. | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
+| Lost data | The fence agent powers off a host whose credential has ended. | Fixed | `TestAHostWhoseCredentialIsRefusedIsNotPoweredOff` in `internal/hosts` | Such a host is fenced only by hand. | [Journal](../../journal/bugs/a-host-whose-credential-had-ended-was-powered-off.md) |
+| Lost data | A push that could not fit emptied the trash. | Fixed | `TestTrash/ItOutlastsAFullQuota`, `TestTheTrashOutlastsAFullBucketAndCanBeEmptied` in `test` | A tenant at its quota must empty its trash. | [Journal](../../journal/bugs/a-push-that-could-not-fit-emptied-the-trash.md) |
+| Lost data | A refused deletion took effect later. | Fixed | `TestNoTryOfARefusedDeletionTakesEffect` in `internal/shard` | A refusal takes a write. | [Journal](../../journal/bugs/a-refused-deletion-took-effect-later.md) |
+| Lost data | A late page of a namespace's deletion took a later name. | Fixed | `TestALatePageOfANamespacesDeletionTakesNoLaterName` in `test` | A listing of names for each snapshot. | [Journal](../../journal/bugs/a-late-page-of-a-namespaces-deletion-took-a-later-name.md) |
+| Lost data | A repeated `copy` vouched for a damaged one. | Fixed | `TestCopy/DamagedCopy` in `test` | A copy reads its shared layers back. | [Journal](../../journal/bugs/a-repeated-copy-vouched-for-a-damaged-one.md) |
+| Lost data | A minority of nodes confirmed layers in a copy of the bucket. | Fixed | `TestCommittees/NoMinorityVouchesForItselfByBeingQuicker` in `internal/store` | Above five nodes, seals share a poll of a majority. | [Journal](../../journal/bugs/a-minority-confirmed-layers-in-a-copy.md) |
+| Lost data | A store that stopped checking checksums was believed. | Fixed | `TestAStoreThatStopsCheckingChecksumsSealsNothingWrong` in `test` | Seals share one small PUT. | [Journal](../../journal/bugs/a-store-that-stopped-checking-was-believed.md) |
+| Lost data | A repeated grant got a hold that the Go SDK was releasing. | Fixed | `TestAGrantStaysUsedWhileItsAbandonedHoldIsReleased` in `client` | None. | [Journal](../../journal/bugs/a-repeated-grant-got-a-hold-that-was-being-released.md) |
+| Lost data | Another reader made `attach` forget its VM. | Fixed | `TestAttach` in `test` | SIGTERM keeps a hold that was taken over. | [Journal](../../journal/bugs/another-reader-made-attach-forget-its-vm.md) |
+| Lost data | `in_favour_of` trusted a checkpoint whose sandbox was about to go. | Fixed | `TestNothingGoesInFavourOfACheckpointWhoseSandboxGoesFirst`, `TestSnapshotsLastAsLongAsAModelSays` in `internal/tenancy/retention` | A listing reads one more row for each checkpoint, and a snapshot has four more fields in the API. | [Journal](../../journal/bugs/in-favour-of-trusted-a-doomed-checkpoint.md) |
+| Lost data | A sandbox's creation succeeded, and kept an earlier and shorter life. | Fixed | `TestARepeatedCreationMakesTheSandboxLastAsAsked`, `TestSnapshotsLastAsLongAsAModelSays` in `internal/tenancy/retention` | A repeat under a new token moves the expiry, and raises `expiry_version`. | [Journal](../../journal/bugs/a-creation-kept-a-shorter-life.md) |
+| Lost data | An undeleted checkpoint left its sandbox, and made a rule delete an unrelated push. | Fixed | `TestAnUndeletedCheckpointDisplacesNothingOutsideItsSandbox`, `TestANamedCheckpointThatOutlivesItsSandboxDisplacesNothing`, `TestSnapshotsLastAsLongAsAModelSays` in `internal/tenancy/retention` | Keep-last deletes a former checkpoint only in favour of its descendants. | [Journal](../../journal/bugs/an-undeleted-checkpoint-displaced-a-push.md) |
+| Lost data | A rule deleted the checkpoints of a sandbox that was in the trash. | Fixed | `TestASandboxComesBackWithAllItsCheckpoints`, `TestSnapshotsLastAsLongAsAModelSays` in `internal/tenancy/retention` | Those checkpoints stay longer. The row of an undeleted sandbox has two more fields. | [Journal](../../journal/bugs/a-rule-emptied-a-trashed-sandbox.md) |
+| Lost data | A squash that was cut off for a token window deleted its copy as well as the original. | Fixed | `TestTheLateRepeatOfASquashKeepsItsCopy` in `internal/tenancy/retention` | If somebody else deleted the original a token window earlier, the copy stays, as it does with no trash. | [Journal](../../journal/bugs/a-squash-deleted-its-own-copy.md) |
+| Lost data | A new shard served before it had the settings, and ignored a least time in the trash. | Fixed | `TestANewShardKeepsTheLeastTimeInTheTrashFromItsStart` in `internal/tenancy/retention` | A shard's join takes one more call for each 256 accounts that have settings. | [Journal](../../journal/bugs/a-new-shard-lacked-the-least-time.md) |
+| Lost data | A pause used up the 30 minutes in which a new rule deletes into the trash. | Fixed | `TestAPauseDoesNotUseUpANewRulesTrial`, `TestAMistakenPruneOrANewRuleCanBeUndone` in `internal/tenancy/retention` | One more row for each rule on each shard where it has deleted. A rule that seldom deletes uses the trash for its first 15 passes that do. Rules from before the upgrade get one more trial. | [Journal](../../journal/bugs/a-pause-used-up-a-rules-trial.md) |
+| Lost data | `--abandoned-after` took a volume that saves with `--ttl` for dead. | Fixed | `TestABranchThatSavesWithExpiriesIsNotAbandoned` in `internal/tenancy/retention` | A pass may use a quarter more memory. If the writers of expiring snapshots do not fit in that, it deletes no abandoned branch. | [Journal](../../journal/bugs/a-live-branch-counted-as-abandoned.md) |
+| Lost data | Keep-last deleted a good snapshot on a day-old reading of one that had been lost since. | Fixed | `TestARuleKeepsAsManyGoodSnapshotsAsItSays` in `internal/tenancy/retention` | Under `--keep-last N`, with a pass after each checkpoint, a layer is read up to N times instead of twice. | [Journal](../../journal/bugs/a-rule-trusted-an-old-reading.md) |
+| Lost data | A repeated `salvage import` brought deleted copies back as the newest, and a rule deleted later work. | Fixed | `TestARepositoryOfFormat4IsImportedWhole` in `test` | A copy now has its old time, so a rule by age may delete it at once. `Publish` has the new field `created_unix_ms`. An import takes one fsync for each snapshot and name. | [Journal](../../journal/bugs/a-repeated-import-displaced-new-work.md) |
+| Lost data | `gc dry-run` hid the trash and the sandboxes that a resume deletes. | Fixed | `TestADryRunNamesTheTrashAndTheSandboxesThatAreDue` in `test` | None. | [Journal](../../journal/bugs/a-dry-run-hid-the-trash.md) |
+| Lost data | After a salvage, deletion did not wait for `attach HOLD`. | Fixed | `TestASalvageWaitsForAnAttachThatWasGivenItsHold` in `test` | `attach HOLD` registers the machine's holder and takes a ticket, in the background. | [Journal](../../journal/bugs/an-attach-of-a-hold-took-no-ticket.md) |
+| Lost data | A hole in the log destroyed entries that were shipped before it. | Fixed | `TestAHoleKeepsWhatWasShippedBeforeIt` in `internal/shipper` | One more object for each hole. | [Journal](../../journal/bugs/a-hole-dropped-the-heads-entries.md) |
+| Lost data | The runbook for two buckets lost the snapshots that it was to save. | Fixed | `TestASalvageTakesNoLogForWholeThatIsBehindItsOwnDisk` in `test` | A salvage with no flags copies and reads the node's own directory, if that has a catalog. | [Journal](../../journal/bugs/a-runbook-salvaged-the-wrong-log.md) |
+| Lost data | A salvage that was not confirmed damaged a disk with a symbolic link. | Fixed | `TestASalvageWritesThroughNoLinkOnAnOldDisk` in `test` | None. | [Journal](../../journal/bugs/a-salvage-wrote-through-a-link.md) |
+| Lost data | `salvage --disk` dropped a root key that only the disks had. | Fixed | `TestASalvageKeepsARootKeyThatOnlyTheDisksHave` in `test` | A disk whose root keys conflict with the bucket's is refused. | [Journal](../../journal/bugs/a-salvage-dropped-a-root-key.md) |
+| Lost data | The only replica with a confirmed snapshot was erased for one bad byte. | Fixed | `TestADamagedReplicaOfAnotherGroupIsKept` in `internal/engine/raft` | A node may keep up to three more damaged replicas of each shard. | [Journal](../../journal/bugs/a-damaged-replica-was-not-kept.md) |
+| Lost data | A head that lacks only the last publish replaces the last good disk. | Fixed | `TestAHeadThatLacksOnlyTheLastPublishDoesNotReplaceTheLastDisk` in `test` | With two replicas, or several and `wait_for_store = "always"`, one more commit before the answers to each write of the head. | [Journal](../../journal/bugs/a-slightly-old-head-replaced-the-last-disk.md) |
+| Lost data | An upgraded shard confirms a push before its first base. | Fixed | `TestAnUpgradedShardConfirmsNothingBeforeItsFirstBase` in `test`, `TestAnUpgradedShardShipsNothingBeforeItsFirstBase` in `internal/shipper` | In the upgrade from 1eaaa134, a shard's calls get `unavailable` until its rows have been copied to the bucket. That takes a moment for a small shard, and can take minutes for a large one. | [Journal](../../journal/bugs/an-upgraded-shard-confirmed-before-its-first-base.md) |
+| Lost data | After an upgrade on old disks, a confirmed snapshot is not found. | Fixed | `TestTheFirstReleaseIsUpgradedOnlyAfterACleanStop`, `TestOldDisksAreNotUpgradedAfterACrashThatHasLeftNoTraceOfAMove` and `TestUncleanUpgradeFromFormats8And9` in `test` | A crashed cluster of 1eaaa134 must be started once more before it is upgraded. A node's first start after that release copies its logs, and needs the bucket if no other node leads. | [Journal](../../journal/bugs/old-disks-were-upgraded-after-a-crash.md) |
+| Lost data | An object of the log that gives only errors raises no alarm. | Fixed | `TestAnObjectThatGivesOnlyErrorsIsReportedAndReplaced`, `TestNeitherALongOutageNorAFewErrorsAreDamage` and `TestShortEpochsReadTheLogBackToo` in `internal/shipper` | A store that fails one object for a minute causes one more base. | [Journal](../../journal/bugs/a-log-that-gave-only-errors-raised-no-alarm.md) |
+| Lost data | Suspend saved and killed another fork's VM. | Fixed | `TestTheFirecrackerOfAForkWithoutDisksIsNotTakenForItsSiblings` and `TestTheQEMUOfAForkWithoutDisksIsNotTakenForItsSiblings` in `internal/agent` | None. | [Journal](../../journal/bugs/suspend-took-another-forks-vm.md) |
+| Lost data | A fork ran on its parent's drive. | Fixed | `TestAForkIsNotResumedOnItsParentsDrive` in `internal/agent` | Each attach that loads a VM makes one more request, and reads the process's descriptors. | [Journal](../../journal/bugs/a-fork-ran-on-its-parents-drive.md) |
+| Lost data | Suspend killed a VM that had run since its capture. | Fixed | `TestASuspensionSavesWhatAQEMUDidDuringTheUpload` and `TestASuspensionSavesWhatAFirecrackerDidDuringTheUpload` in `internal/agent` | QEMU's monitor is taken for the whole suspension. A needless request to pause a Firecracker, or a signal, causes a second checkpoint. | [Journal](../../journal/bugs/suspend-killed-a-vm-that-had-run-since.md) |
+| Lost data | A signal left an Async drive's requests out of a checkpoint. | Fixed | `TestAStateThatLacksADrivesRequestsIsTakenAgain` in `internal/agent` | The pause includes a look at Firecracker's descriptors. An untracked VM's second try is a full snapshot. | [Journal](../../journal/bugs/a-signal-left-a-drives-requests-unfinished.md) |
+| Lost data | After a stall, Firecracker's checkpoints had an earlier one's registers. | Fixed | `TestAFirecrackerWhoseProcessorsAnsweredLateIsNotSavedAgain` in `internal/agent` | Such a VM runs on, but only its disks can be saved. | [Journal](../../journal/bugs/a-stalled-firecracker-saved-old-registers.md) |
+| Wrong answer | After a reboot, suspend named a snapshot older than the last checkpoint. | Fixed | `TestARebootKeepsOnlyTheAnswersThatAreStillRight` in `internal/agent` | One more sync of the volume's record for each suspension. | [Journal](../../journal/bugs/suspend-named-an-old-snapshot-after-a-reboot.md) |
+| Wrong answer | Suspend named a checkpoint that was not the last. | Fixed | `TestASuspensionNamesOnlyTheLastCheckpoint` in `internal/agent` | Such a suspension fails, and must be repeated. | [Journal](../../journal/bugs/suspend-named-a-checkpoint-that-was-not-the-last.md) |
+| Wrong answer | A close ignored a checkpoint that was under way, so a removed file came back. | Fixed | `TestACloseWaitsForTheOutcomeOfACheckpoint` in `internal/agent/volume` | Such a close waits for up to 20 s, and then fails with `unavailable`. | [Journal](../../journal/bugs/a-close-ignored-a-checkpoint-under-way.md) |
+| Wrong answer | A fenced host denied its own checkpoint. | Fixed | `TestAFencedHostStillAnswersForItsCheckpoints` in `internal/agent` | None. | [Journal](../../journal/bugs/a-fenced-host-denied-its-checkpoint.md) |
+| Wrong answer | After a close, a repeated open made a second volume. | Fixed | `TestAnOpensTokenMakesOneVolume` in `internal/agent` | A close syncs one more directory, and leaves a link, which takes an inode for a day. | [Journal](../../journal/bugs/a-repeated-open-made-a-second-volume.md) |
+| Wrong answer | A reboot forgot a closed volume's tokens. | Fixed | `TestARebootKeepsOnlyTheAnswersThatAreStillRight` in `internal/agent` | One more sync when a volume with tokens is closed. | [Journal](../../journal/bugs/a-reboot-forgot-a-closed-volumes-tokens.md) |
+| Wrong answer | A reboot dropped a volume with unsaved mapped stores as if it had been saved. | Fixed | `TestARebootListsAVolumeThatMayHaveLostMappedStores` in `internal/agent` | After a crash, the volume of every VM that was running must be closed, even if it had written nothing. | [Journal](../../journal/bugs/a-reboot-hid-lost-mapped-stores.md) |
+| Wrong answer | A fork could not be copied once its source was deleted. | Fixed | `TestASandboxIsCopiedAfterItsSourceIsDeleted` in `test` | That copy lacks the source's labels. | [Journal](../../journal/bugs/a-forks-head-could-not-be-copied.md) |
+| Wrong answer | `import --platform` took another variant's image. | Fixed | `TestTheNearestVariantIsChosenInAnyOrder` in `internal/image` | None. | [Journal](../../journal/bugs/an-import-took-another-variant.md) |
+| Wrong answer | `import` confirmed a damaged configuration from a Docker archive. | Fixed | `TestADockerArchivesConfigurationMustMatchItsName` in `internal/image` | None. | [Journal](../../journal/bugs/an-import-confirmed-a-damaged-configuration.md) |
+| Wrong answer | `import` changed files through a link that the same layer hid. | Fixed | `TestALayerCannotUseALinkThatItHides` in `internal/image` | Such a layer must be packed again. | [Journal](../../journal/bugs/a-layer-wrote-through-a-link-that-it-hid.md) |
+| Wrong answer | An import's root, hard links and overlay marks differed from a container's. | Fixed | `TestAttributesAreThoseThatAContainerSees` in `internal/image` | New imports share no layers with earlier ones, since a stage's bytes changed. | [Journal](../../journal/bugs/an-imports-attributes-differed-from-a-containers.md) |
+| Wrong answer | `push --diff` of a preallocated file confirmed zeros for a hole. | Fixed | `TestFilesOfTwoMomentsAreNotMixed` in `test` | A preallocated diff is refused. A diff's extents are listed three more times. | [Journal](../../journal/bugs/a-push-filled-a-preallocated-diffs-hole.md) |
+| Wrong answer | `push --diff` believed the holes of a file system with large pages. | Fixed | `TestFilesOfTwoMomentsAreNotMixed` in `test` | A diff is refused on a file system that fails the trial, or allows none. | [Journal](../../journal/bugs/a-diff-in-huge-pages-zeroed-its-neighbours.md) |
+| Wrong answer | An earlier `push --diff` of a volume's file kept old bytes where zeros were written. | Fixed | `TestZerosAreHolesOnlyForReadersThatAsk` in `internal/agent` | By default, `cp` reads a volume's zeros. | [Journal](../../journal/bugs/a-volumes-zeros-passed-for-unchanged.md) |
+| Wrong answer | `cp` into `memory.diff` kept the old memory in its holes. | Fixed | `TestOnlyAFirecrackerMayEmptyAMemoryDiff` in `internal/agent` | Others must write it in place. So must a Firecracker that the agent cannot see, when it is saved by hand. | [Journal](../../journal/bugs/a-copy-into-the-memory-diff-kept-old-pages.md) |
+| Wrong answer | A checkpoint paired a compressed state with a newer disk. | Fixed | `TestAnUnknownFileBesideAGuestsDiskMayBeItsState` in `internal/agent` | A binary file of no known format beside a guest's disk needs `--as-is`. | [Journal](../../journal/bugs/a-checkpoint-paired-a-packed-state-with-a-newer-disk.md) |
+| Wrong answer | `push --parent` put a newer disk under a compressed state. | Fixed | `TestFilesOfTwoMomentsAreNotMixed` in `test` | A binary file of no known format beside a guest's disk needs `--as-is`. | [Journal](../../journal/bugs/a-push-put-a-newer-disk-under-a-packed-state.md) |
+| Wrong answer | A restore of named files put a disk beside another snapshot's saved VM. | Fixed | `TestFilesOfTwoMomentsAreNotMixed` in `test` | The second step of a restore downloads the first step's files again, unless it has `--as-is`. | [Journal](../../journal/bugs/a-restore-by-name-mixed-two-vms.md) |
+| Wrong answer | Two restores into one directory left files of both snapshots. | Fixed | `TestFilesOfTwoMomentsAreNotMixed` in `test` | Restores into one directory take turns. | [Journal](../../journal/bugs/two-restores-mixed-their-files.md) |
+| Wrong answer | A push mixed the files from before and after a restore. | Fixed | `TestInputsAreOpenedAsOfOneMoment` in `files` | None. | [Journal](../../journal/bugs/a-push-mixed-the-files-of-two-restores.md) |
+| Wrong answer | The agent ignored a misspelt JSON field. | Fixed | `TestTheAgentRefusesUnknownJSONFields` in `internal/agent` | A request with an unknown field is refused. | [Journal](../../journal/bugs/the-agent-ignored-unknown-json-fields.md) |
+| Wrong answer | After a recovery, two hosts were both told that they had opened one sandbox. | Fixed | `TestNoAnswerShowsAPlaceThatTheBucketLacks` in `internal/shard` | Opens and closes wait for a write to the bucket. | [Journal](../../journal/bugs/two-hosts-opened-one-sandbox.md) |
+| Wrong answer | In a doubt, a listing lacked a lost hold, and claimed to be whole. | Fixed | `TestAListingOfHoldsInADoubtDoesNotClaimToBeWhole` in `test` | None. | [Journal](../../journal/bugs/a-listing-in-a-doubt-claimed-to-be-whole.md) |
+| Wrong answer | Nodes that a recovery had replaced gave stale names, and pins of deleted snapshots. | Fixed | `TestNodesThatAreCutOffFromTheBucketServeOnlyRunningVMs` in `test` | Pins and reads stop within 2.5 s of an outage of the bucket. | [Journal](../../journal/bugs/deposed-nodes-went-on-answering.md) |
+| Wrong answer | `gc resume --restored` ends an alarm's pause. | Fixed | `TestOnlyItsOwnFlagEndsAnAlarm` in `internal/shard` | None. | [Journal](../../journal/bugs/the-flag-for-a-salvage-ended-an-alarm.md) |
+| Wrong answer | `fsck` believed a stale denial. | Fixed | `TestASlowDenialDoesNotUndoALaterReading` in `internal/collector` | A scan may ask twice. | [Journal](../../journal/bugs/fsck-believed-a-stale-denial.md) |
+| Wrong answer | A silent shard cost both the upload and the trash. | Fixed | `TestTrash/ItOutlastsAFullQuota` in `test` | None. | [Journal](../../journal/bugs/a-silent-shard-cost-both-the-upload-and-the-trash.md) |
+| Wrong answer | A spared deletion hid its names. | Fixed | `TestANameStandsUntilItsSnapshotIsDeleted` in `internal/shard` | Those names need their snapshot's shard meanwhile. | [Journal](../../journal/bugs/a-spared-deletion-hid-its-names.md) |
+| Wrong answer | A deleted name resolved from its copies. | Fixed | `TestADeletionWithNamesWithdrawsTheirCopies` in `internal/shard` | Such a deletion needs shard 1 or 2. | [Journal](../../journal/bugs/a-deleted-name-resolved-from-its-copies.md) |
+| Wrong answer | `namespace delete` left snapshots in silence. | Fixed | `TestANamespacesDeletionLeavesNothingInSilence` in `test` | A listing of names for each checkpoint. | [Journal](../../journal/bugs/namespace-delete-left-snapshots-in-silence.md) |
+| Wrong answer | A salvage did not report trashed snapshots that are not whole, and `undelete` confirmed them. | Fixed | `TestASnapshotThatLacksALayerIsNotUndeleted` in `internal/tenancy/retention`, `TestASalvageReportsATrashedSnapshotThatIsNotWhole` in `internal/catalog/mend` | None. | [Journal](../../journal/bugs/a-salvage-overlooked-the-trash.md) |
+| Wrong answer | A fork could not be restored or warmed once a rule had deleted the checkpoint that it starts from. | Fixed | `TestASandboxIsRestoredAfterItsSourceIsDeleted` in `test`, `TestASandboxIsWarmedAfterItsSourceIsDeleted` in `internal/agent` | Two new fields, `Sandbox.base_layer` and `PinRequest.cited_sandbox`. Such a pin waits for the bucket. Before a sandbox's first checkpoint, `sandbox get` makes one more call. | [Journal](../../journal/bugs/a-forks-head-could-not-be-restored.md) |
+| Wrong answer | A moved bucket hid the times to which a salvage can go back. | Fixed | `TestACopyOfTheBucketKeepsItsPast` in `test` | A base's manifest records its time. A salvage to a time reads the manifest of each later base. | [Journal](../../journal/bugs/a-moved-bucket-hid-its-past.md) |
+| Wrong answer | `backup list` hid the times before a shard was added. | Fixed | `TestAddingAShardHidesNoEarlierTime` in `test` | `backup list` lists each whole log, and reads part of shard 0's oldest base. | [Journal](../../journal/bugs/a-new-shard-hid-earlier-times.md) |
+| Wrong answer | A shard that has lost its disks, its head and its mark is founded again. | Fixed | `TestAShardThatHasLostItsMarkTooIsNotFoundedAgain` in `test` | One more listing whenever a node asks whether a new shard has served. | [Journal](../../journal/bugs/a-shard-that-lost-its-mark-too-was-founded-again.md) |
+| Wrong answer | `salvage --to` loses the opens of sandboxes without a word. | Fixed | `TestASalvageToATimeTellsOfLaterDamageOnEveryShard` in `test`, `TestAVolumeSaysThatASalvageHasLostItsOpen` in `internal/agent` | One call for each open sandbox after a salvage. | [Journal](../../journal/bugs/a-salvage-lost-opens-in-silence.md) |
+| Wrong answer | `node may-stop` allows the stop of the only node that can lead a shard. | Fixed | `TestTheOnlyNodeThatCanLeadAShardMayNotStop` in `internal/cli`, `TestLosingOneNodeStopsNoShardDuringAnUpgrade` in `test` | None. | [Journal](../../journal/bugs/may-stop-let-the-only-upgraded-node-go.md) |
+| Wrong answer | A Firecracker was saved in the middle of an instruction. | Fixed | `TestAFirecrackerIsSavedOnlyBetweenInstructions` in `internal/agent` | The pause includes a read of Firecracker's mappings. Before 1.19.0, a VM that its owner has paused in such an access must be resumed before it can be saved. | [Journal](../../journal/bugs/a-firecracker-was-saved-within-an-instruction.md) |
+| Wrong answer | A schedule silently skipped an attached Firecracker. | Fixed | `TestAScheduleSavesAnAttachedFirecrackerThatItDoesNotName` in `internal/agent` | None. | [Journal](../../journal/bugs/a-schedule-skipped-an-attached-firecracker.md) |
+| Hang | Under a long load on a full bucket, the log uses up the ballast, and deletions wait. | Open | `TestTheLogLeavesBallastForADeletion` in `internal/store` |  | [Journal](../../journal/bugs/the-log-used-up-the-ballast.md) |
+| Hang | Suspend never ended if its VMM died during the upload. | Fixed | `TestASuspensionEndsIfItsVMMDiesDuringTheUpload` in `internal/agent` | None. | [Journal](../../journal/bugs/suspend-never-ended-once-its-vmm-had-died.md) |
+| Hang | After one bare pin, a restart beside a dead node stopped the shard. | Fixed | `TestARestartBesideADeadNodeServesAfterABarePin` in `test` | That of the fix for lost holds. | [Journal](../../journal/bugs/one-bare-pin-made-a-restart-wait-for-a-dead-node.md) |
+| Hang | After a fence, a machine's commands fail until it reboots. | Fixed | `TestCommandsWorkAfterTheirHolderIsFenced` in `test` | One more call for each fence. | [Journal](../../journal/bugs/commands-stayed-fenced-until-a-reboot.md) |
+| Hang | A shard that is upgraded during a recovery is served by neither release. | Fixed | `TestUncleanUpgradeDuringARestore` in `test` | Such a node must wait for its upgrade until the recovery is finished. | [Journal](../../journal/bugs/an-upgrade-stranded-a-recovering-shard.md) |
+| Hang | The loss of the only upgraded node stops the shards that it has led. | Fixed | `TestLosingOneNodeStopsNoShardDuringAnUpgrade` in `test` | The first upgraded node leads nothing until a second is upgraded. If it wins an election, that failover takes one more handover. | [Journal](../../journal/bugs/losing-the-only-upgraded-node-stopped-its-shards.md) |
+| Hang | A suspend that failed after a reload left the VM paused. | Fixed | `TestAFailedSuspensionUndoesOnlyItsOwnPauseAfterARestart` in `internal/agent` | None. | [Journal](../../journal/bugs/a-failed-suspend-left-the-vm-paused.md) |
+| Hang | A QEMU that failed to start blocked suspend. | Fixed | `TestAQEMUThatFailedToStartDoesNotBlockASuspension` in `internal/agent` | Each read of a file compares its name. | [Journal](../../journal/bugs/a-qemu-that-failed-to-start-blocked-suspend.md) |
+| Leak | Nothing reports the holds of a command that died with its state directory. | Open | `TestTheHoldsOfACommandThatDiedWithItsDirectoryAreReported` in `test` |  | [Journal](../../journal/bugs/a-dead-containers-holds-stay-unreported.md) |
+| Leak | After a bare pin, a power cut stopped deletion until an operator came. | Fixed | `TestBareCallsOutlastTheLossOfAllDisksWithNoOperator` in `test` | That of the fix for lost holds. | [Journal](../../journal/bugs/a-power-cut-needed-an-operator.md) |
+| Leak | A lost release brought a hold back, and a lost add's late copy made a second. | Fixed | `TestOnlyATicketHolderIsAnsweredEarly` in `internal/shard` | A release with no ticket waits for the bucket. | [Journal](../../journal/bugs/a-lost-release-brought-a-hold-back.md) |
+| Leak | An add that was refused after its link was lost kept its hold. | Fixed | `TestAnAddThatIsRefusedAfterItsLinkWasLostLeavesNoHold` in `internal/shard` | None. | [Journal](../../journal/bugs/a-refused-add-kept-its-hold.md) |
+| Leak | A second life of one boot keeps the fence agent from a dead host. | Fixed | `TestAnotherLifeOfTheSameBootDoesNotShieldADeadMachine` in `internal/hosts` | None. | [Journal](../../journal/bugs/a-second-life-kept-a-dead-host-from-its-fence.md) |
+| Leak | An upgrade between a restore and its resume keeps unused layers. | Fixed | `TestAnUnfinishedRestoreIsLeftToTheFirstRelease` in `test`, `TestAMigrationEndsOnlyTheHoldsThatAnEarlierRecoveryHasLeftOver` in `internal/shard` | The upgrade must wait for `gc resume`. The migration makes one call for each link's hold. | [Journal](../../journal/bugs/an-upgrade-before-a-restore-was-resumed-kept-layers.md) |
+| Slight | An import's token got token_expired for ever. | Fixed | `TestAnImportBeginsAgainOnceItsPublishHasExpired` in `internal/agent` | An import syncs its receipt twice. | [Journal](../../journal/bugs/an-imports-token-was-stuck.md) |
+| Slight | A failed open erased the answers of the closed volume of its name. | Fixed | `TestAFailedOpenErasesNoAnswer` in `internal/agent` | None. | [Journal](../../journal/bugs/a-failed-open-erased-a-closed-volumes-answers.md) |
+| Slight | A repeated plain `gc resume` ends an alarm's pause. | Fixed | `TestOnlyItsOwnFlagEndsAnAlarm` in `internal/shard` | An alarm always needs `--alarm`. | [Journal](../../journal/bugs/a-plain-resume-ended-an-alarm.md) |
+| Slight | A snapshot was listed as left, and then deleted. | Fixed | `TestNoDeletionIsRefusedWhileAnotherRemovesTheNames` in `internal/shard` | None. | [Journal](../../journal/bugs/a-snapshot-was-listed-as-left-and-then-deleted.md) |
+| Slight | `fsck` counted missing layers twice, and named only 100. | Fixed | `TestFsckCountsAndNamesEachMissingLayerOnce` in `internal/collector` | None. | [Journal](../../journal/bugs/fsck-counted-missing-layers-twice.md) |
+| Slight | `prune --dry-run` and `retention plan` listed a snapshot that had just been undeleted. | Fixed | `TestDryRunsLeaveOutWhatWasJustUndeleted`, `TestSnapshotsLastAsLongAsAModelSays` in `internal/tenancy/retention` | After its hour, such a snapshot may wait for the rule's next full pass. | [Journal](../../journal/bugs/a-dry-run-listed-what-is-spared.md) |
+| Slight | A rolled-back log passes for whole, although other buckets prove otherwise. | Fixed | `TestALogThatIsBehindAnotherBucketsRecordIsNotTakenForWhole` in `test` | With several buckets, a recovery reads each record once more. | [Journal](../../journal/bugs/a-rolled-back-log-passed-for-whole.md) |
+
 ## Found since 1d1ce3a
 
 | ID | What goes wrong | State | Tests | Cost | |
@@ -26,7 +156,7 @@ Where a second engineer broke a fix and mended it, that is told in the same jour
 |  | On a store that repeats checksums unchecked, a layer with wrong bytes was sealed. | Fixed | `TestAChecksumThatTheStoreHasNotCheckedSealsNothing` in `test` | One PUT for each node, each half hour. | [Journal](../../journal/real-stores.md) |
 |  | A lack of descriptors, memory or space was taken for damage. | Fixed | `TestALackOfDescriptorsIsNoHole` in `internal/engine/raft/raftlog` | None. | [Journal](../../journal/bugs/a-shortage-was-taken-for-damage.md) |
 |  | After a failed read, a pin answered with no marks, so a rule kept too much. | Fixed | `TestAPinFailsIfItsMarksCannotBeRead` in `internal/shard` | None. | [Journal](../../journal/simulation.md) |
-| restored-links-leak | An upgrade between a restore and its `gc resume` leaves holds that no link has. | Open | `TestALinkThatAnEarlierRestoreHasLostLeavesNoHold` in `internal/shard` |  | [Journal](../../journal/loose-ends.md) |
+| restored-links-leak | An upgrade between a restore and its `gc resume` leaves holds that no link has. | Fixed | See above. |  | [Journal](../../journal/loose-ends.md) |
 |  | After a salvage, deletion did not wait for a broken volume. | Fixed | `TestABrokenVolumeGetsItsHoldBackAfterASalvage` in `internal/agent/volume` | A volume with no readable record holds up that resume. | [Journal](../../journal/loose-ends.md) |
 |  | A mistaken resume after an upgrade on old disks let snapshots' parents go. | Fixed | `TestAMistakenResumeAfterAnUpgradeLosesNothingThatOtherShardsRelyOn` in `internal/shard` | That resume takes a call for each link, name and fence. | [Journal](../../journal/loose-ends.md) |
 |  | A salvage took an empty shard 0 for the catalog. | Fixed | `TestUncleanUpgradeBeforeARestoreIsLoaded` in `test` | None. | [Journal](../../journal/loose-ends.md) |
