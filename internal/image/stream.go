@@ -109,7 +109,12 @@ func (s *stream) fill(l Layer, advance func(int64)) (err error) {
 }
 
 func isGzip(magic []byte) bool { return bytes.HasPrefix(magic, []byte{0x1F, 0x8B, 0x08}) }
-func isZstd(magic []byte) bool { return bytes.Equal(magic, []byte{0x28, 0xB5, 0x2F, 0xFD}) }
+
+// isZstd also accepts a skippable frame, with which pzstd begins.
+func isZstd(magic []byte) bool {
+	isSkippable := len(magic) == 4 && magic[0]&0xF0 == 0x50 && bytes.Equal(magic[1:], []byte{0x2A, 0x4D, 0x18})
+	return isSkippable || bytes.Equal(magic, []byte{0x28, 0xB5, 0x2F, 0xFD})
+}
 
 // decompress goes by the first bytes, because Docker's archives do not say how their layers are compressed.
 func decompress(blob io.Reader) (io.ReadCloser, error) {
