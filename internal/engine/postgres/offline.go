@@ -24,7 +24,12 @@ type StoredShard struct {
 func ReadShards(ctx context.Context, url string, visit func(StoredShard) error) error {
 	connecting, cancel := context.WithTimeout(ctx, 4*timeout)
 	defer cancel()
-	conn, err := pgx.Connect(connecting, url)
+	settings, err := pgx.ParseConfig(url)
+	if err != nil {
+		return err
+	}
+	settings.ConnectTimeout = timeout // for each host, so that a silent one leaves time for the next
+	conn, err := pgx.ConnectConfig(connecting, settings)
 	if err != nil {
 		return err
 	}
