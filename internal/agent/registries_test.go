@@ -1,0 +1,130 @@
+package agent_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/image/imagetest"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
+)
+
+// serveImage starts a registry with one image, and returns its source. If send is set, it writes the layer.
+func (w *world) serveImage(send func(out http.ResponseWriter, layer []byte)) string {
+	l := imagetest.NewLayout(w, imagetest.Tar(w, imagetest.File("app", string(noise(mib)))))
+	server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		_, sum, _ := strings.Cut(path.Base(r.URL.Path), ":")
+		manifest := l.Path(l.Manifest.Digest)
+		blob, err := os.ReadFile(filepath.Join(filepath.Dir(manifest), sum))
+		switch {
+		case strings.Contains(r.URL.Path, "/manifests/"):
+			out.Header().Set("Content-Type", l.Manifest.MediaType)
+			out.Header().Set("Docker-Content-Digest", l.Manifest.Digest.String())
+			http.ServeFile(out, r, manifest)
+		case err != nil:
+			http.NotFound(out, r)
+		case send != nil && sum == l.Layers[0].Digest.Encoded() && r.Method == http.MethodGet && r.Header.Get("Range") == "":
+			out.Header().Set("Content-Length", fmt.Sprint(len(blob)))
+			send(out, blob)
+		default:
+			http.ServeContent(out, r, "", time.Time{}, bytes.NewReader(blob))
+		}
+	}))
+	w.Cleanup(server.Close)
+	return "docker://" + server.Listener.Addr().String() + "/app:v1"
+}
+
+// serveStalledImage is serveImage with a registry that stops in the middle of the layer, until resume is called.
+func (w *world) serveStalledImage() (source string, hasStalled func() bool, resume func()) {
+	stall, resume := context.WithCancel(w.ctx)
+	var stalled atomic.Bool
+	source = w.serveImage(func(out http.ResponseWriter, layer []byte) {
+		_, _ = out.Write(layer[:len(layer)/2]) // the importer reports any failure
+		stalled.Store(true)
+		<-stall.Done()
+		_, _ = out.Write(layer[len(layer)/2:])
+	})
+	w.Cleanup(resume)
+	return source, stalled.Load, resume
+}
+
+func (h host) beginImportFor(namespace, source string) *pending {
+	return h.w.begin("the import for "+namespace, func() ([]byte, error) {
+		_, err := h.ImportImage(h.w.ctx, &api.ImportImageRequest{Image: &api.ImageSource{Source: source}, Size: 16 * mib, Namespace: namespace})
+		return nil, err
+	})
+}
+
+func TestByDefaultAnAgentImportsNothingFromItsLoopback(t *testing.T) {
+	bug := knownbug.Open(t, "import-from-loopback")
+	w := newWorld(t, 1)
+	if w.startHost().beginImportFor("tenant", w.serveImage(nil)).await() == nil {
+		bug.Errorf("an image that only the host can reach is now a tenant's snapshot")
+	}
+}
+
+func TestASlowRegistryHoldsUpNoOtherImport(t *testing.T) {
+	bug := knownbug.Open(t, "slow-registry-blocks-imports")
+	w := newWorld(t, 1)
+	h := w.startHost()
+	source, hasStalled, resume := w.serveStalledImage()
+	slow := h.beginImportFor("slow", source)
+	w.eventually("the registry stalls", hasStalled)
+	healthy := h.beginImportFor("healthy", w.serveImage(nil))
+	if !healthy.endsWithin(16 * moment) {
+		bug.Errorf("an import waits for another tenant's registry")
+	}
+	resume()
+	w.check(errors.Join(slow.await(), healthy.await()))
+}
+
+func TestAnImportOutlastsOneBrokenConnection(t *testing.T) {
+	bug := knownbug.Open(t, "import-never-retries")
+	w := newWorld(t, 1)
+	var hasBroken atomic.Bool
+	source := w.serveImage(func(out http.ResponseWriter, layer []byte) {
+		if !hasBroken.Swap(true) {
+			layer = layer[:len(layer)/2]
+		}
+		_, _ = out.Write(layer) // the importer reports any failure
+	})
+	if err := w.startHost().beginImportFor("tenant", source).await(); err != nil {
+		bug.Errorf("the import got %v", err)
+	}
+}
+
+func TestAnImportSaysThatItWaitsForItsRegistry(t *testing.T) {
+	bug := knownbug.Open(t, "import-waits-in-silence")
+	w := newWorld(t, 1)
+	source, hasStalled, resume := w.serveStalledImage()
+	cmd := exec.CommandContext(w.ctx, localtest.Binary(t), "import", source, "--size", "16MiB")
+	cmd.Env = append(os.Environ(), "TIDEMARK_CLUSTER="+w.cluster.Path(), "TIDEMARK_STATE="+t.TempDir())
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	w.check(err)
+	defer log.Close()
+	cmd.Stderr = log
+	w.check(cmd.Start())
+	w.eventually("the registry stalls", hasStalled)
+	if !becomesTrue(16*moment, func() bool {
+		said, err := os.ReadFile(log.Name())
+		w.check(err)
+		return bytes.Contains(said, []byte("wait"))
+	}) {
+		bug.Errorf("the import does not say what it waits for")
+	}
+	resume()
+	w.check(cmd.Wait())
+}
