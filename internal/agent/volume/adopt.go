@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ type adoption struct {
 	chains map[string]*chain // by the owner of their hold
 	// unknown has a channel for each volume of which no record can be read. It is closed with that volume.
 	unknown []chan struct{}
+	// hasServed says that a volume was opened in this boot, so an earlier Manager has sorted out those of the last.
+	hasServed bool
 }
 
 // adopt loads all images and volumes, and has their holds recovered in the background.
@@ -37,9 +40,11 @@ func (m *Manager) adopt(journal string) error {
 	}
 	m.migrateClosed()
 	m.migrateFiles("suspended", m.migrateSuspension)
+	asking, cancel := context.WithTimeout(m.tasks.ctx, confirmWait)
+	defer cancel()
 	// The newest comes first. If a volume that was closed has come back, its successor keeps the name.
 	for _, id := range slices.Backward(volumes) {
-		if err := a.volume(id); err != nil {
+		if err := a.volume(asking, id); err != nil {
 			return err
 		}
 	}
@@ -155,7 +160,7 @@ func (a *adoption) remove(kind string, id uint64) error {
 	return err
 }
 
-func (a *adoption) volume(id uint64) error {
+func (a *adoption) volume(ctx context.Context, id uint64) error {
 	m := a.m
 	record, err := m.disk.readVolume(id)
 	switch {
@@ -171,9 +176,17 @@ func (a *adoption) volume(id uint64) error {
 			a.keepUnknownHolds(v)
 		}
 	case record.Boot == m.options.BootID:
+		a.hasServed = a.hasServed || record.Rebooted == nil
 		return a.intact(id, record)
 	case overlay.HasFlushed(m.disk.path(volumesDir, id), record.Base.Generation):
 		return a.intact(id, record.recovered(m.options.BootID))
+	case !a.hasServed && m.mayHoldOnlyCopy(ctx, record):
+		record = record.recovered(m.options.BootID)
+		record.Rebooted.Unconfirmed = record.Base.Generation
+		if err := m.disk.rewriteVolume(id, record); err != nil {
+			m.log.Warn("a restart of the agent may drop this volume, so save it first", "volume", record.Name, "error", err)
+		}
+		return a.intact(id, record)
 	case overlay.HasChanges(m.disk.path(volumesDir, id), record.Base.Generation):
 		a.broken(id, record, ErrRebooted)
 	case m.options.MayLackStores != nil && m.options.MayLackStores(id):

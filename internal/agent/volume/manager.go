@@ -116,7 +116,8 @@ type Manager struct {
 }
 
 // NewManager adopts the volumes, images and holds that are in a directory. It waits
-// for neither the catalog nor the store, so what is cached can be read at once.
+// for neither the catalog nor the store, so what is cached can be read at once. Only after
+// a reboot, when nobody reads yet, does it ask whether the volumes that it would drop are saved.
 func NewManager(ctx context.Context, o Options) (*Manager, error) {
 	o.BootID = cmp.Or(o.BootID, kvfile.BootID())
 	if o.BootID == "" {

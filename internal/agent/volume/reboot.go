@@ -12,6 +12,7 @@ import (
 
 // A volume that had synced writes when its machine stopped is recovered: it has those writes, and new holds on
 // its chain, so that a checkpoint can save them. It is never served again, because it lacks the other writes.
+// So is a volume whose checkpoint is gone, since only its holds keep that work.
 
 // A rebootRecord has what a recovered volume has lost.
 type rebootRecord struct {
@@ -21,6 +22,17 @@ type rebootRecord struct {
 	Next *position `json:"next,omitempty"`
 	// Snapshot is the one that it had before that checkpoint.
 	Snapshot string `json:"snapshot,omitempty"`
+	// Unconfirmed is the generation of its base, if it was recovered because no snapshot was known to have that.
+	Unconfirmed uint64 `json:"unconfirmed,omitempty"`
+}
+
+// mayHoldOnlyCopy reports whether a volume of an earlier boot has saved work whose checkpoint the catalog does not confirm.
+// A sandbox keeps its own head.
+func (m *Manager) mayHoldOnlyCopy(ctx context.Context, r volumeRecord) bool {
+	if r.Sandbox != nil || r.Base.Generation == 0 {
+		return false
+	}
+	return confirmWork(ctx, r.Work, r.lastReceipt(), m.confirm) != nil
 }
 
 // recovered returns the record of an earlier boot as this boot uses it. The disk gets that with its next
@@ -68,7 +80,13 @@ func (v *Volume) rebootProblem() error {
 	if lost == nil {
 		return nil
 	}
-	if !v.HasChanges() {
+	v.mu.Lock()
+	isUnconfirmed := lost.Unconfirmed != 0 && lost.Unconfirmed == v.record.Base.Generation
+	v.mu.Unlock()
+	left := "of the writes since the volume's last checkpoint, only those that were synced are left"
+	if isUnconfirmed {
+		left = "the volume's last checkpoint may be gone, but its files are left"
+	} else if !v.HasChanges() {
 		return rebootError("the writes that were synced have been saved; close it, and open its last snapshot")
 	}
 	flags := "--as-is"
@@ -78,8 +96,8 @@ func (v *Volume) rebootProblem() error {
 	if lost.Sandbox != nil {
 		flags += " --save-as NEW-SANDBOX"
 	}
-	var err error = rebootError(fmt.Sprintf("of the writes since the volume's last checkpoint, only those that were synced are left; "+
-		"save them with `tidemark volume checkpoint %s %s` and close it, or close it with --discard", v.name, flags))
+	var err error = rebootError(fmt.Sprintf(
+		"%s; save them with `tidemark volume checkpoint %s %s` and close it, or close it with --discard", left, v.name, flags))
 	if lost.Next != nil {
 		err = withUnknownOutcome(err, lost.Next, lost.Snapshot)
 	}

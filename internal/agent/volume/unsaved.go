@@ -93,13 +93,17 @@ func (v *Volume) confirmForClose(ctx context.Context, suspendedIn string) error 
 		_, err := v.Confirm(ctx, last)
 		return err
 	}
-	work := v.workToConfirm()
+	return confirmWork(ctx, v.workToConfirm(), last, v.Confirm)
+}
+
+// confirmWork returns nil if there is no work, or the catalog says that a snapshot has it.
+func confirmWork(ctx context.Context, work, last *receipt.Receipt, confirm func(context.Context, *receipt.Receipt) (*api.Snapshot, error)) error {
 	if work == nil {
 		return nil
 	}
-	_, err := v.Confirm(ctx, work)
+	_, err := confirm(ctx, work)
 	if receipt.IsLost(err) && last.Publish.GetStep() > work.Publish.GetStep() {
-		_, err = v.Confirm(ctx, last) // it has the same files
+		_, err = confirm(ctx, last) // it has the same files
 	}
 	return err
 }
