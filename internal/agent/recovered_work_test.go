@@ -36,3 +36,24 @@ func TestARebootKeepsWorkWhoseCheckpointIsGone(t *testing.T) {
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--as-is"), content)
 	w.check(h.closeIfSaved("vm"))
 }
+
+// The new life has no grant with which to look at the checkpoint.
+func TestARebootDropsASavedVolumeAfterAFenceWhereHostsNeedGrants(t *testing.T) {
+	s := newScheduler(t)
+	w, h := s.w, s.host
+	_, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Grant: s.grant(w.push(files{"disk": noise(page)}), "1")})
+	w.check(err)
+	w.check(os.WriteFile(h.Path("vm", "disk"), noise(page), 0))
+	h.volume("checkpoint", "vm")
+	earlier := h.Status().Holder
+	h.KillAll()
+	_, err = w.sdk.Raw().FenceHost(w.ctx, &api.FenceHostRequest{Holder: earlier, Reason: "a test", EvenIfAlive: true})
+	w.check(err)
+	w.eventually("its holds are released", func() bool { return w.holds(earlier) == 0 })
+	h.boot(recoveredCard)
+	listed, err := h.ListVolumes(w.ctx, &api.ListVolumesRequest{})
+	w.check(err)
+	if len(listed.Volumes) > 0 {
+		t.Errorf("the host still has %v", listed.Volumes)
+	}
+}
