@@ -218,3 +218,15 @@ A model that wrote none of these changes read them. The verdicts rest on reading
 | `TestTheSampleOfALosingHistoryReportsNoLoss` goes through `Check`. | As strict. The confirmation has moved there. |
 | `TestTheRouteOfABatchableCallAddsNoStep` exempts `DeleteSnapshot`. | Right for today's route, but a check that is added to it later would pass unseen. |
 | `TestTheCostOfASealDoesNotGrowWithTheCluster` has become two tests. | Looser, by just the recorded cost of the majority. The tests of committees kept their strength through `byCommittee`. Neither test counts beacons. |
+
+## After the fixes to the agent's receipts, holes and imports
+
+A model that wrote none of these changes read them. It did not run the planted bugs.
+
+| Change | Verdict |
+|---|---|
+| `leaveUnanswered` writes the open's receipt. | As strict. The folder that it used is gone. |
+| `TestACallerWithNoTokenThatHungUpGetsItsVolume` waits for the name's lock. | As strict. The node is frozen, so the caller still hangs up before any answer. |
+| `flatten` ignores the root's entry, and applies a hard link's header. | As strict, for the new rule. The reviewer did not compare that rule with containerd. |
+| `TestAVolumeShowsItsHolesUnlessTheyCouldMislead` asks for the holes. | The same assertions. `TestZerosAreHolesOnlyForReadersThatAsk` covers the other readers. |
+| `TestMeasureMemory` writes `memory.diff` in place. | The same writes, and one more read of 32 MiB. It was not run. |
