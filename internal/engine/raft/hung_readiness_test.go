@@ -1,0 +1,29 @@
+package raft
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tidemark/tidemark/lab/knownbug"
+)
+
+// `node may-stop` counts on the replicas that say that they are ready.
+func TestAReplicaWhoseLogHangsIsNotReady(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "may-stop-beside-a-hung-disk")
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.awaitBalance(3)
+	hung := c.others(c.write(0, "k", "old"))[0]
+	defer hung.hangLog()()
+	c.write(0, "k", "new")
+	c.eventually(func() error {
+		if hung.engine.Load().wal.WriteTakes() <= c.tuning.diskTimeout {
+			return errors.New("the node does not yet know that its disk hangs")
+		}
+		return nil
+	})
+	if hung.hosted(0).Ready {
+		bug.Errorf("a replica that can acknowledge nothing says that it is ready")
+	}
+}

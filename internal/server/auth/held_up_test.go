@@ -1,0 +1,120 @@
+package auth
+
+import (
+	"context"
+	"log/slog"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/lab/knownbug"
+)
+
+func TestARevokedKeyTakesNoPlacesFromItsSuccessor(t *testing.T) {
+	bug := knownbug.Open(t, "revoked-key-takes-places")
+	synctest.Test(t, func(t *testing.T) {
+		g := start(t, &outside{revoked: []string{"old"}}, t.TempDir())
+		call := func(id string) error {
+			who := caller(certs.User, id)
+			who.Namespaces = []string{"acme"}
+			v, _, err := g.admitRequest(httptest.NewRequest("POST", api.RepositoryServicePinProcedure, nil), who)
+			if err == nil {
+				err = g.authenticate(who)
+			}
+			v.end(err)
+			return err
+		}
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		for range 500 {
+			workers.Go(func() { wantReason(t, "the revoked key", call("old"), api.Unauthenticated) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		wantReason(t, "the new key", call("new"), "")
+		if waited := time.Since(began); waited > 0 {
+			bug.Errorf("the new key waited for %v", waited)
+		}
+	})
+}
+
+func TestFeedsThatWaitForADeadShardDelayNoOtherListing(t *testing.T) {
+	bug := knownbug.Open(t, "feeds-block-listings")
+	synctest.Test(t, func(t *testing.T) {
+		g := start(t, &outside{}, t.TempDir())
+		list := func(call string, takes time.Duration) {
+			v, listing, err := g.admitRequest(httptest.NewRequest("POST", call, nil), caller(certs.User, "scheduler"))
+			wantReason(t, call, err, "")
+			time.Sleep(takes)
+			v.end(nil)
+			listing.End()
+		}
+		var feeds sync.WaitGroup
+		defer feeds.Wait()
+		for range 48 {
+			feeds.Go(func() { list(api.TenantServiceListEventsProcedure, 2*time.Second) })
+		}
+		time.Sleep(3 * time.Second)
+		began := time.Now()
+		list(api.RepositoryServiceListHoldersProcedure, 0)
+		if waited := time.Since(began); waited > 5*time.Second {
+			bug.Errorf("a listing of holders waited for %v", waited)
+		}
+	})
+}
+
+// A longList is a bucket whose revocations take ten pages, of a second each.
+type longList struct{ outside }
+
+func (*longList) Revoked(ctx context.Context) ([]string, error) {
+	clock.Sleep(ctx, 10*time.Second)
+	return nil, ctx.Err()
+}
+
+func TestANodeServesAlthoughListingTheRevocationsTakesLong(t *testing.T) {
+	bug := knownbug.Open(t, "long-list-of-revocations")
+	synctest.Test(t, func(t *testing.T) {
+		o := &longList{}
+		g := New(Options{Catalog: o, Bucket: o, Dir: t.TempDir(), Log: slog.Default()})
+		for range 10 {
+			_, _ = g.revoked.refresh(t.Context())
+		}
+		if err := g.authenticate(caller(certs.Admin, "admin")); err != nil {
+			bug.Errorf("after ten tries with the store up: %v", err)
+		}
+	})
+}
+
+func TestANewHostIsLearntWhileTheFileOfHostsHangs(t *testing.T) {
+	bug := knownbug.Open(t, "hung-disk-stops-new-hosts")
+	h := newHosts(&outside{hosts: []string{"a"}})
+	h.path = filepath.Join(t.TempDir(), "hosts")
+	if err := syscall.Mkfifo(h.path, 0o600); err != nil { // Opening it for writing hangs until it has a reader.
+		t.Fatal(err)
+	}
+	caughtUp := make(chan error, 1)
+	go func() { caughtUp <- h.catchUp() }()
+	var err error
+	select {
+	case err = <-caughtUp:
+	case <-time.After(2 * time.Second):
+		bug.Errorf("catching up with shard 0 waits for the disk")
+		reader, openErr := os.OpenFile(h.path, os.O_RDWR, 0)
+		if openErr != nil {
+			t.Fatal(openErr)
+		}
+		defer reader.Close()
+		err = <-caughtUp
+	}
+	if host, _ := (HostList{h}).Known(1); err != nil || host != "a" {
+		t.Errorf("the holder has the host %q (%v)", host, err)
+	}
+}

@@ -1,0 +1,87 @@
+package test
+
+import (
+	"crypto/tls"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/lab/knownbug"
+)
+
+func TestAClientSendsNoKeyToARevokedNode(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "key-goes-to-a-revoked-node")
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	file := filepath.Join(t.TempDir(), "node.pem")
+	revoked, err := certs.Issue(w.cluster.Authority(), certs.Order{Role: certs.Node, Name: "127.0.0.1"}, file)
+	w.check(err)
+	w.cli(0, "certs", "revoke", revoked.ID, "--yes")
+	key := w.cli(0, "api-key", "create", "ada", "--write", "default")
+
+	var told atomic.Bool
+	mock := httptest.NewUnstartedServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.Header.Get("Authorization"), key) {
+			told.Store(true)
+		}
+		reply.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	certificate, err := tls.LoadX509KeyPair(file, file)
+	w.check(err)
+	mock.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	mock.StartTLS()
+	defer mock.Close()
+
+	for range 15 { // A client may begin with either node.
+		sdk, err := client.New(client.Config{Nodes: []string{mock.URL, w.cluster.Nodes()[0].URL}, APIKey: key, Authority: w.authorityFile()})
+		w.check(err)
+		w.check(errors.Join(failure(sdk.Raw().GetTopology(w.ctx, &api.GetTopologyRequest{})), sdk.Close(w.ctx)))
+	}
+	if told.Load() {
+		bug.Errorf("a server with a revoked certificate was sent a key that was made later")
+	}
+}
+
+func TestAReleasedHoldGivesItsHostNoMoreAccess(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "released-hold-still-reads")
+	w := enter(t, startClusterWithGrants(t, 1))
+	owner, host := w.newTenant(), w.newMachine()
+	hold, _ := w.schedule(owner, host, w.publishAs(owner))
+	held := ask(w, host.sdk.Raw().GetHold, &api.GetHoldRequest{Hold: hold.ID()})
+	ask(w, w.sdk.Raw().Release, &api.ReleaseRequest{Hold: hold.ID(), Durable: true})
+	w.check(hold.Release(w.ctx))
+
+	w.check(os.Remove(objectPath(w.store, w.publish("", 1).layers[0].Key)))
+	w.expect(!w.exitsWell("fsck"), "fsck to miss a lost layer")
+	w.cli(0, "gc", "accept-loss", "--yes")
+	_, err := host.sdk.Raw().Pin(w.ctx, &api.PinRequest{
+		Token: token(), Holder: host.Host.ID(), Target: &api.PinRequest_Layer{Layer: hold.Head()},
+		LostHold: hold.ID(), LostProof: held.Renewal.Proof, EncryptionKey: held.EncryptionKey,
+	})
+	if err == nil {
+		bug.Errorf("after an unrelated loss was accepted, the host got a new hold with no grant")
+	}
+
+	for _, node := range w.cluster.Nodes()[1:] {
+		node.Kill()
+	}
+	survivor := api.NewRepositoryServiceClient(host.http, w.cluster.Nodes()[0].URL)
+	if comesTrueWithin(10*time.Second, func() bool {
+		renewed, _ := survivor.GetHold(w.within(10*time.Second), &api.GetHoldRequest{Hold: hold.ID(), Proof: held.Renewal.Proof})
+		return len(renewed.GetChain()) > 0
+	}) {
+		bug.Errorf("while its shard was down, the released hold got fresh URLs")
+	}
+}

@@ -1,0 +1,87 @@
+package test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
+)
+
+func TestAParentThatWasNotYetSealedIsNotCalledCondemned(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "open-parent-called-condemned")
+	w := enter(t, startCluster(t, 1, 2, time.Hour))
+	source := w.publish("", 1)
+	parent := w.add("", randomLayers(1)...)
+	var elsewhere string
+	eventually(w, "a sandbox is on another shard than the parent", func() bool {
+		elsewhere = ask(w, w.sdk.Raw().CreateSandbox, &api.CreateSandboxRequest{Token: token(), Name: w.namespace() + "/" + token(), Source: source.Id}).Sandbox.Id
+		return shardOf(elsewhere) != shardOf(parent.ID())
+	})
+	addChild := func() error {
+		layer := parent.Layers()[0]
+		return failure(w.sdk.Raw().AddLayers(w.ctx, &api.AddLayersRequest{
+			Token: token(), Holder: w.host.ID(), Parent: layer.Id, Beside: elsewhere, Layers: []*api.LayerSpec{layer.Spec},
+		}))
+	}
+
+	w.cli(0, "gc", "pause", "--reason", "maintenance")
+	if err := addChild(); errors.Is(err, api.LayerCondemned) {
+		bug.Errorf("while the parent is open and held: %v", err)
+	}
+	w.check(failure(parent.Publish(w.ctx, w.namespace(), nil)))
+	err := addChild()
+	if errors.Is(err, api.LayerCondemned) {
+		bug.Fatalf("after the parent is published: %v", err)
+	}
+	w.check(err)
+}
+
+// A client that has had to repeat a deletion goes by that age to tell whether the undeletion came first.
+func TestAnUndeletionAgesAfterAnEarlierOutage(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "undeletion-does-not-age")
+	const outage, age = 10 * time.Second, 5 * time.Second
+	w := enter(t, startCluster(t, 1, 1, time.Hour))
+	s := w.publish("", 1)
+	node := w.cluster.Nodes()[0]
+	node.Stop()
+	time.Sleep(outage)
+	w.restart(node)
+
+	ask(w, w.sdk.Raw().DeleteSnapshot, &api.DeleteSnapshotRequest{Snapshot: s.Id, TrashForMs: time.Hour.Milliseconds()})
+	w.check(failure(w.sdk.Undelete(w.ctx, s.Id)))
+	time.Sleep(age)
+	if ask(w, w.sdk.Raw().GetSnapshot, &api.GetSnapshotRequest{Snapshot: s.Id, OrTrashed: true}).UndeletedAgoMs == 0 {
+		bug.Errorf("%v after an undeletion, its age is 0", age)
+	}
+}
+
+func TestATenantMayRepeatADeletionThatIsForgotten(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "late-repeat-of-a-deletion")
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	owner := w.newTenant()
+	s := w.publishAs(owner)
+	w.check(owner.sdk.DeleteSnapshot(w.ctx, s.Id))
+
+	node := w.cluster.Nodes()[0]
+	node.Stop()
+	w.reconfigure(node, func(c *config.Node) {
+		c.Collector.TokenWindow, c.Collector.KeepDeletions = 2*time.Second, time.Second
+	})
+	w.restart(node)
+	eventually(w, "the deletion is forgotten", func() bool {
+		return errors.Is(failure(w.sdk.Raw().GetSnapshot(w.ctx, &api.GetSnapshotRequest{Snapshot: s.Id})), api.NotFound)
+	})
+	err := owner.sdk.DeleteSnapshot(w.ctx, s.Id)
+	if errors.Is(err, api.NotFound) {
+		bug.Fatalf("the repeat of a deletion that succeeded: %v", err)
+	}
+	w.check(err)
+}

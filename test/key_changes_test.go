@@ -1,0 +1,59 @@
+package test
+
+import (
+	"net/http"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
+)
+
+func TestAKeyThatIsMadeAfterANewRootOutlivesTheOldRoot(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "new-key-under-the-old-root")
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	node := w.cluster.Nodes()[0]
+	s := w.publish("", 1)
+	w.cli(0, "keys", "add-root", "--config", node.Config)
+	key := w.cli(0, "api-key", "create", "ada", "--write", w.namespace())
+	eventually(w, "the old root is revoked", func() bool {
+		return w.command(localtest.Binary(w), "api-key", "revoke", "root-1", "--yes").Run() == nil
+	})
+	if status, text := deleteThrough(w, node.URL, key, s.Id); status != http.StatusOK {
+		bug.Errorf("the new key gets %d: %s", status, text)
+	}
+}
+
+func TestTheRevocationOfAKeyThatNobodyHasIsRefused(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "revoking-an-unknown-id")
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	id := w.newTenant().id
+	mistyped := id[:len(id)-1] + "0"
+	if mistyped == id {
+		mistyped = id[:len(id)-1] + "1"
+	}
+	if w.exitsWell("api-key", "revoke", mistyped, "--yes") {
+		bug.Errorf("the revocation of %s was confirmed, and the only key is %s", mistyped, id)
+	}
+}
+
+func TestNoRootKeyIsAddedThatMostNodesCannotOpen(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "root-key-of-one-node")
+	w := enter(t, startCluster(t, 3, 1, time.Hour))
+	node := w.cluster.Nodes()[0]
+	ownFile := w.cluster.MasterKey() + ".own"
+	w.check(exec.Command("cp", "-a", w.cluster.MasterKey(), ownFile).Run())
+	w.cli(0, "keys", "add", ownFile)
+	node.Stop()
+	w.reconfigure(node, func(c *config.Node) { c.MasterKey = ownFile })
+	w.restart(node)
+	if w.exitsWell("keys", "rotate", "--config", node.Config) && w.exitsWell("keys", "add-root", "--config", node.Config) {
+		bug.Errorf("new layers get a root key that only one node of three can open")
+	}
+}

@@ -1,0 +1,91 @@
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
+)
+
+// exitsWell runs a command that may be refused.
+func (w *world) exitsWell(args ...string) bool {
+	output, err := w.command(localtest.Binary(w), args...).CombinedOutput()
+	w.Logf("tidemark %v: %v\n%s", args, err, output)
+	return err == nil
+}
+
+func TestSettingOneLimitOfAQuotaUndoesNoOther(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "quota-set-undoes-another")
+	var overtake atomic.Pointer[func()]
+	w := startIntercepted(t, func(reply http.ResponseWriter, r *http.Request, node http.Handler) {
+		if r.URL.Path == api.TenantServiceSetQuotaProcedure {
+			if run := overtake.Swap(nil); run != nil {
+				(*run)()
+			}
+		}
+		node.ServeHTTP(reply, r)
+	})
+	confirmed := make(chan bool, 1)
+	overtake.Store(new(func() { confirmed <- w.exitsWell("quota", "set", "--namespace", "team", "--snapshots", "100") }))
+	w.cli(0, "quota", "set", "--namespace", "team", "--bytes", "1GiB")
+	w.expect(overtake.Load() == nil && <-confirmed, "the other command not to succeed")
+	own := ask(w, w.sdk.Raw().GetQuota, &api.GetQuotaRequest{Scope: &api.QuotaScope{Scope: &api.QuotaScope_Namespace{Namespace: "team"}}}).Own
+	if own.GetBytes() != 1<<30 || own.GetSnapshots() != 100 {
+		bug.Errorf("both limits were confirmed, and the quota is {%v}", own)
+	}
+}
+
+func TestMayStopCountsTheVotersOfAClusterThatHasGrown(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "may-stop-counts-founders")
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) { c.Replicas = 3 }}))
+	for range 2 {
+		w.check(failure(w.cluster.AddNode()))
+	}
+	awaitReady := func(want int) {
+		eventually(w, fmt.Sprint(want, " replicas are ready"), func() bool {
+			status, _ := w.sdk.Raw().GetStatus(w.ctx, &api.GetStatusRequest{})
+			ready := 0
+			for _, node := range status.GetNodes() {
+				if slices.ContainsFunc(node.Replicas, (*api.ReplicaStatus).GetReady) {
+					ready++
+				}
+			}
+			return ready == want
+		})
+	}
+	awaitReady(3)
+	nodes := w.cluster.Nodes()
+	nodes[2].Kill()
+	awaitReady(2)
+	if w.exitsWell("node", "may-stop", nodes[1].URL) {
+		bug.Errorf("a second node of three may stop")
+	}
+}
+
+func TestToolsRefuseStoresInTheWrongOrder(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "stores-in-the-wrong-order")
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Stores: 2}))
+	w.publish("", 1)
+	settings, err := config.Load(w.cluster.Nodes()[0].Config)
+	w.check(err)
+	slices.Reverse(settings.Stores)
+	file := filepath.Join(t.TempDir(), "node.toml")
+	w.check(settings.Save(file))
+	if w.exitsWell("backup", "list", "--config", file) {
+		bug.Errorf("backup list accepts a file that every node refuses")
+	}
+	if w.exitsWell("doctor", "--config", file) {
+		bug.Errorf("doctor passes a file that every node refuses")
+	}
+}
