@@ -127,7 +127,7 @@ func (o *Order) decide(decide func(*catalog.Tx), answer func(error)) {
 		return
 	}
 	tx.NoteWrites(&before)
-	if tx.HasChanged(&before) {
+	if tx.HasChanged() {
 		o.settings.Rest.Stir()
 	}
 	o.uncommitted += tx.Issued()

@@ -5,12 +5,10 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // Deletions and releases of links are such changes. Their garbage stays, and counts in quotas, until the shard wakes.
 func TestAChangeWhoseAnswerWaitsForTheBucketWakesItsShard(t *testing.T) {
-	bug := knownbug.Open(t, "deletion-wakes-no-shard")
 	p := newPair(t)
 	wakes := func(decide func(*catalog.Tx)) (wakes bool) {
 		var record recovery.RecordWrite
@@ -18,7 +16,7 @@ func TestAChangeWhoseAnswerWaitsForTheBucketWakesItsShard(t *testing.T) {
 			before := *tx.State
 			decide(tx)
 			record = recovery.RecordForAnswer(tx, recovery.Writer{Epoch: "this", Complete: true}, tx.NoteWrites(&before))
-			wakes = tx.HasChanged(&before)
+			wakes = tx.HasChanged()
 		})
 		if record.Number == 0 {
 			t.Fatal("the answer does not wait")
@@ -26,7 +24,7 @@ func TestAChangeWhoseAnswerWaitsForTheBucketWakesItsShard(t *testing.T) {
 		return wakes
 	}
 	if !wakes(func(tx *catalog.Tx) { tx.Stamp() }) {
-		bug.Errorf("the shard would sleep on after a change")
+		t.Errorf("the shard would sleep on after a change")
 	}
 	if wakes(func(*catalog.Tx) {}) {
 		t.Error("a read would wake the shard")

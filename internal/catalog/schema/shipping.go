@@ -132,16 +132,15 @@ func (tx *Tx) NoteWrites(before *State) (awaited uint64) {
 			s.Shipping.WrittenAt = tx.Date()
 		}
 	}
+	if !tx.IsHousekeeping() && (tx.wrote || s.Shipping.Watermark != before.Shipping.Watermark) {
+		tx.changed = true
+	}
 	return tx.restsOn
 }
 
 // HasChanged reports whether a decision that has ended was neither a read nor housekeeping.
-func (tx *Tx) HasChanged(before *State) bool {
-	if tx.IsHousekeeping() {
-		return false
-	}
-	return tx.wrote || tx.State.Shipping.Watermark != before.Shipping.Watermark
-}
+// Housekeeping that follows NoteWrites, such as preparing the answer's record, does not change that.
+func (tx *Tx) HasChanged() bool { return tx.changed }
 
 // A stamped row is one on which early answers rest. PutRow sets its stamp.
 type stamped interface {

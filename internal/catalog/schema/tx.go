@@ -57,6 +57,7 @@ type Tx struct {
 
 	// These say what the decision's answer waits for. See shipping.go.
 	wrote     bool
+	changed   bool
 	exemption exemption
 	restsOn   uint64
 }
