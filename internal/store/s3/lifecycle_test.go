@@ -60,7 +60,6 @@ func TestAnUnansweredQuestionAboutArchiveTiersIsNoPass(t *testing.T) {
 }
 
 func TestARuleThatSparesSomeOldVersionsDoesNotExcuseVersioning(t *testing.T) {
-	bug := knownbug.Open(t, "rule-that-spares-old-versions")
 	const expiry = "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays>%s</NoncurrentVersionExpiration>"
 	ofAll := fmt.Sprintf(expiry, "")
 	if err := withRule(t, ofAll, http.NotFound).CheckVersioning(t.Context()); err != nil {
@@ -74,7 +73,7 @@ func TestARuleThatSparesSomeOldVersionsDoesNotExcuseVersioning(t *testing.T) {
 		ofAll + "<Filter><And><Prefix>layers/</Prefix><ObjectSizeLessThan>1024</ObjectSizeLessThan></And></Filter>",
 	} {
 		if err := withRule(t, rule, http.NotFound).CheckVersioning(t.Context()); !errors.Is(err, ErrVersioned) {
-			bug.Errorf("%s: got %v", rule, err)
+			t.Errorf("%s: got %v", rule, err)
 		}
 	}
 }

@@ -203,8 +203,16 @@ func (s *Client) reaches(r lifecycle.Rule) bool {
 	return !needsTag(r) && slices.ContainsFunc([]string{s.prefix + LayersPrefix, s.prefix + OwnPrefix}, overlaps)
 }
 
+func needsSize(r lifecycle.Rule) bool {
+	f := r.RuleFilter
+	return max(f.ObjectSizeGreaterThan, f.ObjectSizeLessThan, f.And.ObjectSizeGreaterThan, f.And.ObjectSizeLessThan) > 0
+}
+
+// expiresOldVersions reports whether a rule frees every old version of every layer.
 func (s *Client) expiresOldVersions(r lifecycle.Rule) bool {
-	return r.NoncurrentVersionExpiration.NoncurrentDays > 0 && !needsTag(r) && strings.HasPrefix(s.prefix+LayersPrefix, rulePrefix(r))
+	expiry := r.NoncurrentVersionExpiration
+	keepsNone := expiry.NoncurrentDays > 0 && expiry.NewerNoncurrentVersions == 0
+	return keepsNone && !needsTag(r) && !needsSize(r) && strings.HasPrefix(s.prefix+LayersPrefix, rulePrefix(r))
 }
 
 // CheckRules fails if a lifecycle rule would take one of the repository's objects away.
