@@ -65,17 +65,13 @@ func TestAnUndeletionAgesAfterAnEarlierOutage(t *testing.T) {
 func TestATenantMayRepeatADeletionThatIsForgotten(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Open(t, "late-repeat-of-a-deletion")
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true, Configure: func(_ int, c *config.Node) {
+		c.Collector.TokenWindow, c.Collector.KeepDeletions = 15*time.Second, time.Second
+	}}))
 	owner := w.newTenant()
 	s := w.publishAs(owner)
 	w.check(owner.sdk.DeleteSnapshot(w.ctx, s.Id))
 
-	node := w.cluster.Nodes()[0]
-	node.Stop()
-	w.reconfigure(node, func(c *config.Node) {
-		c.Collector.TokenWindow, c.Collector.KeepDeletions = 2*time.Second, time.Second
-	})
-	w.restart(node)
 	eventually(w, "the deletion is forgotten", func() bool {
 		return errors.Is(failure(w.sdk.Raw().GetSnapshot(w.ctx, &api.GetSnapshotRequest{Snapshot: s.Id})), api.NotFound)
 	})
