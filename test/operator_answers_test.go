@@ -89,3 +89,17 @@ func TestToolsRefuseStoresInTheWrongOrder(t *testing.T) {
 		bug.Errorf("doctor passes a file that every node refuses")
 	}
 }
+
+// The stalled node may be back in a moment, and then needs this one for a majority.
+func TestMayStopGoesOnRefusingWhenAnotherNodeStalls(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "may-stop-beside-silent-nodes")
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1}))
+	nodes := w.cluster.Nodes()
+	nodes[2].Kill()
+	nodes[1].Freeze()
+	defer nodes[1].Thaw()
+	if w.exitsWell("node", "may-stop", "--config", nodes[0].Config, "--wait", "5s") {
+		bug.Errorf("a node may stop, beside one that is dead and one that stalls")
+	}
+}
