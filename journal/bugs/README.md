@@ -23,10 +23,11 @@ Models found these. The counts above leave them out, except that a few were open
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
 | Lost data | 54 | 50 | 4 |
-| Wrong answer | 41 | 40 | 1 |
-| Hang | 8 | 7 | 1 |
-| Leak | 6 | 5 | 1 |
-| Slight | 7 | 7 | 0 |
+| Wrong answer | 60 | 40 | 20 |
+| Hole | 8 | 0 | 8 |
+| Hang | 35 | 7 | 28 |
+| Leak | 14 | 5 | 9 |
+| Slight | 31 | 10 | 21 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
@@ -85,6 +86,25 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A signal left an Async drive's requests out of a checkpoint. | Fixed | `TestAStateThatLacksADrivesRequestsIsTakenAgain` in `internal/agent` | The pause includes a look at Firecracker's descriptors. An untracked VM's second try is a full snapshot. | [Journal](../../journal/bugs/a-signal-left-a-drives-requests-unfinished.md) |
 | Lost data | After a stall, Firecracker's checkpoints had an earlier one's registers. | Fixed | `TestAFirecrackerWhoseProcessorsAnsweredLateIsNotSavedAgain` in `internal/agent` | Such a VM runs on, but only its disks can be saved. | [Journal](../../journal/bugs/a-stalled-firecracker-saved-old-registers.md) |
 | Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Open |  |  | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
+| Wrong answer | `AddLayers` with `beside`, on a parent that is not yet sealed, gets `layer_condemned`, and during `gc pause` that sticks. | Open | `TestAParentThatWasNotYetSealedIsNotCalledCondemned` in `test` |  |  |
+| Wrong answer | After an outage, a repeated deletion can get `snapshot_undeleted` for an undeletion from before it began. | Open | `TestAnUndeletionAgesAfterAnEarlierOutage` in `test` |  |  |
+| Wrong answer | A tenant's repeat of a deletion gets `not_found` once the deletion is forgotten. | Open | `TestATenantMayRepeatADeletionThatIsForgotten` in `test` |  |  |
+| Wrong answer | After a rollback of bucket and disks, an old cursor is accepted, and skips events. | Open | `TestACursorOfALostHistorySkipsNoEvents` in `test` |  |  |
+| Wrong answer | `doctor` passes a store that ignores `If-Match` on a missing key, where a deleted ownership record goes unnoticed. | Open | `TestDoctorFailsAStoreThatIgnoresIfMatchOnAMissingKey` in `test` |  |  |
+| Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  |  |
+| Wrong answer | `doctor` sees only the last transition of a lifecycle rule. | Open | `TestEveryTransitionOfARuleIsChecked` in `internal/store/s3` |  |  |
+| Wrong answer | `doctor` takes a refusal, an error or a second page about archive tiers for "none". | Open | `TestAnUnansweredQuestionAboutArchiveTiersIsNoPass` in `internal/store/s3` |  |  |
+| Wrong answer | A restart makes a node forget `bucket_ignores_conditions`, and rely on that store again. | Open | `TestARestartedNodeRemembersThatTwoConditionalWritesWon` in `test` |  |  |
+| Wrong answer | Of two `quota set` commands that run at once, one can undo the other's limit. | Open | `TestSettingOneLimitOfAQuotaUndoesNoOther` in `test` |  |  |
+| Wrong answer | With fewer founders than replicas, `node may-stop` allows a stop that takes the majority. | Open | `TestMayStopCountsTheVotersOfAClusterThatHasGrown` in `test` |  |  |
+| Wrong answer | Beside a dead node, `node may-stop` says yes as soon as another stalls. | Open | `TestMayStopGoesOnRefusingWhenAnotherNodeStalls` in `test` |  |  |
+| Wrong answer | For 10 s after a node's disk hangs, `node may-stop` still counts on it. | Open | `TestAReplicaWhoseLogHangsIsNotReady` in `internal/engine/raft` |  |  |
+| Wrong answer | An API key that is made just after `keys add-root` can have the old root key. | Open | `TestAKeyThatIsMadeAfterANewRootOutlivesTheOldRoot` in `test` |  |  |
+| Wrong answer | With the stores in the wrong order, `doctor` passes and `backup list` shows nothing. | Open | `TestToolsRefuseStoresInTheWrongOrder` in `test` |  |  |
+| Wrong answer | `agent warm` on a full disk reports bytes that it has not cached. | Open | `TestWarmingAdmitsWhatAFullDiskLeftOut` in `internal/agent` |  |  |
+| Wrong answer | A late `volume extend` with an older grant replaces a newer one, so saving stops early. | Open | `TestALateRenewalDoesNotShortenTheGrant` in `internal/agent` |  |  |
+| Wrong answer | In Python and TypeScript, a repeat of `sandboxes.create` gets `token_mismatch` if the template's name has moved, though it made the sandbox. | Open | `TestACreationIsRepeatedAfterItsTemplatesNameHasMoved` in `test/sdk` |  |  |
+| Wrong answer | After a lost reply, the SDKs' `prune` leaves out snapshots that it has deleted. | Open | `TestAPruneHidesNoDeletionAfterALostReply` in `test/sdk` |  |  |
 | Wrong answer | After a reboot, suspend named a snapshot older than the last checkpoint. | Fixed | `TestARebootKeepsOnlyTheAnswersThatAreStillRight` in `internal/agent` | One more sync of the volume's record for each suspension. | [Journal](../../journal/bugs/suspend-named-an-old-snapshot-after-a-reboot.md) |
 | Wrong answer | Suspend named a checkpoint that was not the last. | Fixed | `TestASuspensionNamesOnlyTheLastCheckpoint` in `internal/agent` | Such a suspension fails, and must be repeated. | [Journal](../../journal/bugs/suspend-named-a-checkpoint-that-was-not-the-last.md) |
 | Wrong answer | A close ignored a checkpoint that was under way, so a removed file came back. | Fixed | `TestACloseWaitsForTheOutcomeOfACheckpoint` in `internal/agent/volume` | Such a close waits for up to 20 s, and then fails with `unavailable`. | [Journal](../../journal/bugs/a-close-ignored-a-checkpoint-under-way.md) |
@@ -125,7 +145,42 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | `node may-stop` allows the stop of the only node that can lead a shard. | Fixed | `TestTheOnlyNodeThatCanLeadAShardMayNotStop` in `internal/cli`, `TestLosingOneNodeStopsNoShardDuringAnUpgrade` in `test` | None. | [Journal](../../journal/bugs/may-stop-let-the-only-upgraded-node-go.md) |
 | Wrong answer | A Firecracker was saved in the middle of an instruction. | Fixed | `TestAFirecrackerIsSavedOnlyBetweenInstructions` in `internal/agent` | The pause includes a read of Firecracker's mappings. Before 1.19.0, a VM that its owner has paused in such an access must be resumed before it can be saved. | [Journal](../../journal/bugs/a-firecracker-was-saved-within-an-instruction.md) |
 | Wrong answer | A schedule silently skipped an attached Firecracker. | Fixed | `TestAScheduleSavesAnAttachedFirecrackerThatItDoesNotName` in `internal/agent` | None. | [Journal](../../journal/bugs/a-schedule-skipped-an-attached-firecracker.md) |
+| Hole | After `keys rotate` and `keys add-root`, the old keys still read new names and labels from the bucket. | Open | `TestTheLogIsWrittenUnderTheNewestRootKey` in `internal/shipper` |  |  |
+| Hole | Clients send their API key to a server with a revoked node's certificate. | Open | `TestAClientSendsNoKeyToARevokedNode` in `test` |  |  |
+| Hole | A released hold gets fresh URLs while its shard is down, and a new hold after any `gc accept-loss`. | Open | `TestAReleasedHoldGivesItsHostNoMoreAccess` in `test` |  |  |
+| Hole | One tenant can fill the nodes' memory with snapshots, and stop everybody's saves. | Open | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test` |  |  |
+| Hole | `api-key revoke` confirms a mistyped ID that nobody has. | Open | `TestTheRevocationOfAKeyThatNobodyHasIsRefused` in `test` |  |  |
+| Hole | One `PlanRetention` over snapshots with large labels can take 900 MiB of a node's memory. | Open | `TestAPlanOfSnapshotsWithLargeLabelsFitsAUsersMemory` in `internal/tenancy/retention` |  |  |
+| Hole | Calls with a revoked key can hold up their tenant's new key for seconds. | Open | `TestARevokedKeyTakesNoPlacesFromItsSuccessor` in `internal/server/auth` |  |  |
+| Hole | An agent imports images from its host's loopback into a tenant's namespace. | Open | `TestByDefaultAnAgentImportsNothingFromItsLoopback` in `internal/agent` |  |  |
 | Hang | Under a long load on a full bucket, the log uses up the ballast, and deletions wait. | Open | `TestTheLogLeavesBallastForADeletion` in `internal/store` |  | [Journal](../../journal/bugs/the-log-used-up-the-ballast.md) |
+| Hang | A leader that can read the bucket but not write it keeps its shards, which confirm nothing. | Open | `TestALeaderThatCanOnlyReadTheBucketHandsOver` in `test` |  |  |
+| Hang | Nothing is confirmed while each request to the store takes over 2.5 s. | Open | `TestAStoreThatTakesSecondsForEachRequestStillConfirms` in `test` |  |  |
+| Hang | If one of two zones loses only the store, the other's publishes time out under load. | Open | `TestTheRationStopsNoSealsWhileTheOtherZoneLacksTheStore` in `internal/store` |  |  |
+| Hang | While the bucket is down, a change of leader stops `AddLayers`. | Open | `TestLayersAreAddedAfterAChangeOfLeaderWhileTheBucketIsDown` in `test` |  |  |
+| Hang | PostgreSQL's early warning of wraparound, in any database, stops every shard. | Open | `TestAWarningOfWraparoundStopsNoShard` in `internal/engine/postgres` |  |  |
+| Hang | Nodes cannot connect through PgBouncer, even in session mode. | Open | `TestANodeSendsOnlyStartupParametersThatPgBouncerAccepts` in `internal/engine/postgres` |  |  |
+| Hang | A role that may list only its prefix cannot found a repository. | Open | `TestARoleThatMayListOnlyItsPrefixLearnsThatAKeyIsMissing` in `internal/store/s3` |  |  |
+| Hang | `keys rotate` and `keys add-root` succeed although only one node has the new master key, and the others then cannot restore new snapshots. | Open | `TestNoRootKeyIsAddedThatMostNodesCannotOpen` in `test` |  |  |
+| Hang | Once listing the revocations takes over 5 s, a cluster that restarts refuses every caller. | Open | `TestANodeServesAlthoughListingTheRevocationsTakesLong` in `internal/server/auth` |  |  |
+| Hang | While a shard is down, a key's event feeds hold up its other listings. | Open | `TestFeedsThatWaitForADeadShardDelayNoOtherListing` in `internal/server/auth` |  |  |
+| Hang | With TLS, a node whose disk hangs stays ready, but serves no new host. | Open | `TestANewHostIsLearntWhileTheFileOfHostsHangs` in `internal/server/auth` |  |  |
+| Hang | `suspend --no-vm` gets `unsaved_writes` once `memory.diff` has been written. | Open | `TestASuspensionWithoutTheVMDropsWrittenMemory` in `internal/agent` |  |  |
+| Hang | A merge can need room for all of a volume's data, so checkpoints stop at depth 60 on a smaller state disk. | Open | `TestCheckpointsGoOnWhenAVolumeOutgrowsTheStateDisk` in `internal/agent` |  |  |
+| Hang | The cache can take the room that a checkpoint needs. | Open | `TestTheCacheLeavesRoomForACheckpoint` in `internal/agent` |  |  |
+| Hang | An agent confirms checkpoints of very many files whose indexes it cannot open again. | Open | `TestAnAgentCanOpenWhatItHasSaved` in `internal/agent` |  |  |
+| Hang | One frozen node ends a Python follower of events. | Open | `TestPythonsEventsPassASilentNode` in `test/sdk` |  |  |
+| Hang | On a fenced host, a read of mapped memory whose layers are gone waits for ever. | Open | `TestAFencedHostsReadOfReclaimedMemoryEnds` in `internal/agent` |  |  |
+| Hang | A Go `Draft` whose `Publish` had no answer for a token window gets `token_expired` for ever. | Open | `TestADraftIsPublishedAfterATokenWindowWithoutAnAnswer` in `test` |  |  |
+| Hang | After a reload, an agent knows only the nodes in its settings, and hangs if those have gone. | Open | `TestANewServerKnowsTheNodesThatReplacedItsOwn` in `internal/agent` |  |  |
+| Hang | An old snapshot with 32 labels stops `salvage import`. | Open | `TestASnapshotWithTheMostLabelsIsImported` in `internal/salvage/format4` |  |  |
+| Hang | After a template's copy is squashed, an unfinished `salvage import` stops with `wrong_key`. | Open | `TestAnImportOfFormat4GoesOnAfterASquash` in `test` |  |  |
+| Hang | Volumes can use up the descriptors of an agent with a low limit, so writes get `EIO`. | Open | `TestVolumesCannotUseUpTheAgentsDescriptors` in `internal/agent` |  |  |
+| Hang | A grant's renewal counts as an open upload, so renewals can stop all of a tenant's saves. | Open | `TestRenewalsAreNoOpenUploads` in `internal/agent` |  |  |
+| Hang | One slow registry holds up all imports on a host. | Open | `TestASlowRegistryHoldsUpNoOtherImport` in `internal/agent` |  |  |
+| Hang | A QEMU whose volume has spent its budget stops in `io-error`, and its checkpoint is refused. | Open | `TestACheckpointFreesAQEMUThatHasSpentItsBudget` in `internal/agent` |  |  |
+| Hang | On a small state disk, captured memory spends the volume's budget, so the guest's writes get `ENOSPC` during the upload. | Open | `TestCapturedMemoryDoesNotSpendTheGuestsBudget` in `internal/agent` |  |  |
+| Hang | A checkpoint while a guest waits over 30 s for the store leaves its Firecracker unable to be checkpointed again. | Open | None |  |  |
 | Hang | Suspend never ended if its VMM died during the upload. | Fixed | `TestASuspensionEndsIfItsVMMDiesDuringTheUpload` in `internal/agent` | None. | [Journal](../../journal/bugs/suspend-never-ended-once-its-vmm-had-died.md) |
 | Hang | After one bare pin, a restart beside a dead node stopped the shard. | Fixed | `TestARestartBesideADeadNodeServesAfterABarePin` in `test` | That of the fix for lost holds. | [Journal](../../journal/bugs/one-bare-pin-made-a-restart-wait-for-a-dead-node.md) |
 | Hang | After a fence, a machine's commands fail until it reboots. | Fixed | `TestCommandsWorkAfterTheirHolderIsFenced` in `test` | One more call for each fence. | [Journal](../../journal/bugs/commands-stayed-fenced-until-a-reboot.md) |
@@ -134,16 +189,48 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | A suspend that failed after a reload left the VM paused. | Fixed | `TestAFailedSuspensionUndoesOnlyItsOwnPauseAfterARestart` in `internal/agent` | None. | [Journal](../../journal/bugs/a-failed-suspend-left-the-vm-paused.md) |
 | Hang | A QEMU that failed to start blocked suspend. | Fixed | `TestAQEMUThatFailedToStartDoesNotBlockASuspension` in `internal/agent` | Each read of a file compares its name. | [Journal](../../journal/bugs/a-qemu-that-failed-to-start-blocked-suspend.md) |
 | Leak | Nothing reports the holds of a command that died with its state directory. | Open | `TestTheHoldsOfACommandThatDiedWithItsDirectoryAreReported` in `test` |  | [Journal](../../journal/bugs/a-dead-containers-holds-stay-unreported.md) |
+| Leak | If one key makes its whole DELETE request fail, the other layers of that batch stay too. | Open | `TestAKeyThatFailsItsWholeDeleteRequestKeepsNoOtherLayer` in `test` |  |  |
+| Leak | A stray object whose HEAD keeps failing stops its shard's scan and `fsck`, and `status` is silent. | Open | `TestAStrayObjectThatCannotBeReadDoesNotStopTheScan` in `test` |  |  |
+| Leak | A rule that keeps some 45,000 snapshots with equal labels misses older ones that are due, and does not say so. | Open | `TestARuleCleansAFamilyThatIsLargerThanItsMemory` in `internal/tenancy/retention` |  |  |
+| Leak | A node with `memory_full` still takes new sandboxes. | Open | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test` |  |  |
+| Leak | Keep-last deletes nothing once one snapshot displaces more than 1,000. | Open | `TestKeepLastDeletesOverAThousandThatOneSnapshotDisplaces` in `test` |  |  |
+| Leak | A `--save-as` that times out and is discarded leaves the host as the sandbox's writer. | Open | `TestADiscardedSaveAsLeavesNoWriter` in `internal/agent` |  |  |
+| Leak | A `push --hold` that cannot print leaves a hold that `leftovers` does not list. | Open | `TestAPushThatCannotPrintLeavesNoUnknownHold` in `test` |  |  |
+| Leak | Each repeat of `copy` stores all layers again if the snapshot has 31 labels. | Open | `TestARepeatedCopyWithManyLabelsSendsNothing` in `test` |  |  |
 | Leak | After a bare pin, a power cut stopped deletion until an operator came. | Fixed | `TestBareCallsOutlastTheLossOfAllDisksWithNoOperator` in `test` | That of the fix for lost holds. | [Journal](../../journal/bugs/a-power-cut-needed-an-operator.md) |
 | Leak | A lost release brought a hold back, and a lost add's late copy made a second. | Fixed | `TestOnlyATicketHolderIsAnsweredEarly` in `internal/shard` | A release with no ticket waits for the bucket. | [Journal](../../journal/bugs/a-lost-release-brought-a-hold-back.md) |
 | Leak | An add that was refused after its link was lost kept its hold. | Fixed | `TestAnAddThatIsRefusedAfterItsLinkWasLostLeavesNoHold` in `internal/shard` | None. | [Journal](../../journal/bugs/a-refused-add-kept-its-hold.md) |
 | Leak | A second life of one boot keeps the fence agent from a dead host. | Fixed | `TestAnotherLifeOfTheSameBootDoesNotShieldADeadMachine` in `internal/hosts` | None. | [Journal](../../journal/bugs/a-second-life-kept-a-dead-host-from-its-fence.md) |
 | Leak | An upgrade between a restore and its resume keeps unused layers. | Fixed | `TestAnUnfinishedRestoreIsLeftToTheFirstRelease` in `test`, `TestAMigrationEndsOnlyTheHoldsThatAnEarlierRecoveryHasLeftOver` in `internal/shard` | The upgrade must wait for `gc resume`. The migration makes one call for each link's hold. | [Journal](../../journal/bugs/an-upgrade-before-a-restore-was-resumed-kept-layers.md) |
+| Slight | A checkpoint that timed out and then succeeded keeps `agent_volume_failed` on. | Open | `TestACheckpointThatSucceedsLateIsNoFailure` in `internal/agent` |  |  |
+| Slight | A repeated `sandbox create` gets `snapshot_deleted` once its source is deleted. | Open | `TestASandboxesCreationIsRepeatedAfterItsSourceHasGone` in `test` |  |  |
+| Slight | For five minutes after an undeletion, a bare `SetName` with `expected` gets `token_expired`. | Open | `TestANameThatCameBackCanBeSwappedAtOnce` in `test` |  |  |
+| Slight | `attach` exits with 1, not 7, if its timeout ends while the store is down. | Open | `TestAnAttachThatTimesOutExitsLikeOtherCommands` in `test` |  |  |
+| Slight | After a retried deletion, fresh usage counts a removed name for up to two seconds. | Open | `TestAFreshUsageCountsNoNameOfARetriedDeletion` in `test` |  |  |
+| Slight | While a role's keys are not replaced, new URLs last only minutes, and `status` does not warn. | Open | `TestStatusWarnsOfKeysThatAreNotReplaced` in `test` |  |  |
+| Slight | One lost reply of the store can stall a shard's publishes for 5 s. | Open | `TestOneLostReplyToAHeadHoldsUpNoPublish` in `test` |  |  |
+| Slight | On PostgreSQL, a base begins again if the store stalls for over 30 s. | Open | `TestAViewMayIdleThroughAStallOfTheStore` in `internal/engine/postgres` |  |  |
+| Slight | `import` calls a named pipe a bad archive if its writer comes later. | Open | `TestANamedPipeWaitsForItsWriter` in `internal/image` |  |  |
+| Slight | A renewal waits behind a slow checkpoint, which can then get `grant_lapsed`. | Open | `TestARenewalDoesNotWaitForAnUpload` in `internal/agent` |  |  |
+| Slight | Checkpoints fail once a volume's folder in the state directory is deleted. | Open | `TestAVolumeIsSavedAfterItsFolderWasDeleted` in `internal/agent` |  |  |
+| Slight | A salvage can bring back a sandbox's writer that has no volume. | Open | `TestAnAgentGivesUpAPlaceThatASalvageBroughtBack` in `internal/agent` |  |  |
+| Slight | `salvage import` replaces a snapshot's own label `imported-from` in silence. | Open | `TestAnImportReplacesNoLabelInSilence` in `internal/salvage/format4` |  |  |
+| Slight | A recovered `Draft` whose layers a recovery has lost gets `layer_not_sealed`, not `ErrLayersLost`. | Open | `TestARecoveredDraftSaysThatItsLayersWereLost` in `internal/agent` |  |  |
+| Slight | `namespace delete` leaves a snapshot with over 1,000 names. | Open | `TestDeletingANamespaceTakesASnapshotWithPagesOfNames` in `test` |  |  |
+| Slight | On a busy cluster, an undeleted snapshot with hundreds of names may not get them all back. | Open | `TestNamesComeBackIfEachTryHasTimeForOnlyAFew` in `internal/tenancy/retention` |  |  |
+| Slight | `--fork-of` gets `not_granted` for a sandbox or renewed volume that still stands on another namespace's template. | Open | `TestARenewedVolumeOnAForeignTemplateCanBeForked` in `internal/agent` |  |  |
+| Slight | One broken connection to the registry ends an import. | Open | `TestAnImportOutlastsOneBrokenConnection` in `internal/agent` |  |  |
+| Slight | `import` says nothing for two minutes while its registry is silent. | Open | `TestAnImportSaysThatItWaitsForItsRegistry` in `internal/agent` |  |  |
+| Slight | A command that times out may say that its hold's release got no answer, though it is released. | Open | `TestACommandThatTimesOutReportsNoFailedRelease` in `test` |  |  |
+| Slight | An upload that meets Ceph's quota before the nodes do fails instead of waiting. | Open | `TestAnUploadWaitsForABucketsQuota` in `test` |  |  |
 | Slight | An import's token got token_expired for ever. | Fixed | `TestAnImportBeginsAgainOnceItsPublishHasExpired` in `internal/agent` | An import syncs its receipt twice. | [Journal](../../journal/bugs/an-imports-token-was-stuck.md) |
 | Slight | A failed open erased the answers of the closed volume of its name. | Fixed | `TestAFailedOpenErasesNoAnswer` in `internal/agent` | None. | [Journal](../../journal/bugs/a-failed-open-erased-a-closed-volumes-answers.md) |
 | Slight | A repeated plain `gc resume` ends an alarm's pause. | Fixed | `TestOnlyItsOwnFlagEndsAnAlarm` in `internal/shard` | An alarm always needs `--alarm`. | [Journal](../../journal/bugs/a-plain-resume-ended-an-alarm.md) |
 | Slight | A snapshot was listed as left, and then deleted. | Fixed | `TestNoDeletionIsRefusedWhileAnotherRemovesTheNames` in `internal/shard` | None. | [Journal](../../journal/bugs/a-snapshot-was-listed-as-left-and-then-deleted.md) |
 | Slight | `fsck` counted missing layers twice, and named only 100. | Fixed | `TestFsckCountsAndNamesEachMissingLayerOnce` in `internal/collector` | None. | [Journal](../../journal/bugs/fsck-counted-missing-layers-twice.md) |
+| Slight | `import` refused zstd that begins with a skippable frame. | Fixed | `TestZstdMayBeginWithASkippableFrame` in `internal/image` | None. | [Journal](../../journal/bugs/an-import-refused-the-output-of-pzstd.md) |
+| Slight | `salvage --database` failed if the URL's first host was silent. | Fixed | `TestReadingTheShardsPassesASilentHost` in `internal/engine/postgres` | Each host has 5 s to connect. | [Journal](../../journal/bugs/a-salvage-never-got-past-a-silent-database-host.md) |
+| Slight | The rotation guide's last step removed a comment, and kept the old master key. | Fixed | `TestTheRotationGuideNamesTheLineOfTheOldKey` in `test` | None. | [Journal](../../journal/bugs/the-rotation-guide-kept-the-old-master-key.md) |
 | Slight | `prune --dry-run` and `retention plan` listed a snapshot that had just been undeleted. | Fixed | `TestDryRunsLeaveOutWhatWasJustUndeleted`, `TestSnapshotsLastAsLongAsAModelSays` in `internal/tenancy/retention` | After its hour, such a snapshot may wait for the rule's next full pass. | [Journal](../../journal/bugs/a-dry-run-listed-what-is-spared.md) |
 | Slight | A rolled-back log passes for whole, although other buckets prove otherwise. | Fixed | `TestALogThatIsBehindAnotherBucketsRecordIsNotTakenForWhole` in `test` | With several buckets, a recovery reads each record once more. | [Journal](../../journal/bugs/a-rolled-back-log-passed-for-whole.md) |
 

@@ -1,0 +1,25 @@
+# The cost of closing the losses
+
+Several fixes touch the hot path: callers with no ticket wait for the bucket, each answer checks a lease, and seals follow a probe of the store's checksums.
+
+cb26539d and f564827b ran in turn, three times each, on a quiet machine with 32 AMD EPYC cores:
+
+    bin/tidemark-lab bench --layers 200000 --node-cores 0-7 --store-delay 20ms --warmup 4s --duration 8s --rate RATE
+
+| Milliseconds, in each run | cb26539d | f564827b |
+|---|---|---|
+| 8,000/s with tickets: a pin's p99 | 10.4, 10.8, 9.9 | 10.9, 10.2, 10.3 |
+| A publish's p50 | 113, 113, 112 | 122, 122, 120 |
+| 8,000/s with `--tickets=false`: a pin's p50 | 5.9, 5.9, 6.0 | 43.5, 43.8, 43.5 |
+| A pin's p99 | 10.6, 10.6, 42.5 | **70.7, 70.1, 68.6** |
+| An add's p99 | 16.4, 16.6, 46.6 | **101.4, 92.7, 104.4** |
+| A publish's p50 | 114, 114, 115 | 145, 145, 146 |
+| 24,000/s with tickets: a pin's p99 | 26.8, 22.9, 17.9 | 29.3, 21.9, 17.5 |
+| A publish's p50 | 125, 124, 120 | 134, 133, 128 |
+| The nodes' CPU for a reference, in µs | 260, 259, 241 | 253, 256, 244 |
+
+So callers with no ticket miss the 50 ms, with a store that is 20 ms away. A publish takes about 9 ms longer. The probe of checksums is the likely cause, but no fix was timed alone.
+
+The three commands together took 138 s in place of 114 s. That time is outside the measured 8 s, and its cause was not looked for.
+
+Capacity, a checkpoint's pause, a cold start and clusters of over five nodes were not measured. Nor were the fixes after f564827b.
