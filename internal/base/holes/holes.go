@@ -15,6 +15,13 @@ import (
 // them for zeros, and not for "unchanged". On a descriptor that only reads, the flag has no other effect anywhere.
 const AsZeros = unix.O_DSYNC
 
+// These are from linux/magic.h. Package unix has them only on Linux, and the SDK also builds on macOS.
+const (
+	ext4Magic  = 0xEF53
+	xfsMagic   = 0x58465342
+	tmpfsMagic = 0x01021994
+)
+
 // CheckExact returns an error unless a file has data in just those blocks that were written.
 // It cannot tell whether the file is a copy of another.
 func CheckExact(file *os.File, block int64) error {
@@ -23,7 +30,7 @@ func CheckExact(file *os.File, block int64) error {
 	if err := errors.Join(unix.Fstat(int(file.Fd()), &stat), unix.Fstatfs(int(file.Fd()), &system)); err != nil {
 		return err
 	}
-	isKnownExact := system.Type == unix.EXT4_SUPER_MAGIC || system.Type == unix.XFS_SUPER_MAGIC
+	isKnownExact := system.Type == ext4Magic || system.Type == xfsMagic
 	if isKnownExact && int64(system.Bsize) > block {
 		return fmt.Errorf("its file system has blocks of %d bytes", system.Bsize)
 	}
@@ -34,7 +41,7 @@ func CheckExact(file *os.File, block int64) error {
 		return fmt.Errorf("its file system has blocks or pages of %d bytes", stat.Blksize)
 	}
 	trial, err := createBeside(file)
-	if err != nil && system.Type == unix.TMPFS_MAGIC { // such as a memfd. Its pages are small, and it does not compress.
+	if err != nil && system.Type == tmpfsMagic { // such as a memfd. Its pages are small, and it does not compress.
 		return nil
 	}
 	if err != nil {
