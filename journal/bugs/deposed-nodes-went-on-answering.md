@@ -32,3 +32,11 @@ A lease is dated from when its record was prepared, and not from when the write 
 Each bucket is polled by itself, so the outage of one ends no lease on a head in another. A new lease still needs a round, which reads every bucket.
 
 Only `wait_for_store = "never"` does without the lease. The tests that lose ticket holders' answers from a long outage use `testing.without_lease` instead, since `"never"` would make them need an operator.
+
+## Review
+
+Another model tested the lease on real processes, and found three more costs.
+
+- A bucket that takes 3 s for each request counts as down, so names and pins fail. A poll then outlasts the lease, and a round's read and write outlast their 5 s. At 1.6 s, they worked. Each was run once.
+- In an outage `why` takes only a layer, because looking up a snapshot needs the lease.
+- [A restarted agent's uncached reads wait](a-restarted-agent-reads-nothing-in-the-nodes-outage.md), even if only the nodes lack the bucket.
