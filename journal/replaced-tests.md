@@ -230,3 +230,21 @@ A model that wrote none of these changes read them. It did not run the planted b
 | `flatten` ignores the root's entry, and applies a hard link's header. | As strict, for the new rule. The reviewer did not compare that rule with containerd. |
 | `TestAVolumeShowsItsHolesUnlessTheyCouldMislead` asks for the holes. | The same assertions. `TestZerosAreHolesOnlyForReadersThatAsk` covers the other readers. |
 | `TestMeasureMemory` writes `memory.diff` in place. | The same writes, and one more read of 32 MiB. It was not run. |
+
+## After the fixes to early answers and holders
+
+A model that wrote none of these changes judged them, and ran no planted bug. A verdict with a star rests on the author's description, and the others on the diff.
+
+| Change | Verdict |
+|---|---|
+| Resumes pass `--alarm` or `--unclean-stop`, and one first waits for the shards. | As strict. Each asks for the former behaviour. |
+| The harness shortens `wait_after_salvage`, and clones are perfect copies. | As strict. The new guards would hide the older ones. |
+| `lateResumeVouches` names a test in `internal/shard`. | As strict for that bug. **The simulation's default seeds no longer reach it.** |
+| The simulation excuses the hold of a refused add. | Right. The token must be refused as `layer_condemned`, and no client may have been told of the hold. |
+| It excuses a deposed keeper of names, and its operator vouches when a resume is refused. | Right. The excuse applies only under `"never"`, but there it covers any stale shard, and not only the one that answered. |
+| `TestAttach` lists holds after the thaw. | As strict. The command must still end before it. |
+| Tests that pin in an outage, or need an operator, run under `"never"`. | As strict for that setting. **Weaker for the default,** which torture's `--lose-majority` and the fleet's outages no longer run. |
+| Tests of doubts and of replicated fleets run with `without_lease`.* | As strict about restoring holds. **They no longer run the product's default.** |
+| Rewritten tests of recoveries and opens, and the promise check's dropped excuses* | Stricter |
+| Two tests count holds with `GetCollector`.* | As strict |
+| The test of the week's flag, five planted bugs, and the timed open with no bucket* | Gone with their mechanism |
