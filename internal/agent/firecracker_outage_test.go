@@ -1,0 +1,38 @@
+package agent_test
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidemark/tidemark/lab/knownbug"
+)
+
+// A Firecracker that has given up a pause, because a processor waits for a page, fails all later ones. The fake gives up at once.
+func TestAFirecrackerCanBeSavedAfterACheckpointDuringAnOutage(t *testing.T) {
+	bug := knownbug.Open(t, "outage-ruins-firecracker-pauses")
+	w := newWorld(t, 1)
+	content := files{"memory": noise(16 * mib), "disk": noise(page)}
+	h := w.startHost("--fill-rate", "0")
+	h.open("vm", w.push(content))
+	f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
+	w.refusing.Store(true)
+	guest, disk := h.beginReads("vm")
+	w.eventually("the guest waits for the store", func() bool { return w.refused.Load() > 0 })
+	f.change(func() {
+		f.beforePause = func() {
+			if w.refusing.Load() && !guest.isDone() {
+				f.patchError = errors.New("failed to message the vCPUs")
+			}
+		}
+	})
+	during := h.beginCommand("checkpoint", "vm", "--firecracker", f.socket)
+	during.endsWithin(10 * moment)
+	w.refusing.Store(false)
+	guest.want(content["memory"])
+	disk.want(content["disk"])
+	_ = during.await() // it may be refused, or wait for the store
+	if err := h.beginCommand("checkpoint", "vm", "--firecracker", f.socket).await(); err != nil {
+		bug.Errorf("the store is back, and a checkpoint got %v", err)
+	}
+}
