@@ -21,3 +21,8 @@ Its files are kept unless they show the group that rebuilds them. Files that sho
 
 - One limit for both kinds would let a failing disk push out a replica that is known to matter.
 - `salvage --disk` takes such a path, but still refuses damaged files. Somebody must mend them first.
+
+## Review
+
+The first test passed without the fix. Its recovery dropped the replica, whose rows still showed their group, and such a replica was already kept.
+A second model gave it one case for each new way to keep the files. All three fail without the fix.

@@ -38,10 +38,15 @@ func (n *testNode) wantGivenUp(want ...string) {
 // leaveOneRealDisk leaves all nodes stopped, and only the last with k=acknowledged, which was committed
 // after some cold starts. It returns the head from before those.
 func leaveOneRealDisk(c *testCluster, coldStarts int) (stale testHead) {
-	latest := c.nodes[2]
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	c.writeShipped(0, "k", "old")
+	return rollBackAllButOneDisk(c, coldStarts)
+}
+
+// rollBackAllButOneDisk is leaveOneRealDisk for nodes that are running with k=old.
+func rollBackAllButOneDisk(c *testCluster, coldStarts int) (stale testHead) {
+	latest := c.nodes[2]
 	var rollBacks []func()
 	for _, n := range c.others(latest) {
 		n.awaitRow("k", "old")
