@@ -47,3 +47,27 @@ func TestAMigrationEndsOnlyTheHoldsThatAnEarlierRecoveryHasLeftOver(t *testing.T
 		t.Error("the migration has not ended")
 	}
 }
+
+func TestAPausedShardsLinkDelaysNoOtherStepOfAMigration(t *testing.T) {
+	p := newPair(t)
+	leftOver := ids.LinkTokenAt(p.Wall().UnixMilli(), 1, 1)
+	must(p.PinForLink(t.Context(), &api.PinForLinkRequest{Token: leftOver.String(), Layer: p.parent()}))
+	earlierRow := schema.Table(schema.TableAgent).Holder(1)
+	p.do(0, func(tx *catalog.Tx) {
+		tx.PutKey(earlierRow)
+		tx.State.Drop.Version = tx.NewSerial()
+		tx.State.Migration = schema.Migration{From: 10, HasBases: true, Cleared: true}
+	})
+	p.do(1, func(tx *catalog.Tx) { tx.NoteStop(schema.PausedBySalvage) })
+
+	migration := p.shards[0].Migration()
+	for range 100 {
+		must(migration.Step(t.Context()))
+	}
+	if p.shards[0].Arbiter.Committed().Has(earlierRow) {
+		t.Errorf("the rows wait for the link, at %+v", p.state(0).Migration)
+	}
+	if !p.state(0).Migrating() {
+		t.Error("the migration has ended with a hold left over")
+	}
+}

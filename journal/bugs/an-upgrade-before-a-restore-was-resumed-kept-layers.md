@@ -28,3 +28,8 @@ The simulation runs the pass in every upgrade, beside live links and lost disks.
 ## What is left
 
 A cluster whose migration cb26539d has finished keeps such holds until a salvage.
+
+## Review
+
+A second model upgraded crashed and resumed clusters with nine parents that only links held, and made more links meanwhile. One run added kills and cuts, and one lost all disks.
+No needed layer was deleted, and in the end none was left. But the pass [held up the other steps](a-pause-stalled-the-migration.md).

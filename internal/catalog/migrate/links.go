@@ -9,9 +9,12 @@ import (
 // In each recovery, formats up to 10 gave every link a new hold, and a restore could lose links altogether. A periodic
 // pass ended the holds that were left over. The upgrade may come before that pass, so the migration makes it once (I10).
 
-// AwaitsLinks reports whether the shard has yet to check the holds of other shards' links.
+// AwaitsLinks reports whether all that is left is to check the holds of other shards' links.
+// That comes last, because it waits for as long as one of those shards is paused.
+func AwaitsLinks(s schema.State) bool { return steps.atLastStep(s) && hasUncheckedLinks(s) }
+
 // Those formats noted on every shard that any had been through a recovery.
-func AwaitsLinks(s schema.State) bool {
+func hasUncheckedLinks(s schema.State) bool {
 	hasRecovered := s.Drop.Version != 0
 	return s.Migration.Cleared && hasRecovered && !s.Migration.LinksChecked
 }
@@ -23,7 +26,7 @@ func NoteLinksChecked(tx *catalog.Tx) {
 	}
 }
 
-func linksAreChecked(tx *catalog.Tx) bool { return !AwaitsLinks(*tx.State) }
+func linksAreChecked(tx *catalog.Tx) bool { return !hasUncheckedLinks(*tx.State) }
 
 // PresentToken says what has become of a pin that this shard once made. It returns the token of the shard's link
 // to that parent, or zero if there is none. It is not sure while a VM may be reading a child that the shard has

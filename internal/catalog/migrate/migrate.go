@@ -45,6 +45,10 @@ func (p pass) mayServe(s schema.State) bool {
 	return !s.Migrating() || s.Migration.Step >= len(p.beforeServing)
 }
 
+func (p pass) atLastStep(s schema.State) bool {
+	return s.Migration.Step == len(p.beforeServing)+len(p.whileServing)-1
+}
+
 func (p pass) advance(tx *catalog.Tx, limit int) Progress {
 	all := slices.Concat(p.beforeServing, p.whileServing)
 	m := &tx.State.Migration
