@@ -248,3 +248,17 @@ A model that wrote none of these changes judged them, and ran no planted bug. A 
 | Rewritten tests of recoveries and opens, and the promise check's dropped excuses* | Stricter |
 | Two tests count holds with `GetCollector`.* | As strict |
 | The test of the week's flag, five planted bugs, and the timed open with no bucket* | Gone with their mechanism |
+
+## After the fixes to upgrades and salvages
+
+A model that wrote none of these changes read them. The verdicts rest on reading.
+
+| Change | Verdict |
+|---|---|
+| Two tests and the simulation now forbid a head with no base. `TestAnUpgradeEndsReservesOnceEveryShardHasABase` awaits `log_awaits_base`. | Right: they asserted the bug. Stricter about data. The load now begins after the upgrade, but `TestUpgrade` keeps one during it. |
+| `TestAllNodesCanBeUpgradedAtOnce` stops cleanly. | As strict, with the two new tests of a crash. |
+| Three tests of unclean upgrades want a refusal. | Their final checks are the same. A gap: `PausedByEarlierVersion` and `ModeStranded` remain, and these tests no longer reach them. |
+| The tests of a shard that moved use `wait_for_store = "always"`, or want a refusal. | As strict, but they no longer reach the start gate's "left no member list". |
+| `TestOnlyOneOfTwinFoundersServes` hides the claims too. | As strict. They did not exist before the founding. |
+| The known bug of a lost link became two tests. | A forgotten link is now tested only in `internal/shard`. The test on real programs has a replaced one. |
+| `localtest.Salvage` with no flags empties the disks first. | The assertions stand, but its tests no longer show that an ordinary disk causes no refusal. One run on real programs, killed under load, showed that. |
