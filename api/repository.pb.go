@@ -3417,9 +3417,12 @@ func (*SealResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetLayerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Layer         string                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
-	CitedHolds    []string               `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Layer string                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
+	// The store has denied the caller this layer's bytes, or has given wrong ones. The node then reads the layer
+	// itself, in the background, and records only what it finds.
+	Suspect       bool     `protobuf:"varint,2,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3459,6 +3462,13 @@ func (x *GetLayerRequest) GetLayer() string {
 		return x.Layer
 	}
 	return ""
+}
+
+func (x *GetLayerRequest) GetSuspect() bool {
+	if x != nil {
+		return x.Suspect
+	}
+	return false
 }
 
 func (x *GetLayerRequest) GetCitedHolds() []string {
@@ -5611,9 +5621,10 @@ const file_repository_proto_rawDesc = "" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x0e\n" +
-	"\fSealResponse\"H\n" +
+	"\fSealResponse\"b\n" +
 	"\x0fGetLayerRequest\x12\x14\n" +
-	"\x05layer\x18\x01 \x01(\tR\x05layer\x12\x1f\n" +
+	"\x05layer\x18\x01 \x01(\tR\x05layer\x12\x18\n" +
+	"\asuspect\x18\x02 \x01(\bR\asuspect\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\"<\n" +
 	"\x10GetLayerResponse\x12(\n" +

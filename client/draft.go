@@ -187,6 +187,7 @@ func (d *Draft) Open(ctx context.Context) (*Hold, error) {
 //
 // If ctx ends first, the snapshot may or may not exist. Calling Publish again
 // with the same arguments repeats the token, and so never makes a second one.
+// The same holds for ErrMissing, which it returns once a layer of the chain has been missing or damaged for 30 s.
 func (d *Draft) Publish(ctx context.Context, namespace string, labels map[string]string) (*api.Snapshot, error) {
 	return d.PublishWith(ctx, PublishOptions{Namespace: namespace, Labels: labels})
 }
@@ -344,6 +345,9 @@ func (d *Draft) sendPublish(ctx context.Context, o PublishOptions, uploaded bool
 		d.mu.Lock()
 		d.writer = writerIn(resp.Opened, req.Holder)
 		d.mu.Unlock()
+	}
+	if api.MissingLayer.In(err) {
+		return nil, fmt.Errorf("%w (%w)", err, ErrMissing)
 	}
 	if resp.GetSnapshot().GetDeleted() {
 		return nil, fmt.Errorf("%s: %w", resp.Snapshot.Id, ErrDeleted)

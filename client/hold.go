@@ -118,6 +118,8 @@ type Hold struct {
 	// A hold that Journal.OpenHold has opened is in no journal itself. These say where its replacement goes.
 	journal *Journal
 	owner   string
+
+	reported map[int]time.Time // when ReportDamage last named each layer; guarded by signing
 }
 
 // newHold builds a Hold from the reply to a pin, which has everything that is needed to read the
@@ -240,7 +242,7 @@ func (h *Hold) Copy(ctx context.Context, w io.Writer, i int) error {
 	for _, object := range extents(h.layers[i].Spec) {
 		d.object = object
 		if err := h.move(ctx, i, h.sign, onObject{object.index, d}); err != nil {
-			return fmt.Errorf("reading layer %s: %w", h.layers[i].Id, err)
+			return h.readFailed(ctx, i, err)
 		}
 	}
 	return nil

@@ -25,7 +25,7 @@ func (h *Hold) ReadRange(ctx context.Context, i int, p []byte, offset int64) err
 		}
 		s := &span{p[from-offset : to-offset], from - object.offset, object.size}
 		if err := h.move(ctx, i, h.sign, onObject{object.index, s}); err != nil {
-			return fmt.Errorf("reading layer %s: %w", h.layers[i].Id, err)
+			return h.readFailed(ctx, i, err)
 		}
 	}
 	return nil

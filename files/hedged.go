@@ -34,3 +34,6 @@ func (s *hedgedSource) ReadRange(ctx context.Context, i int, p []byte, offset in
 	copy(p, repeated)
 	return err
 }
+
+// ReportDamage implements layer.ReportingSource.
+func (s *hedgedSource) ReportDamage(ctx context.Context, i int) { layer.ReportDamage(ctx, s.Source, i) }

@@ -33,6 +33,9 @@ type Input struct {
 	Whole bool
 	// Base, if set, is the parent's file. Blocks that equal it become holes.
 	Base *Image
+	// Cumulative says that Extents also have what was written before the parent was made, as with a VM's mapped
+	// memory. A block that equals Base then counts as not written anew, and its copy is confirmed only once.
+	Cumulative bool
 	// Removed says that the file no longer exists. Only Name may be set with it.
 	Removed bool
 	// Hot is the file's working set: whole blocks, each once, the most urgent first. Those that the layer
@@ -126,7 +129,8 @@ type Builder struct {
 	chunkSize int // if set, it overrides chunkSizeFor
 }
 
-// Build makes a layer of some files. It stores each distinct block once.
+// Build makes a layer of some files. It stores each distinct block once, and reads from the store
+// those that it leaves to an ancestor.
 func (b Builder) Build(ctx context.Context, inputs ...Input) (*Object, error) {
 	inputs = slices.SortedFunc(slices.Values(inputs), func(a, b Input) int {
 		return cmp.Or(cmp.Compare(a.rank(), b.rank()), strings.Compare(a.Name, b.Name))
@@ -190,6 +194,7 @@ type buildJob struct {
 	workers  []*worker
 	dataSize int64
 	known    *knownBlocks // nil until the first batches are added
+	silent   sync.Map     // has the *index of each ancestor that the store has failed to send
 
 	numbering  sync.Mutex
 	unnumbered []*batch

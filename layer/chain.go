@@ -24,6 +24,22 @@ type RetryingSource interface {
 	// ReadVerified is ReadRange, but calls verify once p is filled. If that
 	// fails, it may fill p and call it again.
 	ReadVerified(ctx context.Context, i int, p []byte, offset int64, verify func() error) error
+	// Uncached returns a Source of the same chain that asks the store for every byte.
+	Uncached() Source
+}
+
+// A ReportingSource can have the cluster check a layer. A *client.Hold is one.
+type ReportingSource interface {
+	Source
+	// ReportDamage says that the store has given wrong bytes of layer i.
+	ReportDamage(ctx context.Context, i int)
+}
+
+// ReportDamage calls a source's method of that name, if it has one.
+func ReportDamage(ctx context.Context, source Source, i int) {
+	if reporting, ok := source.(ReportingSource); ok {
+		reporting.ReportDamage(ctx, i)
+	}
 }
 
 // A DoubtingSource remembers the layers that it could not read. A new layer relies on those for no
@@ -115,7 +131,11 @@ func (c *Chain) readVerified(ctx context.Context, i int, p []byte, offset int64,
 	if err != nil {
 		return err
 	}
-	return blamed()
+	err = blamed()
+	if err != nil {
+		ReportDamage(ctx, c.source, i)
+	}
+	return err
 }
 
 // Depth returns the number of layers.

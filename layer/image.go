@@ -86,7 +86,7 @@ func (c *Chain) pieces(v *version, e extent, from, to int64, yield func(Piece) b
 		chunks, at = c.indexes[depth].chunks, there
 	}
 	at += from - e.start
-	for n := sort.Search(len(chunks), func(n int) bool { return chunks[n].start() > at }) - 1; from < to; n++ {
+	for n := chunkAt(chunks, at); from < to; n++ {
 		chunk := &chunks[n]
 		p := Piece{Offset: from, Layer: v.index.depth, Chunk: chunk, Skip: at - chunk.start()}
 		p.Length = min(to-from, int64(chunk.Size)-p.Skip)

@@ -1,8 +1,11 @@
 package layer
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"sort"
+)
 
-// An index is the decoded tail of one layer. It never changes, so chains share it.
+// An index is the decoded tail of one layer. Its content never changes, so chains share it.
 type index struct {
 	descriptor
 	crypter
@@ -18,6 +21,8 @@ type index struct {
 	sumsAt   int64   // the offset of those pages in the object
 	versions []*version
 	repeats  int64 // the result of repeatsCost
+
+	confirmed confirmedBlocks
 }
 
 // A mode says how a version relates to the parent's file of the same name.
@@ -76,6 +81,11 @@ func (c *Chunk) End() int64 { return c.Offset + int64(c.Stored) }
 
 // start returns the offset of the chunk within the concatenation of the layer's blocks.
 func (c *Chunk) start() int64 { return int64(c.first) * BlockSize }
+
+// chunkAt returns which of a layer's chunks has an offset within the concatenation of its blocks.
+func chunkAt(chunks []Chunk, at int64) int {
+	return sort.Search(len(chunks), func(n int) bool { return chunks[n].start() > at }) - 1
+}
 
 func appendNumber(b []byte, n int64) []byte { return binary.AppendUvarint(b, uint64(n)) }
 

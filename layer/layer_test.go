@@ -21,8 +21,10 @@ type stack struct {
 	layers  []*api.Layer
 	objects [][]byte
 	onRead  func()
-	encrypt bool // the layers that are pushed
-	key     *Key // of the head
+	// onReadOfSums is called for each read that goes beyond a layer's chunks.
+	onReadOfSums func()
+	encrypt      bool // the layers that are pushed
+	key          *Key // of the head
 }
 
 func (s *stack) Chain() []*api.Layer { return s.layers }
@@ -30,6 +32,12 @@ func (s *stack) Chain() []*api.Layer { return s.layers }
 func (s *stack) ReadRange(_ context.Context, i int, p []byte, offset int64) error {
 	if s.onRead != nil {
 		s.onRead()
+	}
+	if s.onReadOfSums != nil {
+		spec := s.layers[i].Spec
+		if sums, tail := Sections(spec); offset+int64(len(p)) > spec.Size-tail-sums {
+			s.onReadOfSums()
+		}
 	}
 	copy(p, s.objects[i][offset:][:len(p)])
 	return nil

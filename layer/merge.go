@@ -16,7 +16,7 @@ const mergeWorkers = 32
 //
 // It is a Build whose files are those of the chain, so the new layer has its
 // blocks in the order of the files again. It finds duplicates, and blocks that
-// have gone back to what layer from-1 has, from their sums, without reading them.
+// have gone back to what layer from-1 has, from their sums.
 // It keeps the pointers to the layers below it, and stores the blocks of the others.
 func (b Builder) Merge(ctx context.Context, chain *Chain, from int) (*Object, error) {
 	if from < 0 || from >= chain.Depth() {
@@ -110,8 +110,8 @@ type blockUse struct {
 const parallelMergeReads = 16
 
 // gather fetches into the worker's slots the blocks that a batch of a merge has to store. If all of
-// a chunk is needed, it is not decompressed, and its compressed payload is put in its slots
-// instead.
+// a chunk is needed, its compressed payload is put in its slots instead, and so is not
+// compressed again.
 func (w *worker) gather(ctx context.Context, m *Image) error {
 	uses := map[*Chunk][]blockUse{}
 	var chunks []*Chunk
@@ -140,11 +140,6 @@ func (w *worker) gather(ctx context.Context, m *Image) error {
 
 // place puts what is wanted of a chunk into the worker's slots.
 func (w *worker) place(chain *Chain, c *Chunk, payload []byte, uses []blockUse) error {
-	if int(c.Size) >= w.job.chunkSize && isWhole(c, uses) {
-		copy(w.slot(uses[0].slot)[:c.Size], payload)
-		w.blocks[uses[0].slot].copied = &copiedChunk{size: int(c.Size), payloadSize: len(payload), sum: c.sum}
-		return nil
-	}
 	buf := chunkBuffers.Get().(*chunkBuffer)
 	defer chunkBuffers.Put(buf)
 	data, err := chain.decompress(c, buf[:], payload)
@@ -156,10 +151,14 @@ func (w *worker) place(chain *Chain, c *Chunk, payload []byte, uses []blockUse) 
 		copy(block, data[use.skip:][:use.length])
 		clear(block[use.length:])
 		// The new chunk's sum may be computed from this block's sum, so a wrong one would make the
-		// new chunk unreadable.
+		// new chunk unreadable. The block would also stand in for any that really has that sum.
 		if SumOf(block) != w.blocks[use.slot].sum {
 			return chain.blame(c.Layer(), corrupt("a block of the chunk at byte %d does not match its sum", c.Offset))
 		}
+	}
+	if int(c.Size) >= w.job.chunkSize && isWhole(c, uses) {
+		copy(w.slot(uses[0].slot)[:c.Size], payload)
+		w.blocks[uses[0].slot].copied = &copiedChunk{size: int(c.Size), payloadSize: len(payload), sum: c.sum}
 	}
 	return nil
 }

@@ -80,6 +80,7 @@ func (c *Chain) Extend(source Source, object *Object) (*Chain, error) {
 		return nil, err
 	}
 	op.chain.assemble()
+	op.chain.indexes[kept].confirmed.addAll()
 	op.chain.rememberLastLayer(object.sums)
 	return op.chain, nil
 }

@@ -28,13 +28,17 @@ type workspace struct {
 	stored  []byte          // chunks that are yet to be written to the spool
 }
 
-// A pendingBlock differs from the parent's, and is not zeros.
+// A pendingBlock is a block of a batch that is not zeros.
 type pendingBlock struct {
 	offset int64 // in the file
 	sum    Sum
 	// pointer, unless it is 0, is where an ancestor has the same bytes; see pointerTo.
 	pointer int64
-	isNew   bool // the layer must store it
+	// isHole says that the parent's file has those bytes at the same offset, so the layer needs no extent.
+	isHole bool
+	// isConfirmed says that the layer may rely on the pointer; see confirmCopies.
+	isConfirmed bool
+	isNew       bool // the layer must store it
 	// copied, if set, says that the slots from this one on have the payload of an older chunk.
 	copied *copiedChunk
 }
@@ -61,6 +65,7 @@ func (w *worker) pack(ctx context.Context, s *batch) error {
 	}
 	if !s.gathers {
 		w.findPointers(s.in)
+		w.confirmCopies(ctx, s.in)
 	}
 	w.job.numberInOrder(s, w)
 	select {
@@ -90,8 +95,8 @@ func sumUnlessZero(block []byte) Sum {
 	return SumOf(block)
 }
 
-// findChanges compares a batch with the parent. Except in a merge, it leaves the changed blocks in
-// their slots.
+// findChanges compares a batch with the parent. Except in a merge, it leaves the blocks that are
+// not zeros in their slots.
 func (w *worker) findChanges(ctx context.Context, s *batch) error {
 	w.changes = w.changes[:0]
 	w.blocks = w.blocks[:0]
@@ -147,12 +152,17 @@ func (w *worker) compare(ctx context.Context, s *batch, offset, length int64, se
 			return err
 		case sum == Sum{}:
 			w.addZeros(s.in, at, at+BlockSize)
-		case !s.isCompared() || sum != s.baseSums[seen+i]:
+		default:
+			block := pendingBlock{offset: at, sum: sum}
+			if s.isCompared() && sum == s.baseSums[seen+i] {
+				block.pointer = s.in.Base.pointerAt(at, min(BlockSize, s.in.Size-at), s.in.Base.chain.Depth())
+				block.isHole = block.pointer != 0
+			}
 			if !merging && len(w.blocks) != first+i {
 				copy(w.slot(len(w.blocks)), w.slot(first+i))
 			}
 			w.changes = append(w.changes, extent{at, at + BlockSize, int64(len(w.blocks))})
-			w.blocks = append(w.blocks, pendingBlock{offset: at, sum: sum})
+			w.blocks = append(w.blocks, block)
 		}
 	}
 	return nil
@@ -195,6 +205,9 @@ func (w *worker) numberBlocks(s *batch) error {
 	for _, e := range w.changes {
 		if e.at != zeros {
 			block := &w.blocks[e.at]
+			if block.isHole {
+				continue
+			}
 			at, isNew, err := w.job.blocks.place(block, &w.spool)
 			if err != nil {
 				return err

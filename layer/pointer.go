@@ -80,22 +80,29 @@ func (o *Object) Reach() int {
 // findPointers looks for the worker's blocks in the ancestors.
 func (w *worker) findPointers(in *Input) {
 	if in.from != nil {
-		for i, b := range w.blocks {
-			w.blocks[i].pointer = keptPointer(in.from, b.offset, w.job.index.depth)
-		}
+		w.keepPointers(in.from)
 	}
 	w.job.known.point(w.blocks)
 }
 
-// keptPointer returns a pointer for a block of a file if one of the first kept layers stores it, and otherwise 0.
-// So a merge does not grow by what its layers point to, even if it cannot load the ancestors' sums.
-func keptPointer(m *Image, offset int64, kept int) int64 {
-	if kept == 0 {
-		return 0
+// keepPointers leaves a merged file's blocks where they are, if that is below the merged layers. So a merge does not
+// grow by what its layers point to, even if it cannot read the ancestors. It has no other copy of those blocks.
+func (w *worker) keepPointers(from *Image) {
+	for i := range w.blocks {
+		b := &w.blocks[i]
+		if kept := from.pointerAt(b.offset, BlockSize, w.job.index.depth); kept != 0 {
+			b.isHole = b.isHole && b.pointer == kept
+			b.pointer, b.isConfirmed = kept, true
+		}
 	}
-	for p := range m.Pieces(offset, BlockSize) {
-		isWhole := p.Chunk != nil && p.Length == BlockSize
-		if isWhole && p.Chunk.Layer() < kept {
+}
+
+// pointerAt returns a pointer for the first length bytes of a block of a file if one of the chain's first
+// layers stores them, and otherwise 0.
+func (m *Image) pointerAt(offset, length int64, layers int) int64 {
+	for p := range m.Pieces(offset, length) {
+		isWhole := p.Chunk != nil && p.Length == length
+		if isWhole && p.Chunk.Layer() < layers {
 			return pointerTo(p.Chunk.Layer(), p.Chunk.start()+p.Skip)
 		}
 	}

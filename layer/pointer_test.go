@@ -269,7 +269,7 @@ func TestAnAncestorsDamagedSumsOnlyCostSpace(t *testing.T) {
 
 	s.objects[0][ChunkSize] ^= 1
 	var reads atomic.Int64
-	s.onRead = func() { reads.Add(1) }
+	s.onReadOfSums = func() { reads.Add(1) }
 	for range 2 {
 		if buildOn(t, chain, named("memory", data)).Reach() != 1 {
 			t.Error("a layer has no pointers although the sums are right again")
@@ -288,7 +288,7 @@ func TestTheSumsOfALayerThatWasJustBuiltAreNotReadAgain(t *testing.T) {
 	chain := must(OpenWith(t.Context(), &s, OpenOptions{Pool: NewIndexPool(1 << 20)}))
 	built := buildOn(t, chain, named("disk", files["disk"]))
 	longer := s.with(1, built)
-	longer.onRead = func() { t.Error("a build has read from its parent") }
+	longer.onReadOfSums = func() { t.Error("a build has read its parent's sums") }
 	top := buildOn(t, must(chain.Extend(longer, built)), named("memory", files["memory"]))
 	if top.Reach() != 2 {
 		t.Error("a layer does not point to the one before")

@@ -184,6 +184,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	var last error
 	var reconnections int
 	var turned turnedAway
+	var missing missingLayer
 	timeout := firstTimeout
 	if ctx.Value(abandonedKey{}) != nil {
 		to.lane = to.lane.whenAbandoned()
@@ -237,6 +238,8 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 			return nil, refused
 		case refused != nil && api.HoldInDoubt.In(refused):
 			// The doubt lasts until an operator resumes deletion, and the caller must save its data before then.
+			return nil, refused
+		case refused != nil && missing.hasLasted(req, refused):
 			return nil, refused
 		case refused != nil && repeatsFromWrongClock(ctx, req, refused):
 			return nil, refusal(api.Errorf(api.InvalidArgument, "the token was made by a clock that was ahead"), false)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 
 	"github.com/tidemark/tidemark/internal/catalog/policy"
@@ -107,8 +108,10 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 // requireIntact is requireWhole for a snapshot, which promises that its chain can be restored. So
 // an alarm counts too.
 func (tx *Tx) requireIntact(req Publish) error {
-	_, found := tx.FindingIn(tx.State, req.Head)
-	if found || req.SaidToBeLost || req.LostElsewhere != nil && req.LostElsewhere(&tx.View, req.Head) {
+	if finding, found := tx.FindingIn(tx.State, req.Head); found {
+		return fmt.Errorf("layer %v: %w", finding.Layer, schema.ErrMissing)
+	}
+	if req.SaidToBeLost || req.LostElsewhere != nil && req.LostElsewhere(&tx.View, req.Head) {
 		return schema.ErrMissing
 	}
 	return nil

@@ -31,6 +31,7 @@ type Scrubber struct {
 	Reader Reader
 
 	unreadable unreadable
+	suspects   suspects
 }
 
 type readFunc func(context.Context, []schema.Layer) (catalog.Verdicts, error)
@@ -196,6 +197,7 @@ func (s *Scrubber) Tasks() []task.Task {
 	tasks := []task.Task{
 		{Name: "read damaged layers again", Step: (&reread{Scrubber: s}).step},
 		{Name: "try unreadable layers again", Step: s.retryUnreadable},
+		{Name: "read suspected layers", Step: s.readSuspect, Notifier: s.suspects.newNotifier()},
 	}
 	if rate := s.Config.ScrubLayers; rate > 0 {
 		pass := &scrub{Scrubber: s, read: s.Reader.ReadTails, part: 1 - wholeShare, cost: func(schema.Layer) float64 { return 1 / rate }}

@@ -300,6 +300,14 @@ func (l *Local) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapsh
 	return l.Shard.ListShardSnapshots(ctx, req)
 }
 
+// GetLayer also has a layer read back if the caller suspects it.
+func (l *Local) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.GetLayerResponse, error) {
+	if id, err := ids.ParseLayer(req.Layer); err == nil && req.Suspect {
+		l.Scrubber.Suspect(id)
+	}
+	return l.Shard.GetLayer(ctx, req)
+}
+
 // DryRunMark says what the shard's collector would reclaim.
 func (l *Local) DryRunMark(ctx context.Context, req *api.DryRunMarkRequest) (*api.DryRunMarkResponse, error) {
 	return l.Collector.DryRun(ctx, req.DeadLinks)

@@ -160,7 +160,7 @@ func TestACheckpointOnAnEncryptedChainNeedsNoRequest(t *testing.T) {
 	for i := range int64(3) {
 		s.want[(i+20)*block]++
 		in := layer.Input{Name: "disk", Size: 24 * mib, Data: bytes.NewReader(s.want), Base: chain.Layers().Image("disk")}
-		in.Extents = []layer.Extent{{Length: 8 * mib}}
+		in.Extents = []layer.Extent{{Offset: (i + 20) * block, Length: block}}
 		built, err := layer.Builder{NewScratch: scratchIn(t), Parent: chain.Layers(), Encrypt: true}.Build(t.Context(), in)
 		check(t, err)
 		if built.Size > 2*block {

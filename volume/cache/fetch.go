@@ -252,7 +252,7 @@ func (f *fetcher) run(r *fetch, w want) {
 		return
 	}
 	part := data[lacking.start-r.start : lacking.end-r.start]
-	err := f.download(w, part, lacking.start)
+	err := f.download(f.ctx, w, part, lacking.start)
 	f.finish(r, data, err)
 	// The readers have their bytes already, so a slow disk does not hold them up.
 	if err == nil {
@@ -273,12 +273,12 @@ func (s span) trim(marks []byte) span {
 	return span{s.start + int64(first)*pageSize, min(s.end, s.start+int64(end)*pageSize)}
 }
 
-func (f *fetcher) download(w want, p []byte, offset int64) error {
+func (f *fetcher) download(ctx context.Context, w want, p []byte, offset int64) error {
 	f.mu.Lock()
 	f.counts.Requests++
 	f.counts.FetchedBytes += int64(len(p))
 	f.mu.Unlock()
-	ctx, cancel := context.WithTimeout(f.ctx, w.timeout)
+	ctx, cancel := context.WithTimeout(ctx, w.timeout)
 	defer cancel()
 	ctx = client.OnSlowDown(ctx, func(ctx context.Context) { f.window.refused(ctx, w.priority) })
 	began := time.Now()

@@ -62,6 +62,9 @@ func (c *Cache) getWithRetries(ctx context.Context, w want, p []byte, verify fun
 			w.timeout = min(2*w.timeout, maxTimeout)
 		default:
 			c.doubts.note(w.object.id, err)
+			if errors.Is(err, layer.ErrCorrupt) {
+				layer.ReportDamage(ctx, w.object.hold, w.object.place)
+			}
 			wait.Failed(err)
 			tryAgain := retries.wait(ctx, err)
 			if !tryAgain {

@@ -46,6 +46,7 @@ func (d difference) inputs(ctx context.Context) (inputs []layer.Input) {
 		input.Whole = input.Base == nil
 		if name == d.hotFile {
 			input.Hot, input.Gather = d.hot.within(size), d.hot.Gather
+			input.Cumulative = true
 		}
 		isUnchanged := !input.Whole && input.Base.Size == size && len(input.Extents) == 0
 		if isUnchanged && !input.Gather {

@@ -39,6 +39,8 @@ type Finding struct {
 	Damaged bool // its bytes could not be read, so a HEAD cannot clear it
 	// Unanswered says that the store kept failing for this layer alone, and never said that it is missing.
 	Unanswered bool
+	// Layer is not stored. FindingIn sets it.
+	Layer ids.Layer
 }
 
 func (f *Finding) fields(c *codec) {
@@ -95,11 +97,12 @@ func (v *View) findIn(head ids.Layer, withAlarms bool) (_ Finding, found bool) {
 			id = l.Parent
 		}
 		if !found || !l.State.Usable() {
-			return Finding{}, true
+			return Finding{Layer: id}, true
 		}
 		var f Finding
 		missing := v.Get(MissingKey(id), &f)
 		if missing && (withAlarms || !f.Alarm) {
+			f.Layer = id
 			return f, true
 		}
 		serial = l.ParentRow

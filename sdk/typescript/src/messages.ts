@@ -626,6 +626,9 @@ export interface GetHoldResponse {
 
 export interface GetLayerRequest {
   layer: string;
+  /** The store has denied the caller this layer's bytes, or has given wrong ones. The node then reads the layer
+   * itself, in the background, and records only what it finds. */
+  suspect: boolean;
   /** as in PinRequest */
   citedHolds: string[];
 }

@@ -613,6 +613,7 @@ const schema: Schema = {
   },
   GetLayerRequest: {
     layer: { type: "string" },
+    suspect: { type: "boolean" },
     citedHolds: { type: "string", shape: "list" },
   },
   GetLayerResponse: {

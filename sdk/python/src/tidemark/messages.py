@@ -655,6 +655,9 @@ class GetHoldResponse:
 @dataclass(frozen=True, kw_only=True)
 class GetLayerRequest:
     layer: str = ""
+    suspect: bool = False
+    """The store has denied the caller this layer's bytes, or has given wrong ones. The node then reads the layer
+    itself, in the background, and records only what it finds."""
     cited_holds: list[str] = field(default_factory=list)
     """as in PinRequest"""
 
