@@ -117,7 +117,7 @@ test-units:
 	go test -count=1 -run TypeCheck ./lab/mutants
 
 test-main-job: sdk
-	go test -count=1 -timeout 30m -run '^Test(ThreeNodes|Sandboxes|Files|Imports|UpRecovers.*|HostileIndexesCost.*)$$' ./test
+	go test -count=1 -timeout 30m -run '^Test(ThreeNodes|Sandboxes|Files|DamagedObjects|Imports|UpRecovers.*|HostileIndexesCost.*)$$' ./test
 	go test -count=1 -timeout 30m ./test/docs
 
 test-schedules:

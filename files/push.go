@@ -66,7 +66,7 @@ type PushOptions struct {
 	// Cache, if set, keeps the indexes and sums of the chain, so that the next push
 	// fetches none of them again. Its GiveUpAfter says how long Push waits for a damaged parent.
 	//
-	// With a warm cache a push reads nothing from the store, where it used to make 236 requests at depth 60. It is
+	// A warm cache saves 236 requests at depth 60. A push then reads only the blocks that it leaves to an ancestor. It is
 	// off because the caller must choose a directory and own the cache. Set it if you push onto the same chain
 	// more than once, as `tidemark push` does. See journal/host-cache.md.
 	Cache *cache.Cache

@@ -26,7 +26,6 @@ func TestFiles(t *testing.T) {
 		{"PushAndRestore", pushAndRestore},
 		{"DeepChainsAndSquash", deepChains},
 		{"SquashOverACut", squashOverACut},
-		{"DamagedObjects", damagedObjects},
 		{"AFileChanges", aFileChanges},
 		{"AMappedFileChanges", aMappedFileChanges},
 		{"NoRoom", noRoom},
@@ -35,6 +34,12 @@ func TestFiles(t *testing.T) {
 		{"SharedLayers", sharedLayers},
 		{"OwnCheckpointsAreNotShared", ownCheckpointsAreNotShared},
 	})
+}
+
+// A reader's report of damage raises an alarm that pauses deletion, so no other case may share this cluster.
+func TestDamagedObjects(t *testing.T) {
+	t.Parallel()
+	damagedObjects(enter(t, startCluster(t, 3, 2, time.Hour)))
 }
 
 const block = layer.BlockSize
