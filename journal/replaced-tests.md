@@ -262,3 +262,12 @@ A model that wrote none of these changes read them. The verdicts rest on reading
 | `TestOnlyOneOfTwinFoundersServes` hides the claims too. | As strict. They did not exist before the founding. |
 | The known bug of a lost link became two tests. | A forgotten link is now tested only in `internal/shard`. The test on real programs has a replaced one. |
 | `localtest.Salvage` with no flags empties the disks first. | The assertions stand, but its tests no longer show that an ordinary disk causes no refusal. One run on real programs, killed under load, showed that. |
+
+## After builds began to confirm an ancestor's copy
+
+A model that wrote neither the fix nor these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `TestAnAncestorsDamagedSumsOnlyCostSpace` and `TestTheSumsOfALayerThatWasJustBuiltAreNotReadAgain` count only reads beyond a layer's chunks. | As strict about sums and indexes. Reading the chunks is the fix, and other tests require it. |
+| `TestACheckpointOnAnEncryptedChainNeedsNoRequest` gives only the changed block, without 8 MiB of equal ones. | Looser, by the fix's cost: equal blocks now need requests. It also asks the cache for fewer pages of sums. It still forbids any request. |
