@@ -216,9 +216,11 @@ func (f standInProcess) wantFinishedIO(command string) {
 }
 
 func TestAStateThatLacksADrivesRequestsIsTakenAgain(t *testing.T) {
-	if _, err := newRing(0); err != nil {
+	probe, err := newRing(0)
+	if err != nil {
 		t.Skip("this needs io_uring:", err)
 	}
+	*probe.collected = 1 // The ring stays open, and in other tests this process is the Firecracker.
 	for name, quirk := range map[string]string{"tracked": "", "untracked": memoryFirst} {
 		t.Run(name, func(t *testing.T) {
 			h := newWorld(t, 1).startTrackingHost()
