@@ -145,7 +145,13 @@ func newHostIn(t testing.TB, r *repository, dir string) *host {
 	h.options.BootID = "first"
 	h.register()
 	h.start()
-	t.Cleanup(h.kill)
+	t.Cleanup(func() {
+		h.kill()
+		// A release that the kill has interrupted is tried once more, and notes that in the directory that is about to go.
+		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+		defer cancel()
+		_ = h.life.sdk.Close(ctx)
+	})
 	return h
 }
 
