@@ -22,12 +22,12 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
-| Lost data | 54 | 50 | 4 |
-| Wrong answer | 60 | 40 | 20 |
-| Hole | 8 | 0 | 8 |
-| Hang | 35 | 7 | 28 |
-| Leak | 14 | 5 | 9 |
-| Slight | 31 | 10 | 21 |
+| Lost data | 57 | 53 | 4 |
+| Wrong answer | 61 | 41 | 20 |
+| Hole | 9 | 1 | 8 |
+| Hang | 39 | 10 | 29 |
+| Leak | 17 | 7 | 10 |
+| Slight | 32 | 11 | 21 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
@@ -39,8 +39,11 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A second suspend kept the first one's expiry. | Fixed | `TestASuspensionGetsTheSnapshotThatItAsksFor` in `internal/agent` | The repeat of a failed suspension with a lifetime makes another, empty snapshot. | [Journal](../../journal/bugs/a-second-suspend-kept-the-first-ones-expiry.md) |
 | Lost data | A schedule skipped, and a close dropped, work whose checkpoint was gone. | Fixed | `TestWorkWhoseCheckpointIsGoneCountsAsUnsaved` and `TestAScheduleReliesOnlyOnACheckpointThatLasts` in `internal/agent` | A plain volume that has saved work takes one read of the catalog at its close, and at each idle turn of its schedule. While the catalog is down, only `--discard` closes it. | [Journal](../../journal/bugs/a-close-dropped-work-whose-checkpoint-was-gone.md) |
 | Lost data | A reboot dropped writes whose fsync had returned. | Fixed | `TestSyncedWritesCanBeSavedAfterAReboot` and `TestARebootedSandboxIsSavedWithoutItsVMAndUnderAnotherName` in `internal/agent` | An `fsync` flushes the host's disk, twice if it has new blocks. A checkpoint takes one more sync, and a VM's first flushes its disks. After a reboot, a volume with synced writes needs a checkpoint or `--discard`. | [Journal](../../journal/bugs/a-reboot-dropped-synced-writes.md) |
+| Lost data | A reboot dropped work whose checkpoint was gone. | Fixed | `TestARebootKeepsWorkWhoseCheckpointIsGone` in `internal/agent` | After a reboot, the agent reads the catalog once for each plain volume with saved work, for up to 20 s in all. A volume whose checkpoint is gone then needs a checkpoint or `--discard`. | [Journal](../../journal/bugs/a-reboot-dropped-work-whose-checkpoint-was-gone.md) |
 | Lost data | One layer vouched for others that were only in a copy of a bucket. | Fixed | `TestAnOlderUploadDoesNotVouchForACopy`, `TestOneBucketDoesNotVouchForACopyOfAnother` in `internal/store` | Above five nodes, seals share a PUT and a DELETE in each bucket. | [Journal](../../journal/bugs/one-layer-vouched-for-a-copy.md) |
 | Lost data | A late page of a namespace's deletion deleted a snapshot that was listed as left. | Fixed | `TestNoLatePageDeletesASnapshotThatWasListedAsLeft` in `test` | One more call for a page with a snapshot whose deletion was ever refused. | [Journal](../../journal/bugs/a-late-page-deleted-what-was-listed-as-left.md) |
+| Lost data | Newly written bytes became pointers to an ancestor's damaged chunk. | Fixed | `TestBlocksThatAreWrittenAgainDoNotRestOnADamagedCopy` in `layer`; `TestACachedCopyDoesNotVouchForTheStore` in `volume/cache` | A build downloads the chunk of each block that it leaves to an ancestor, so a push of a whole file downloads its unchanged part. A silent store delays a build by 10 s for each ancestor. Not measured. | [Journal](../../journal/bugs/new-bytes-rested-on-a-damaged-copy.md) |
+| Lost data | Nodes confirmed snapshots on a layer that a reader had found damaged. | Fixed | `TestAPushFailsOnDamageThatARestoreHasMet` in `test`; `TestASuspectIsJudgedOnlyByTheNodesOwnReads` in `internal/collector`; `TestAReadReportsWrongBytesFromTheStore` in `volume/cache` | A new field, `GetLayerRequest.suspect`. A failed read waits up to 2 s for its report, and the node reads the whole layer. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Lost data | A bare pin or add was answered before the bucket had it. Lost disks took the hold, and its layers were deleted. | Fixed | `TestOnlyATicketHolderIsAnsweredEarly` in `internal/shard` | With no ticket, a pin, add or release waits for a write to the bucket. | [Journal](../../journal/bugs/an-answered-hold-was-lost-without-a-ticket.md) |
 | Lost data | A plain `gc resume` vouches for an unclean stop, and a held layer is deleted. | Fixed | `TestOnlyItsOwnFlagVouchesForAnUncleanStop` in `internal/shard` | Other resumes are refused until `--unclean-stop`. | [Journal](../../journal/bugs/a-plain-resume-vouched-for-an-unclean-stop.md) |
 | Lost data | A waiting `gc resume --unclean-stop` vouches for a later crash. | Fixed | `TestAWaitingResumeVouchesForNoLaterCrash` in `client` | A resume from before a crashed shard has started must be run again. | [Journal](../../journal/bugs/a-waiting-resume-vouched-for-a-later-crash.md) |
@@ -136,6 +139,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | A spared deletion hid its names. | Fixed | `TestANameStandsUntilItsSnapshotIsDeleted` in `internal/shard` | Those names need their snapshot's shard meanwhile. | [Journal](../../journal/bugs/a-spared-deletion-hid-its-names.md) |
 | Wrong answer | A deleted name resolved from its copies. | Fixed | `TestADeletionWithNamesWithdrawsTheirCopies` in `internal/shard` | Such a deletion needs shard 1 or 2. | [Journal](../../journal/bugs/a-deleted-name-resolved-from-its-copies.md) |
 | Wrong answer | `namespace delete` left snapshots in silence. | Fixed | `TestANamespacesDeletionLeavesNothingInSilence` in `test` | A listing of names for each checkpoint. | [Journal](../../journal/bugs/namespace-delete-left-snapshots-in-silence.md) |
+| Wrong answer | After a quiet minute, room that `rm --now` has freed is still refused with `quota_exceeded`. | Fixed | `TestAChangeWhoseAnswerWaitsForTheBucketWakesItsShard` in `internal/shard` | A shard stays awake while durable callers write. | [Journal](../../journal/bugs/freed-room-was-still-refused.md) |
 | Wrong answer | A salvage did not report trashed snapshots that are not whole, and `undelete` confirmed them. | Fixed | `TestASnapshotThatLacksALayerIsNotUndeleted` in `internal/tenancy/retention`, `TestASalvageReportsATrashedSnapshotThatIsNotWhole` in `internal/catalog/mend` | None. | [Journal](../../journal/bugs/a-salvage-overlooked-the-trash.md) |
 | Wrong answer | A fork could not be restored or warmed once a rule had deleted the checkpoint that it starts from. | Fixed | `TestASandboxIsRestoredAfterItsSourceIsDeleted` in `test`, `TestASandboxIsWarmedAfterItsSourceIsDeleted` in `internal/agent` | Two new fields, `Sandbox.base_layer` and `PinRequest.cited_sandbox`. Such a pin waits for the bucket. Before a sandbox's first checkpoint, `sandbox get` makes one more call. | [Journal](../../journal/bugs/a-forks-head-could-not-be-restored.md) |
 | Wrong answer | A moved bucket hid the times to which a salvage can go back. | Fixed | `TestACopyOfTheBucketKeepsItsPast` in `test` | A base's manifest records its time. A salvage to a time reads the manifest of each later base. | [Journal](../../journal/bugs/a-moved-bucket-hid-its-past.md) |
@@ -153,6 +157,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | One `PlanRetention` over snapshots with large labels can take 900 MiB of a node's memory. | Open | `TestAPlanOfSnapshotsWithLargeLabelsFitsAUsersMemory` in `internal/tenancy/retention` |  |  |
 | Hole | Calls with a revoked key can hold up their tenant's new key for seconds. | Open | `TestARevokedKeyTakesNoPlacesFromItsSuccessor` in `internal/server/auth` |  |  |
 | Hole | An agent imports images from its host's loopback into a tenant's namespace. | Open | `TestByDefaultAnAgentImportsNothingFromItsLoopback` in `internal/agent` |  |  |
+| Hole | A template's false block sum put its bytes into a file that a descendant had written. | Fixed | `TestAnAncestorsFalseSumChangesNoWrittenBlock` in `layer` | A merge decompresses and hashes the chunks that it copies whole. Not measured. | [Journal](../../journal/bugs/a-false-sum-replaced-written-bytes.md) |
+| Hang | An agent that restarts while only the nodes lack the bucket serves no uncached reads. | Open | `TestAHostRecoversItsHoldsWhileOnlyTheNodesLackTheBucket` in `test` |  | [Journal](../../journal/bugs/a-restarted-agent-reads-nothing-in-the-nodes-outage.md) |
 | Hang | Under a long load on a full bucket, the log uses up the ballast, and deletions wait. | Open | `TestTheLogLeavesBallastForADeletion` in `internal/store` |  | [Journal](../../journal/bugs/the-log-used-up-the-ballast.md) |
 | Hang | A leader that can read the bucket but not write it keeps its shards, which confirm nothing. | Open | `TestALeaderThatCanOnlyReadTheBucketHandsOver` in `test` |  |  |
 | Hang | Nothing is confirmed while each request to the store takes over 2.5 s. | Open | `TestAStoreThatTakesSecondsForEachRequestStillConfirms` in `test` |  |  |
@@ -180,14 +186,18 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | One slow registry holds up all imports on a host. | Open | `TestASlowRegistryHoldsUpNoOtherImport` in `internal/agent` |  |  |
 | Hang | A QEMU whose volume has spent its budget stops in `io-error`, and its checkpoint is refused. | Open | `TestACheckpointFreesAQEMUThatHasSpentItsBudget` in `internal/agent` |  |  |
 | Hang | On a small state disk, captured memory spends the volume's budget, so the guest's writes get `ENOSPC` during the upload. | Open | `TestCapturedMemoryDoesNotSpendTheGuestsBudget` in `internal/agent` |  |  |
-| Hang | A checkpoint while a guest waits over 30 s for the store leaves its Firecracker unable to be checkpointed again. | Open | None |  |  |
+| Hang | A checkpoint while a guest waits over 30 s for the store leaves its Firecracker unable to be checkpointed again. | Open | `TestAFirecrackerCanBeSavedAfterACheckpointDuringAnOutage` in `internal/agent` |  |  |
 | Hang | Suspend never ended if its VMM died during the upload. | Fixed | `TestASuspensionEndsIfItsVMMDiesDuringTheUpload` in `internal/agent` | None. | [Journal](../../journal/bugs/suspend-never-ended-once-its-vmm-had-died.md) |
+| Hang | A paused collector kept an upgraded cluster's names from being copied. | Fixed | `TestAPausedShardsLinkDelaysNoOtherStepOfAMigration` in `internal/shard` | None. | [Journal](../../journal/bugs/a-pause-stalled-the-migration.md) |
+| Hang | A push on a parent with a lost layer never ended. | Fixed | `TestAPushFailsOnDamageThatARestoreHasMet` in `test` | If the layer comes back after more than 30 s, the caller must publish again. | [Journal](../../journal/bugs/a-push-waited-for-ever-on-a-lost-parent.md) |
+| Hang | A suspension on a lost layer kept the VM paused. | Fixed | `TestASuspensionOnALostLayerLetsTheVMRunOn` in `internal/agent` | None. The VM is still paused for those 30 s. | [Journal](../../journal/bugs/a-suspension-on-a-lost-layer-kept-the-vm-paused.md) |
 | Hang | After one bare pin, a restart beside a dead node stopped the shard. | Fixed | `TestARestartBesideADeadNodeServesAfterABarePin` in `test` | That of the fix for lost holds. | [Journal](../../journal/bugs/one-bare-pin-made-a-restart-wait-for-a-dead-node.md) |
 | Hang | After a fence, a machine's commands fail until it reboots. | Fixed | `TestCommandsWorkAfterTheirHolderIsFenced` in `test` | One more call for each fence. | [Journal](../../journal/bugs/commands-stayed-fenced-until-a-reboot.md) |
 | Hang | A shard that is upgraded during a recovery is served by neither release. | Fixed | `TestUncleanUpgradeDuringARestore` in `test` | Such a node must wait for its upgrade until the recovery is finished. | [Journal](../../journal/bugs/an-upgrade-stranded-a-recovering-shard.md) |
 | Hang | The loss of the only upgraded node stops the shards that it has led. | Fixed | `TestLosingOneNodeStopsNoShardDuringAnUpgrade` in `test` | The first upgraded node leads nothing until a second is upgraded. If it wins an election, that failover takes one more handover. | [Journal](../../journal/bugs/losing-the-only-upgraded-node-stopped-its-shards.md) |
 | Hang | A suspend that failed after a reload left the VM paused. | Fixed | `TestAFailedSuspensionUndoesOnlyItsOwnPauseAfterARestart` in `internal/agent` | None. | [Journal](../../journal/bugs/a-failed-suspend-left-the-vm-paused.md) |
 | Hang | A QEMU that failed to start blocked suspend. | Fixed | `TestAQEMUThatFailedToStartDoesNotBlockASuspension` in `internal/agent` | Each read of a file compares its name. | [Journal](../../journal/bugs/a-qemu-that-failed-to-start-blocked-suspend.md) |
+| Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Open | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test` |  | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
 | Leak | Nothing reports the holds of a command that died with its state directory. | Open | `TestTheHoldsOfACommandThatDiedWithItsDirectoryAreReported` in `test` |  | [Journal](../../journal/bugs/a-dead-containers-holds-stay-unreported.md) |
 | Leak | If one key makes its whole DELETE request fail, the other layers of that batch stay too. | Open | `TestAKeyThatFailsItsWholeDeleteRequestKeepsNoOtherLayer` in `test` |  |  |
 | Leak | A stray object whose HEAD keeps failing stops its shard's scan and `fsck`, and `status` is silent. | Open | `TestAStrayObjectThatCannotBeReadDoesNotStopTheScan` in `test` |  |  |
@@ -201,6 +211,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | A lost release brought a hold back, and a lost add's late copy made a second. | Fixed | `TestOnlyATicketHolderIsAnsweredEarly` in `internal/shard` | A release with no ticket waits for the bucket. | [Journal](../../journal/bugs/a-lost-release-brought-a-hold-back.md) |
 | Leak | An add that was refused after its link was lost kept its hold. | Fixed | `TestAnAddThatIsRefusedAfterItsLinkWasLostLeavesNoHold` in `internal/shard` | None. | [Journal](../../journal/bugs/a-refused-add-kept-its-hold.md) |
 | Leak | A second life of one boot keeps the fence agent from a dead host. | Fixed | `TestAnotherLifeOfTheSameBootDoesNotShieldADeadMachine` in `internal/hosts` | None. | [Journal](../../journal/bugs/a-second-life-kept-a-dead-host-from-its-fence.md) |
+| Leak | A deletion does not wake a sleeping shard, so a chain across shards goes at one layer in 30 s. | Fixed | `TestAChangeWhoseAnswerWaitsForTheBucketWakesItsShard` in `internal/shard` | A shard stays awake while durable callers write. | [Journal](../../journal/bugs/a-deletion-woke-no-sleeping-shard.md) |
+| Leak | A rule that keeps one old version, or filters by size, counts as freeing old versions. | Fixed | `TestARuleThatSparesSomeOldVersionsDoesNotExcuseVersioning` in `internal/store/s3` | Such a bucket counts as versioned. | [Journal](../../journal/bugs/a-rule-that-spared-old-versions-passed.md) |
 | Leak | An upgrade between a restore and its resume keeps unused layers. | Fixed | `TestAnUnfinishedRestoreIsLeftToTheFirstRelease` in `test`, `TestAMigrationEndsOnlyTheHoldsThatAnEarlierRecoveryHasLeftOver` in `internal/shard` | The upgrade must wait for `gc resume`. The migration makes one call for each link's hold. | [Journal](../../journal/bugs/an-upgrade-before-a-restore-was-resumed-kept-layers.md) |
 | Slight | A checkpoint that timed out and then succeeded keeps `agent_volume_failed` on. | Open | `TestACheckpointThatSucceedsLateIsNoFailure` in `internal/agent` |  |  |
 | Slight | A repeated `sandbox create` gets `snapshot_deleted` once its source is deleted. | Open | `TestASandboxesCreationIsRepeatedAfterItsSourceHasGone` in `test` |  |  |
@@ -225,6 +237,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | An upload that meets Ceph's quota before the nodes do fails instead of waiting. | Open | `TestAnUploadWaitsForABucketsQuota` in `test` |  |  |
 | Slight | An import's token got token_expired for ever. | Fixed | `TestAnImportBeginsAgainOnceItsPublishHasExpired` in `internal/agent` | An import syncs its receipt twice. | [Journal](../../journal/bugs/an-imports-token-was-stuck.md) |
 | Slight | A failed open erased the answers of the closed volume of its name. | Fixed | `TestAFailedOpenErasesNoAnswer` in `internal/agent` | None. | [Journal](../../journal/bugs/a-failed-open-erased-a-closed-volumes-answers.md) |
+| Slight | The Go SDK no longer built for macOS. | Fixed | `TestTheSDKBuildsForMacOS` in `client` | None. | [Journal](../../journal/bugs/the-go-sdk-did-not-build-for-macos.md) |
 | Slight | A repeated plain `gc resume` ends an alarm's pause. | Fixed | `TestOnlyItsOwnFlagEndsAnAlarm` in `internal/shard` | An alarm always needs `--alarm`. | [Journal](../../journal/bugs/a-plain-resume-ended-an-alarm.md) |
 | Slight | A snapshot was listed as left, and then deleted. | Fixed | `TestNoDeletionIsRefusedWhileAnotherRemovesTheNames` in `internal/shard` | None. | [Journal](../../journal/bugs/a-snapshot-was-listed-as-left-and-then-deleted.md) |
 | Slight | `fsck` counted missing layers twice, and named only 100. | Fixed | `TestFsckCountsAndNamesEachMissingLayerOnce` in `internal/collector` | None. | [Journal](../../journal/bugs/fsck-counted-missing-layers-twice.md) |
