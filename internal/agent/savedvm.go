@@ -66,7 +66,12 @@ func findState(ctx context.Context, v *volume.Volume, withUsual bool) (string, e
 		files = append(files, vmstate.File{Name: file.Name(), Size: file.Size(), ReadStart: read, Fresh: !withUsual && file.Name() == vmm.StateFile})
 	}
 	if withUsual {
-		return vmstate.Find(files)
+		// A file of no known format is only a suspect, and cannot be older than disks that nobody has written.
+		suspect, err := vmstate.Find(files)
+		isOtherWrite := func(file *volume.File) bool { return file.Name() != suspect && file.IsWritten() }
+		if suspect == "" || slices.ContainsFunc(v.Files(), isOtherWrite) {
+			return suspect, err
+		}
 	}
 	return vmstate.FindMarked(files)
 }

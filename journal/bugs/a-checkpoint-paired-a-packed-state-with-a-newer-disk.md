@@ -14,3 +14,8 @@ A checkpoint that names its VMM, or has `--no-vm`, has no `--as-is`, so only a f
 **Cost.** A binary file of no known format beside a guest's disk needs `--as-is`.
 
 **Test.** `TestAnUnknownFileBesideAGuestsDiskMayBeItsState` in `internal/agent`.
+
+## Review
+
+The check refused the example scheduler's drain, because its sandboxes had a new binary file beside an untouched disk. `TestASchedulerDrainsAndRecoversItsOwnHosts` showed that.
+The agent now refuses a file of no known format only if another file has been written since the last checkpoint. Holes and truncations do not count as writes there.

@@ -217,11 +217,11 @@ func lendUserfaultfd(ctx context.Context, pid int, version string) (int, error) 
 
 // finishLoad notes where a VM's memory is, and only then lets it run, because a balloon could replace all of a region.
 func (c Capturer) finishLoad(ctx context.Context, v *volume.Volume, pid int, a *attachment, o AttachOptions) (err error) {
-	// The state has the paths of the drives, and an absolute one leads to the volume in which the VM was saved.
-	if err := c.checkOwnership(ctx, v, c.processAt(v, o.Socket), pid); err != nil {
-		return fmt.Errorf("the VM stays paused: %w", err)
-	}
-	if a.Regions == nil {
+	if a.Regions == nil { // They are noted only once the checks have passed.
+		// The state has the paths of the drives, and an absolute one leads to the volume in which the VM was saved.
+		if err := c.checkOwnership(ctx, v, c.processAt(v, o.Socket), pid); err != nil {
+			return fmt.Errorf("the VM stays paused: %w", err)
+		}
 		a.Regions, err = vmm.MappedRegions(pid, c.Files(v))
 		if err != nil {
 			return fmt.Errorf("the VM stays paused, because for its Firecracker %s may not be volume %s: %w", o.Directory, v.Name(), err)
