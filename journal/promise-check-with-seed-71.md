@@ -1,6 +1,6 @@
 # The promise check with seed 71
 
-`checker`, who wrote none of the code, ran it once at fd32783c, after the session's last fix. No configuration or limit was changed, and each run had 300 s of faults.
+A model that wrote none of the code ran it once, at fd32783c. No configuration or limit was changed, and each run had 300 s of faults.
 
 ```sh
 lab/promises/all 71 --only upgrade,outage,neverwait,plain,disasters,sandboxes,tickets,powercuts --cores 32
@@ -22,6 +22,8 @@ The load average was up to 220 meanwhile.
 | `sandboxes` | 85 | 48,500 | BROKEN |
 | `tickets` | | | No verdict: stopped at the deadline |
 | `powercuts` | | | No verdict: stopped at the deadline |
+
+All three were broken only in promise 22, "got two holders". In the case that was read, both replies had the same holder. The later one also had the new field `fenced`, and the rule compared whole replies. It now compares the holders.
 
 Not run: the other 31 configurations, the torture test, the audit, and a planned short trial of `upgrade`.
 
