@@ -23,7 +23,7 @@ The load average was up to 220 meanwhile.
 | `tickets` | | | No verdict: stopped at the deadline |
 | `powercuts` | | | No verdict: stopped at the deadline |
 
-All three were broken only in promise 22, "got two holders". In the case that was read, both replies had the same holder. The later one also had the new field `fenced`, and the rule compared whole replies. It now compares the holders.
+All three were broken only in promise 22, "got two holders". In the case that was read, both replies had the same holder. The later one also had the new field `fenced`, and the rule compared whole replies. It now compares the holders. A second model found that as strict, and judged the same three records again. All three held. `doctor.py` has no lie for that rule.
 
 Not run: the other 31 configurations, the torture test, the audit, and a planned short trial of `upgrade`.
 

@@ -19,3 +19,6 @@ A checkpoint that names its VMM, or has `--no-vm`, has no `--as-is`, so only a f
 
 The check refused the example scheduler's drain, because its sandboxes had a new binary file beside an untouched disk. `TestASchedulerDrainsAndRecoversItsOwnHosts` showed that.
 The agent now refuses a file of no known format only if another file has been written since the last checkpoint. Holes and truncations do not count as writes there.
+
+A second reader found that this reopens four cases, none of them reproduced. The disk was only punched or truncated. Its stores are still in a shared mapping. Its first write lands between the check and the freeze. Or the written disk is itself the suspect, beside an unknown state.
+The check should run on the frozen checkpoint, and count every change and every suspect. That is not built, and has no test.
