@@ -121,7 +121,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		})
 		n.governor = fair.NewGovernor(shard.TenantAllowance())
 		n.guard.Proofs = n.router.Proofs
-		n.credential.Vet = n.guard.Vet
+		n.credential.SetVet(n.guard.Vet)
 		n.credential.OtherClock = n.guard.Grants.Clocks.StoreNow
 		n.guard.Start(ctx)
 	}

@@ -27,7 +27,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | 9 | 1 | 8 |
 | Hang | 39 | 10 | 29 |
 | Leak | 17 | 7 | 10 |
-| Slight | 32 | 11 | 21 |
+| Slight | 33 | 12 | 21 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
@@ -241,6 +241,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | A repeated plain `gc resume` ends an alarm's pause. | Fixed | `TestOnlyItsOwnFlagEndsAnAlarm` in `internal/shard` | An alarm always needs `--alarm`. | [Journal](../../journal/bugs/a-plain-resume-ended-an-alarm.md) |
 | Slight | A snapshot was listed as left, and then deleted. | Fixed | `TestNoDeletionIsRefusedWhileAnotherRemovesTheNames` in `internal/shard` | None. | [Journal](../../journal/bugs/a-snapshot-was-listed-as-left-and-then-deleted.md) |
 | Slight | `fsck` counted missing layers twice, and named only 100. | Fixed | `TestFsckCountsAndNamesEachMissingLayerOnce` in `internal/collector` | None. | [Journal](../../journal/bugs/fsck-counted-missing-layers-twice.md) |
+| Slight | A starting node raced with its first calls. | Fixed | `TestStoredDataOpens` in `test`, by chance | None. | [Journal](../../journal/bugs/a-starting-node-raced-with-its-first-calls.md) |
 | Slight | `import` refused zstd that begins with a skippable frame. | Fixed | `TestZstdMayBeginWithASkippableFrame` in `internal/image` | None. | [Journal](../../journal/bugs/an-import-refused-the-output-of-pzstd.md) |
 | Slight | `salvage --database` failed if the URL's first host was silent. | Fixed | `TestReadingTheShardsPassesASilentHost` in `internal/engine/postgres` | Each host has 5 s to connect. | [Journal](../../journal/bugs/a-salvage-never-got-past-a-silent-database-host.md) |
 | Slight | The rotation guide's last step removed a comment, and kept the old master key. | Fixed | `TestTheRotationGuideNamesTheLineOfTheOldKey` in `test` | None. | [Journal](../../journal/bugs/the-rotation-guide-kept-the-old-master-key.md) |

@@ -70,14 +70,13 @@ func IdentityOf(c *x509.Certificate) *Identity {
 type Credential struct {
 	// Identity is as it was loaded. A renewal has the same role and name; see Current.
 	*Identity
-	// Vet may refuse a node that the bearer calls. Set it before the first call.
-	Vet func(*Identity) error
 	// OtherClock, if set, is a second opinion on the time, for the certificates of the bearer's callers.
 	OtherClock func() time.Time
 
 	path      string
 	authority *x509.CertPool
 	current   atomic.Pointer[version]
+	vet       atomic.Pointer[func(*Identity) error]
 
 	reloading sync.Mutex
 	read      os.FileInfo // the file as it was when Reload last accepted it
@@ -128,13 +127,17 @@ func (c *Credential) ClientTLS() *tls.Config {
 		MinVersion: tls.VersionTLS13, RootCAs: c.authority,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate(), nil },
 		VerifyConnection: func(s tls.ConnectionState) error {
-			if c.Vet == nil {
+			vet := c.vet.Load()
+			if vet == nil {
 				return nil
 			}
-			return c.Vet(IdentityOf(s.PeerCertificates[0]))
+			return (*vet)(IdentityOf(s.PeerCertificates[0]))
 		},
 	}
 }
+
+// SetVet gives a function that may refuse a node that the bearer calls. It applies to later connections.
+func (c *Credential) SetVet(vet func(*Identity) error) { c.vet.Store(&vet) }
 
 // ServerTLS returns the configuration for serving. It also accepts a client with no certificate,
 // which can then ask for the node's health, or be told why its other requests are refused.
