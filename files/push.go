@@ -215,7 +215,7 @@ func (o PushOptions) placeOn(ctx context.Context, parent *layer.Chain, inputs []
 	if o.AsIs {
 		return nil
 	}
-	return checkVMStillFits(ctx, parent, o.Files)
+	return checkVMStillFits(ctx, parent, o.Files, inputs)
 }
 
 func (j *job) openChain(ctx context.Context, hold *client.Hold, o layer.OpenOptions) (*layer.Chain, error) {

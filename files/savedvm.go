@@ -37,7 +37,7 @@ var savedVMs = []savedVM{{stateFile, memoryFile}, {"state.json", "memory-ranges"
 
 // checkVMStillFits refuses a push that would change a file under a saved VM. The guest has its
 // disks cached in its memory, so it would corrupt a disk that was replaced while it slept.
-func checkVMStillFits(ctx context.Context, parent *layer.Chain, files []File) error {
+func checkVMStillFits(ctx context.Context, parent *layer.Chain, files []File, inputs []layer.Input) error {
 	inParent := func(name string) bool { return parent.Image(name) != nil }
 	carriesOver := func(name string) bool {
 		return inParent(name) && !slices.ContainsFunc(files, func(f File) bool { return f.Name == name })
@@ -57,6 +57,10 @@ func checkVMStillFits(ctx context.Context, parent *layer.Chain, files []File) er
 		for _, image := range slices.DeleteFunc(parent.Images(), (*layer.Image).Hidden) {
 			file := inChain(ctx, parent, image)
 			file.Fresh = !carriesOver(image.Name) || image.Name == usualState(inParent)
+			if i := slices.IndexFunc(files, func(f File) bool { return f.Name == image.Name }); i >= 0 {
+				file.Changed = true
+				file.OtherVersion = inPush(inputs[i])
+			}
 			all = append(all, file)
 		}
 		state, err := vmstate.Find(all)
@@ -82,6 +86,13 @@ func usualState(has func(name string) bool) string {
 
 func inChain(ctx context.Context, chain *layer.Chain, image *layer.Image) vmstate.File {
 	return vmstate.File{Name: image.Name, Size: image.Size, ReadStart: func(p []byte) error { return readStart(ctx, chain, image, p) }}
+}
+
+func inPush(input layer.Input) *vmstate.File {
+	return &vmstate.File{Name: input.Name, Size: input.Size, ReadStart: func(p []byte) error {
+		_, err := input.Data.ReadAt(p, 0)
+		return err
+	}}
 }
 
 // readStart fills p, which is all zeros, from the start of a file.
@@ -118,6 +129,9 @@ func checkNoOtherVM(ctx context.Context, chain *layer.Chain, restored []*layer.I
 		all = append(all, inChain(ctx, chain, image))
 	}
 	isForeign := func(name string) bool { return chain.Image(name) == nil }
+	for i := range all {
+		all[i].Changed = !isForeign(all[i].Name) // those that stay are compared below
+	}
 	foreign, err := stateAmong(all, isForeign, replacesAFile)
 	if err != nil {
 		return err

@@ -32,7 +32,7 @@ func (a *agent) checkReachable(where *api.Firecracker) error {
 }
 
 func (a *agent) captureFirecracker(ctx context.Context, v *volume.Volume, where *api.Firecracker, last bool) (captured, error) {
-	if err := refuseOtherState(ctx, v); err != nil {
+	if err := refuseOtherState(ctx, v, v); err != nil { // this spares the VM a pause
 		return captured{}, err
 	}
 	if err := a.checkReachable(where); err != nil {
@@ -45,6 +45,9 @@ func (a *agent) captureFirecracker(ctx context.Context, v *volume.Volume, where 
 	description, err := vmm.Describe("firecracker/" + capture.Version)
 	if err == nil {
 		err = description.Record(capture.Checkpoint)
+	}
+	if err == nil {
+		err = refuseOtherState(ctx, v, capture.Checkpoint)
 	}
 	if err != nil {
 		capture.Checkpoint.Discard()

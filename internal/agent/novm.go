@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
@@ -30,17 +31,12 @@ type stateSum [sha256.Size]byte
 // captureWithoutVM takes a checkpoint of the disks alone. Its memory file is all zeros, and only gives the
 // next VM its size. The volume keeps the state file, because the checkpoint may fail.
 func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (captured, error) {
-	otherState, err := findState(ctx, v, false)
+	checkpoint, err := a.fs.Freeze(ctx, v)
 	if err != nil {
 		return captured{}, err
 	}
-	if otherState != "" || a.mayHaveUnknownState(v) {
-		return captured{}, api.Errorf(api.InvalidArgument,
-			"volume %s may have a saved VM, but has no file called %s to leave out; remove its state yourself if it has one, and give --as-is",
-			v.Name(), vmm.StateFile)
-	}
-	checkpoint, err := a.fs.Freeze(ctx, v)
-	if err != nil {
+	if err := a.refuseStateThatStays(ctx, checkpoint); err != nil {
+		checkpoint.Discard()
 		return captured{}, err
 	}
 	// What is removed from a checkpoint leaves the volume too, unless it has been written since the
@@ -58,6 +54,22 @@ func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (capture
 		return captured{}, err
 	}
 	return captured{checkpoint: checkpoint, leftOut: &sum, omit: memory}, nil
+}
+
+// refuseStateThatStays returns an error if leaveOutVMFiles may not rid a checkpoint of its saved VM.
+func (a *agent) refuseStateThatStays(ctx context.Context, checkpoint *volume.Checkpoint) error {
+	v := checkpoint.Volume()
+	names, err := shownNames(checkpoint)
+	if err != nil {
+		return err
+	}
+	otherState, err := findOtherState(ctx, checkpoint)
+	if otherState != "" || a.mayHaveUnknownState(v, names) {
+		return api.Errorf(api.InvalidArgument,
+			"volume %s may have a saved VM, but has no file called %s to leave out; remove its state yourself if it has one, and give --as-is",
+			v.Name(), vmm.StateFile)
+	}
+	return err
 }
 
 func leaveOutVMFiles(checkpoint *volume.Checkpoint) error {
@@ -85,12 +97,12 @@ func vmMemoryOf(v *volume.Volume) string {
 }
 
 // mayHaveUnknownState reports whether a volume may have a VM's state under another name than the usual one.
-func (a *agent) mayHaveUnknownState(v *volume.Volume) bool {
-	if v.File(vmm.StateFile) != nil || a.hasHadQEMU(v) {
+func (a *agent) mayHaveUnknownState(v *volume.Volume, names []string) bool {
+	if slices.Contains(names, vmm.StateFile) || a.hasHadQEMU(v) {
 		return false
 	}
 	isKnownToHaveNone := v.File(noVMFile) != nil && a.fs.MemoryWriter(v) != volumefs.UnknownWriter
-	return !isKnownToHaveNone && a.mayHaveVMMemory(v) && hasRoomForState(v)
+	return !isKnownToHaveNone && a.mayHaveVMMemory(v) && hasRoomForState(names)
 }
 
 // dropVM removes from a volume the saved VM that a published checkpoint has left out, so that the

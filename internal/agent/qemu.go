@@ -157,16 +157,13 @@ func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, req *api.C
 			"a checkpoint of volume %s has failed while it saved the VM, so the memory may not match the state; "+
 				"name its VMM again, leave the VM out with --no-vm, or remove %s before you save the VM yourself", v.Name(), vmm.StateFile)
 	}
-	if !req.AsIs {
-		if err := a.refuseSavedVM(ctx, v); err != nil {
-			return captured{}, err
-		}
-	}
 	checkpoint, err := a.fs.Freeze(ctx, v)
 	if err != nil {
 		return captured{}, err
 	}
-	if req.AsIs && v.File(noVMFile) != nil {
+	if !req.AsIs {
+		err = a.refuseSavedVM(ctx, checkpoint)
+	} else if v.File(noVMFile) != nil {
 		err = checkpoint.RemoveFile(noVMFile)
 	}
 	if err != nil {
@@ -177,7 +174,7 @@ func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, req *api.C
 }
 
 func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string, last bool) (captured, error) {
-	if err := refuseOtherState(ctx, v); err != nil {
+	if err := refuseOtherState(ctx, v, v); err != nil { // this spares the VM a pause
 		return captured{}, err
 	}
 	if v.Mapped() == nil || !filepath.IsAbs(socket) {
@@ -208,6 +205,10 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 	if a.fs.MemoryWriter(v) != vmm.QEMU {
 		checkpoint.Discard()
 		return captured{}, volumefs.ErrOtherWriter
+	}
+	if err := refuseOtherState(ctx, v, checkpoint); err != nil {
+		checkpoint.Discard()
+		return captured{}, err
 	}
 	return captured{checkpoint: checkpoint, stats: stats}, nil
 }

@@ -4,35 +4,41 @@ import (
 	"context"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/internal/base/vmstate"
 )
 
 // captureRecovered takes the checkpoint of a volume that has only what was synced before a crash of the
 // machine. The request must say that it wants no VM, so that nobody gets those files in place of a running one's.
 func (a *agent) captureRecovered(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (captured, error) {
+	isAsIs := req.Vmm == nil && req.AsIs
 	memory := v.LostMemory()
 	switch {
-	case memory == "" && req.Vmm == nil && req.AsIs:
+	case isAsIs && memory == "":
 		return a.captureUnnamed(ctx, v, req)
-	case req.GetNoVm() == nil:
+	case !isAsIs && req.GetNoVm() == nil:
+		return captured{}, v.Broken()
+	}
+	// The volume is not served, so nothing changes it, and its owner cannot remove a state. Nor may we, since that
+	// can be the only copy of a whole VM, or no state at all.
+	otherState, err := findState(ctx, v, vmstate.Find, vmm.StateFile)
+	switch {
+	case err != nil:
+		return captured{}, err
+	case otherState != "" && !isAsIs:
+		return captured{}, api.Errorf(api.InvalidArgument, "volume %s may have a saved VM in its file %s, which may be older than its disks; "+
+			"give --as-is in place of --no-vm, which keeps that file, and then boot from the disks and do not resume it", v.Name(), otherState)
+	case otherState == "" && isAsIs: // the memory is lost, so the files cannot be saved as they were
 		return captured{}, v.Broken()
 	case memory == "":
 		return a.captureWithoutVM(ctx, v)
-	}
-	// The volume is not served, so its owner cannot remove a state of another name. That is of no use without the memory.
-	otherState, err := findState(ctx, v, false)
-	if err != nil {
-		return captured{}, err
 	}
 	checkpoint, err := v.Freeze()
 	if err != nil {
 		return captured{}, err
 	}
-	err = leaveOutVMFiles(checkpoint)
-	if err == nil && otherState != "" {
-		err = checkpoint.RemoveFile(otherState)
-	}
-	if err != nil {
+	if err := leaveOutVMFiles(checkpoint); err != nil {
 		checkpoint.Discard()
 		return captured{}, err
 	}

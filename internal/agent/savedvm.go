@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/api"
@@ -13,15 +14,37 @@ import (
 	"github.com/tidemark/tidemark/internal/base/vmstate"
 )
 
-// mayHaveSavedVM reports whether a volume may have the memory of a VM that somebody could resume. A
+// A fileSource is a volume or a checkpoint. Only a checkpoint's files cannot change after they have been judged.
+type fileSource interface {
+	Contents() (volume.Contents, error)
+}
+
+// shownSizes returns the sizes of the files other than Tidemark's own.
+func shownSizes(contents volume.Contents) map[string]int64 {
+	sizes := contents.Sizes()
+	maps.DeleteFunc(sizes, func(name string, _ int64) bool { return volumefs.IsHidden(name) })
+	return sizes
+}
+
+// shownNames returns the names of a checkpoint's files, other than Tidemark's own.
+func shownNames(checkpoint *volume.Checkpoint) ([]string, error) {
+	contents, err := checkpoint.Contents()
+	if err != nil {
+		return nil, err
+	}
+	defer contents.Release()
+	return slices.Collect(maps.Keys(shownSizes(contents))), nil
+}
+
+// mayHaveSavedVM reports whether some files of a volume may have the memory of a VM that somebody could resume. A
 // snapshot that was pushed has no description of its VMM, so its files and their users are the only signs.
-func (a *agent) mayHaveSavedVM(v *volume.Volume) bool {
-	hasMemory := v.Mapped() != nil || v.File(defaultMemory) != nil
-	if hasMemory && v.File(vmm.StateFile) != nil {
+func (a *agent) mayHaveSavedVM(v *volume.Volume, names []string) bool {
+	hasMemory := v.Mapped() != nil || slices.Contains(names, defaultMemory)
+	if hasMemory && slices.Contains(names, vmm.StateFile) {
 		return true
 	}
 	// A Firecracker's state may even be outside the volume.
-	return a.mayHaveVMMemory(v) && (a.fs.HasHadFirecracker(v) || hasRoomForState(v))
+	return a.mayHaveVMMemory(v) && (a.fs.HasHadFirecracker(v) || hasRoomForState(names))
 }
 
 // mayHaveVMMemory reports whether a volume's memory file may be more than a VM's size, or plain data.
@@ -35,13 +58,7 @@ func (a *agent) mayHaveVMMemory(v *volume.Volume) bool {
 
 // hasRoomForState reports whether a volume with a memory file has enough others for a disk and a
 // state, which can have any name.
-func hasRoomForState(v *volume.Volume) bool {
-	return len(shownFiles(v)) > 2
-}
-
-func shownFiles(v *volume.Volume) []*volume.File {
-	return slices.DeleteFunc(v.Files(), func(file *volume.File) bool { return volumefs.IsHidden(file.Name()) })
-}
+func hasRoomForState(names []string) bool { return len(names) > 2 }
 
 const (
 	// Cloud Hypervisor gives its files these names, and lets nobody choose others.
@@ -49,37 +66,50 @@ const (
 	cloudHypervisorState  = "state.json"
 )
 
-// findState is vmstate.Find for a volume. Without withUsual, the caller has said which VM the volume has, and takes care
-// of vmm.StateFile. Only another file with a VMM's mark then counts.
-func findState(ctx context.Context, v *volume.Volume, withUsual bool) (string, error) {
-	if v.File(cloudHypervisorMemory) != nil && v.File(cloudHypervisorState) != nil {
+// findState returns the name of a file that may be a VM's state, or "". It passes over the file called ignored.
+func findState(ctx context.Context, source fileSource, find func([]vmstate.File) (string, error), ignored string) (string, error) {
+	contents, err := source.Contents()
+	if err != nil {
+		return "", err
+	}
+	defer contents.Release()
+	sizes := shownSizes(contents)
+	names := slices.Sorted(maps.Keys(sizes))
+	if slices.Contains(names, cloudHypervisorMemory) && slices.Contains(names, cloudHypervisorState) {
 		return cloudHypervisorState, nil
 	}
 	var files []vmstate.File
-	for _, file := range shownFiles(v) {
-		read := func(p []byte) error {
-			if _, err := file.ReadAt(ctx, p, 0); !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-			return nil
-		}
-		files = append(files, vmstate.File{Name: file.Name(), Size: file.Size(), ReadStart: read, Fresh: !withUsual && file.Name() == vmm.StateFile})
+	for _, name := range names {
+		file := describeFile(ctx, contents, name, sizes[name])
+		file.Fresh = name == ignored
+		files = append(files, file)
 	}
-	if withUsual {
-		// A file of no known format is only a suspect, and cannot be older than disks that nobody has written.
-		suspect, err := vmstate.Find(files)
-		isOtherWrite := func(file *volume.File) bool { return file.Name() != suspect && file.IsWritten() }
-		if suspect == "" || slices.ContainsFunc(v.Files(), isOtherWrite) {
-			return suspect, err
+	return find(files)
+}
+
+func describeFile(ctx context.Context, contents volume.Contents, name string, size int64) vmstate.File {
+	file := vmstate.File{Name: name, Size: size, Changed: contents.IsChanged(name), ReadStart: func(p []byte) error {
+		if _, err := contents.ReadAt(ctx, name, p, 0); !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
+		return nil
+	}}
+	if saved := contents.SavedSize(name); file.Changed && saved > 0 {
+		file.OtherVersion = &vmstate.File{Name: name, Size: saved, ReadStart: func(p []byte) error { return contents.ReadSaved(ctx, name, p, 0) }}
 	}
-	return vmstate.FindMarked(files)
+	return file
+}
+
+// findOtherState is for a caller who has said which VM the volume has, and takes care of vmm.StateFile. Such a caller
+// cannot give --as-is, so only a file with a VMM's mark counts.
+func findOtherState(ctx context.Context, source fileSource) (string, error) {
+	return findState(ctx, source, vmstate.FindMarked, vmm.StateFile)
 }
 
 // refuseOtherState is for a checkpoint that captures a VM. That replaces only vmm.StateFile, so a state
 // of another name would stay behind beside newer memory and disks, and somebody could resume it.
-func refuseOtherState(ctx context.Context, v *volume.Volume) error {
-	state, err := findState(ctx, v, false)
+func refuseOtherState(ctx context.Context, v *volume.Volume, source fileSource) error {
+	state, err := findOtherState(ctx, source)
 	if state != "" {
 		return api.Errorf(api.InvalidArgument, "volume %s has the state of a saved VM, which would not fit this checkpoint; "+
 			"remove %s, and resume the checkpoint from its file %s", v.Name(), state, vmm.StateFile)
@@ -88,13 +118,18 @@ func refuseOtherState(ctx context.Context, v *volume.Volume) error {
 }
 
 // refuseSavedVM returns an error if a checkpoint of a volume's files alone could pair a saved VM with newer disks.
-func (a *agent) refuseSavedVM(ctx context.Context, v *volume.Volume) error {
+func (a *agent) refuseSavedVM(ctx context.Context, checkpoint *volume.Checkpoint) error {
 	const danger = "the memory and the state of a saved VM, which would be older than its disks"
-	if a.mayHaveSavedVM(v) {
+	v := checkpoint.Volume()
+	names, err := shownNames(checkpoint)
+	if err != nil {
+		return err
+	}
+	if a.mayHaveSavedVM(v, names) {
 		return api.Errorf(api.InvalidArgument, "volume %s may have %s; "+
 			"name its VMM with --firecracker or --qmp, leave the VM out with --no-vm, or give --as-is if you have made the files match", v.Name(), danger)
 	}
-	state, err := findState(ctx, v, true)
+	state, err := findState(ctx, checkpoint, vmstate.Find, "")
 	if state != "" {
 		return api.Errorf(api.InvalidArgument, "volume %s may have %s; remove %s, or give --as-is if the files match or are no VM's", v.Name(), danger, state)
 	}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/internal/agent/volumefs"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/health"
@@ -207,7 +209,11 @@ func (a *agent) saveOnSchedule(ctx context.Context, v *volume.Volume, req *api.C
 // overlooksFirecracker reports whether a request says nothing about a saved VM that a Firecracker is running.
 func (a *agent) overlooksFirecracker(v *volume.Volume, req *api.CheckpointVolumeRequest) bool {
 	isSilent := req.Vmm == nil && !req.AsIs
-	return isSilent && a.fs.RunningFirecracker(v) != 0 && a.mayHaveSavedVM(v)
+	var names []string
+	for _, file := range v.Files() {
+		names = append(names, file.Name())
+	}
+	return isSilent && a.fs.RunningFirecracker(v) != 0 && a.mayHaveSavedVM(v, slices.DeleteFunc(names, volumefs.IsHidden))
 }
 
 func (a *agent) reportSchedule(v *volume.Volume, failure error) {

@@ -20,5 +20,20 @@ A checkpoint that names its VMM, or has `--no-vm`, has no `--as-is`, so only a f
 The check refused the example scheduler's drain, because its sandboxes had a new binary file beside an untouched disk. `TestASchedulerDrainsAndRecoversItsOwnHosts` showed that.
 The agent now refuses a file of no known format only if another file has been written since the last checkpoint. Holes and truncations do not count as writes there.
 
-A second reader found that this reopens four cases, none of them reproduced. The disk was only punched or truncated. Its stores are still in a shared mapping. Its first write lands between the check and the freeze. Or the written disk is itself the suspect, beside an unknown state.
-The check should run on the frozen checkpoint, and count every change and every suspect. That is not built, and has no test.
+A second model, reading that change, found that it reopened four cases. The disk was only punched or truncated. Its stores were still in a shared mapping. Its first write landed between the check and the freeze. Or the written disk was itself the suspect, beside an unknown state.
+
+## The second fix
+
+All of those but the race were reproduced, and so was a fifth: a write that wipes out the disk's mark.
+
+The agent now freezes first, and judges the checkpoint's own files. The rule is in `vmstate.Find`, for checkpoints, pushes and restores: each unknown file counts once any other file has changed, in any way. A checkpoint or a push takes a file for a disk if it has the mark before or after its change.
+A restore does not look at the file that it replaces.
+
+A recovered volume had two more faults, both reproduced. Its error advised `--as-is`, which skips the check. And `--no-vm` deleted a state of another name without a word, although a QEMU's stream can be a whole VM.
+The advice is now `--no-vm`, which makes the full check and names the file. `--as-is` then keeps it. Renaming the file was rejected, since that is a copy for which there may be no room.
+A volume with a file `state` and no memory file is still advised `--as-is`, with a warning, because `--no-vm` would drop that file.
+
+**Cost.** A refused checkpoint has frozen the volume for nothing. A VMM's checkpoint reads the start of each small file once more, after the pause.
+
+**Tests.** `TestNoKindOfChangePairsAnUnknownStateWithANewerDisk` and `TestTheAdviceAfterARebootNeitherDropsNorOutdatesASavedVM` in `internal/agent` fail without the fix.
+`TestAWriteDuringACheckpointDoesNotPairAnUnknownStateWithANewerDisk` passed before it too, because the old gap had nothing in it that a test could hold up.

@@ -89,15 +89,23 @@ func (v *Volume) rebootProblem() error {
 	} else if !v.HasChanges() {
 		return rebootError("the writes that were synced have been saved; close it, and open its last snapshot")
 	}
-	flags := "--as-is"
-	if v.LostMemory() != "" {
-		flags = "--no-vm"
+	// Unlike --as-is, --no-vm looks for a saved VM. But it drops the file state, which only a lost memory makes useless.
+	keepsState := v.LostMemory() == "" && v.File("state") != nil
+	flags := "--no-vm"
+	if keepsState {
+		flags = "--as-is"
 	}
 	if lost.Sandbox != nil {
 		flags += " --save-as NEW-SANDBOX"
 	}
-	var err error = rebootError(fmt.Sprintf(
-		"%s; save them with `tidemark volume checkpoint %s %s` and close it, or close it with --discard", left, v.name, flags))
+	advice := fmt.Sprintf("%s; save them with `tidemark volume checkpoint %s %s` and close it, or close it with --discard", left, v.name, flags)
+	if keepsState {
+		advice += "; if its file state is a saved VM's, do not resume that, because the disks may be newer"
+	}
+	if v.LostMemory() == "" && !keepsState {
+		advice += "; --as-is saves them without looking for a saved VM"
+	}
+	var err error = rebootError(advice)
 	if lost.Next != nil {
 		err = withUnknownOutcome(err, lost.Next, lost.Snapshot)
 	}

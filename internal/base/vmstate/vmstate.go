@@ -7,6 +7,7 @@ package vmstate
 import (
 	"fmt"
 	"io"
+	"slices"
 )
 
 // A File is one of those that are saved together.
@@ -17,6 +18,10 @@ type File struct {
 	ReadStart func(p []byte) error
 	// Fresh says that the file is known to match the disks, so that it matters only as a sign of a VM.
 	Fresh bool
+	// Changed says that the file may be newer than the others.
+	Changed bool
+	// OtherVersion, if set, is the file on the other side of its change. A change can wipe out a disk's mark, or make it.
+	OtherVersion *File
 }
 
 // imageUnit divides the sizes of memory and of most disks. A guest writes those, so it could forge a mark there.
@@ -24,23 +29,38 @@ const imageUnit = 1 << 20
 
 // Find returns the name of a file that may be a VM's state, or "".
 //
-// It fails safe: a state may be packed or encrypted in any way, so beside a guest's disk every file counts
-// unless it is known to be something else.
+// It fails safe: a state may be packed or encrypted in any way. So beside a guest's disk, every file that is not known
+// to be something else counts as soon as another file has changed.
 func Find(files []File) (string, error) {
-	marked, suspect, err := search(files)
-	if marked != "" || suspect == "" {
+	marked, suspects, err := search(files)
+	if marked != "" || err != nil {
 		return marked, err
 	}
+	outdated := slices.IndexFunc(suspects, func(name string) bool {
+		return slices.ContainsFunc(files, func(other File) bool { return other.Changed && other.Name != name })
+	})
+	if outdated < 0 {
+		return "", nil
+	}
+	if found, err := hasDisk(files); !found {
+		return "", err
+	}
+	return suspects[outdated], nil
+}
+
+func hasDisk(files []File) (bool, error) {
+	versions := slices.Clone(files)
 	for _, file := range files {
-		found, err := file.format()
-		if err != nil {
-			return "", err
-		}
-		if found.kind == disk {
-			return suspect, nil
+		if file.OtherVersion != nil {
+			versions = append(versions, *file.OtherVersion)
 		}
 	}
-	return "", nil
+	for _, file := range versions {
+		if found, err := file.format(); err != nil || found.kind == disk {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // FindMarked returns the name of a file that a known VMM has written as a VM's state, if the others could be
@@ -50,10 +70,10 @@ func FindMarked(files []File) (string, error) {
 	return marked, err
 }
 
-// search returns a file with a VMM's mark, or else one of no known format.
-func search(files []File) (marked, suspect string, err error) {
+// search returns a file with a VMM's mark, or else all those of no known format.
+func search(files []File) (marked string, suspects []string, err error) {
 	if len(files) < 2 {
-		return "", "", nil
+		return "", nil, nil
 	}
 	for _, file := range files {
 		if file.Fresh || file.Size%imageUnit == 0 {
@@ -62,14 +82,14 @@ func search(files []File) (marked, suspect string, err error) {
 		found, err := file.format()
 		switch {
 		case err != nil:
-			return "", "", err
+			return "", nil, err
 		case found.kind == state && len(files) >= found.files:
-			return file.Name, "", nil
+			return file.Name, nil, nil
 		case found.kind == unknown:
-			suspect = file.Name
+			suspects = append(suspects, file.Name)
 		}
 	}
-	return "", suspect, nil
+	return "", suspects, nil
 }
 
 func (f File) format() (format, error) {
