@@ -223,6 +223,9 @@ type PublishOptions struct {
 	Marks []*api.Mark
 	// Fork says that the Writer displaces nothing from which it descends. It excludes Marks.
 	Fork bool
+	// Citing, if set, replaces the holds that AddLayers has cited. If the Draft's grant has lapsed during its
+	// upload, the hold of a newer grant among the first two allows the publish.
+	Citing []string
 	// BeforePublish, if set, is given each request before it is sent, and must not change it. A caller
 	// that records it can repeat it after a crash, and so learn its outcome. An error stops the request.
 	BeforePublish func(*api.PublishRequest) error
@@ -318,10 +321,11 @@ func (d *Draft) sendPublish(ctx context.Context, o PublishOptions, uploaded bool
 			BeganUnixMs: d.began(o), BeganConfirmed: o.BeganConfirmed, Writer: o.Writer, Step: o.Step, FirstHolder: o.FirstHolder,
 			Marks: o.Marks, Fork: o.Fork, CreatedUnixMs: o.created(),
 		}
-		req.CitedHolds = []string{d.ID()}
-		if o.Follows != "" || o.CopyOf != "" { // the cited holds cover that snapshot's chain
-			req.CitedHolds = append(req.CitedHolds, d.req.CitedHolds[:min(len(d.req.CitedHolds), 2)]...)
+		others := o.Citing
+		if others == nil && (o.Follows != "" || o.CopyOf != "") { // the cited holds cover that snapshot's chain
+			others = d.req.CitedHolds
 		}
+		req.CitedHolds = append([]string{d.ID()}, others[:min(len(others), 2)]...)
 		d.publish = req
 	}
 	d.mu.Unlock()

@@ -9,11 +9,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestALateRenewalDoesNotShortenTheGrant(t *testing.T) {
-	bug := knownbug.Open(t, "late-extend-shortens-the-grant")
 	s := newScheduler(t)
 	h := s.host
 	h.volume("create", "vm", "--grant", s.sign(client.Grant{}, 5*time.Minute))
@@ -22,12 +20,11 @@ func TestALateRenewalDoesNotShortenTheGrant(t *testing.T) {
 	confirmed := h.listed("vm").Terms.DeadlineUnixMs
 	_, _ = h.ExtendVolume(s.w.ctx, &api.ExtendVolumeRequest{Name: "vm", Grant: older}) // it may be refused
 	if lost := confirmed - h.listed("vm").Terms.DeadlineUnixMs; lost > 0 {
-		bug.Errorf("the grant ends %d s before its confirmed deadline", lost/1000)
+		t.Errorf("the grant ends %d s before its confirmed deadline", lost/1000)
 	}
 }
 
 func TestRenewalsAreNoOpenUploads(t *testing.T) {
-	bug := knownbug.Open(t, "renewals-fill-the-upload-quota")
 	s := newScheduler(t)
 	h, w := s.host, s.w
 	w.run("quota", "set", "--namespace", "ml", "--open-uploads", "2")
@@ -37,12 +34,11 @@ func TestRenewalsAreNoOpenUploads(t *testing.T) {
 		h.volume("extend", name, s.sign(client.Grant{}, time.Hour))
 	}
 	if err := h.checkpointPatiently("vm"); err != nil {
-		bug.Errorf("the tenant's only upload got %v", err)
+		t.Errorf("the tenant's only upload got %v", err)
 	}
 }
 
 func TestARenewalDoesNotWaitForAnUpload(t *testing.T) {
-	bug := knownbug.Open(t, "renewal-waits-for-an-upload")
 	s := newScheduler(t)
 	h, w := s.host, s.w
 	h.volume("create", "vm", "disk=1MiB", "--grant", s.sign(client.Grant{}, 10*time.Minute))
@@ -51,21 +47,63 @@ func TestARenewalDoesNotWaitForAnUpload(t *testing.T) {
 	w.eventually("the upload has begun", hasBegun)
 	renewal := h.beginCommand("extend", "vm", s.sign(client.Grant{}, time.Hour))
 	if !renewal.endsWithin(10 * moment) {
-		bug.Errorf("the renewal waits, so the old grant can lapse during the upload")
+		t.Errorf("the renewal waits, so the old grant can lapse during the upload")
 	}
 	resume()
 	w.check(errors.Join(checkpoint.await(), renewal.await()))
 }
 
 func TestARenewedVolumeOnAForeignTemplateCanBeForked(t *testing.T) {
-	bug := knownbug.Open(t, "fork-on-a-foreign-template")
 	s := newScheduler(t)
 	h, w := s.host, s.w
 	content := files{"disk": noise(page)}
 	h.volume("open", "vm", "--grant", s.sign(client.Grant{Snapshot: w.push(content)}, time.Hour))
 	h.volume("extend", "vm", s.sign(client.Grant{}, time.Hour))
 	if _, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "fork", ForkOf: "vm"}); err != nil {
-		bug.Fatalf("the fork got %v", err)
+		t.Fatalf("the fork got %v", err)
 	}
 	w.wantFile(h.Path("fork", "disk"), content["disk"])
+}
+
+func TestACheckpointOutlastsAGrantThatIsRenewedDuringItsUpload(t *testing.T) {
+	s := newScheduler(t)
+	h, w := s.host, s.w
+	first := s.sign(client.Grant{}, time.Hour)
+	h.volume("create", "vm", "disk=4KiB", "--grant", first)
+	content := files{"disk": noise(page)}
+	w.check(os.WriteFile(h.Path("vm", "disk"), content["disk"], 0o600))
+	hasBegun, resume := w.stallNextUpload()
+	checkpoint := h.beginCheckpoint("vm")
+	w.eventually("the upload has begun", hasBegun)
+	for range 2 {
+		h.volume("extend", "vm", s.sign(client.Grant{}, time.Hour))
+	}
+	g, err := client.ParseGrant(first)
+	w.check(err)
+	w.run("grant", "revoke", "--yes", g.ID()) // this makes it lapse, with no wait for a deadline
+	resume()
+	w.check(checkpoint.await())
+	w.wantSnapshot(string(checkpoint.data), content)
+
+	h.KillServer()
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	w.wantSnapshot(h.checkpoint("vm"), content)
+	w.eventually("only the last checkpoint is held", func() bool { return w.holds(h.Status().Holder) == 1 })
+}
+
+func TestASandboxOnAForeignTemplateCanBeForked(t *testing.T) {
+	s := newScheduler(t)
+	h, w := s.host, s.w
+	content := files{"disk": noise(page)}
+	template := w.push(content)
+	w.run("sandbox", "create", "ml/box", template)
+	h.volume("open", "vm", "--grant", s.sign(client.Grant{Sandbox: w.sandbox("ml/box").Id}, time.Hour))
+	h.volume("open", "fork", "--fork-of", "vm")
+	h.volume("open", "second", "--fork-of", "fork")
+	if listed := h.listed("second").Snapshot; listed != template {
+		t.Errorf("the fork of %s lists %q", template, listed)
+	}
+	_, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "other", ForkOf: "vm", Snapshot: w.push(content)})
+	w.wantError("a fork of another snapshot", err, api.NotGranted)
+	w.wantSnapshot(h.checkpoint("second"), content)
 }

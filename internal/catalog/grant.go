@@ -197,6 +197,13 @@ type Add struct {
 	FewSiblings bool
 }
 
+// onlyKeepsTerms reports whether the request is for the empty layer whose hold keeps a grant until the next checkpoint.
+// If that counted as a namespace's upload, renewals would use up the room for the checkpoints that end them.
+func (req Add) onlyKeepsTerms() bool {
+	isOneEmptyLayer := len(req.Specs) == 1 && req.Specs[0].Size == 0
+	return isOneEmptyLayer && req.Parent.Serial == 0 && req.Terms != ""
+}
+
 // Added is the answer to an Add: the layers and their hold or, if Forwarded,
 // the shard that must be asked instead.
 type Added struct {
@@ -213,6 +220,7 @@ type Added struct {
 // uploaded, so an upload is protected from its start (I4). Add runs on the shard of the parent,
 // or on the holder's home shard for a root, and may forward the request (link.go).
 func (tx *Tx) Add(req Add) (Added, error) {
+	req.Payer.OnlyHost = req.onlyKeepsTerms() && req.Payer.Host != ""
 	var parent schema.Layer
 	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {

@@ -27,6 +27,8 @@ type chain struct {
 	isNext atomic.Bool
 	// pinned is the hold from which this process made the chain, if it did. Unlike a replacement, it knows its snapshot.
 	pinned *client.Hold
+	// forked is the ID of the chain's snapshot, if a fork has pinned that by its head.
+	forked string
 
 	// inherited is closed once draft and hold say what became of the chain's hold.
 	inherited chan struct{}

@@ -197,7 +197,7 @@ func (m *Manager) open(ctx context.Context, name, snapshot string, o OpenOptions
 			return nil, err
 		}
 		defer base.Release()
-		id := base.pinned.Snapshot()
+		id := cmp.Or(base.pinned.Snapshot(), base.forked)
 		writer.Marks = base.pinned.Marks()
 		if err := checkFiles(base.Sizes()); err != nil {
 			return nil, fmt.Errorf("%w: snapshot %s can be restored, but cannot be a volume: %w", api.InvalidArgument, id, err)

@@ -61,13 +61,23 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 		return nil, err
 	}
 	v.placeLayers(placement{namespace: to.namespace, sandbox: to.checkpoint.GetSandbox()})
-	next, omits, err := v.upload(ctx, generation, o)
+	isFork := v.record.Borrowed // as it was when the labels were checked
+	next, omits, isRenewed, err := v.uploadThroughRenewals(ctx, generation, o)
 	if err != nil {
 		return nil, err
+	}
+	options := client.PublishOptions{Namespace: to.namespace, Labels: o.Labels, TTL: o.TTL, Checkpoint: to.checkpoint}
+	if isRenewed {
+		options.Citing, err = v.citeRenewal(ctx)
+		if err != nil {
+			next.Release()
+			return nil, err
+		}
 	}
 	record := v.record
 	record.Next = &position{Chain: next.record, Generation: generation, Token: o.Token, Mode: o.Mode, Omits: omits}
 	record.Next.Suspends = o.Suspends
+	record.Next.HasOlderTerms = isRenewed
 	record.Next.Unchanged = !v.hasChangesThrough(generation)
 	record.Writer.Holder = cmp.Or(record.Writer.Holder, next.draft.Request().Holder)
 	if err := v.save(record); err != nil {
@@ -77,8 +87,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	next.isNext.Store(true)
 	v.setNext(&uploaded{chain: next, generation: generation})
 
-	options := client.PublishOptions{Namespace: to.namespace, Labels: o.Labels, TTL: o.TTL, Checkpoint: to.checkpoint}
-	v.describeWriter(&options, generation)
+	v.describeWriter(&options, generation, isFork)
 	if !v.extendsBase(next) && !next.rescued {
 		options.Follows = v.base.head()
 	}
@@ -276,7 +285,9 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	record.Base = *record.Next
 	record.Next = nil
 	record.Published = nil
-	record.Extension = nil // the new base has its terms
+	if !record.Base.HasOlderTerms {
+		record.Extension = nil
+	}
 	record.Omitted = nil
 	var omitted *chain
 	if record.Base.Omits != "" {
@@ -308,7 +319,9 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 		earlier.Release()
 	}
 	v.setPublished(nil)
-	v.setExtension(nil)
+	if record.Extension == nil {
+		v.setExtension(nil)
+	}
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // Where hosts need grants, a volume's right to write is in the terms of its holds, and each
@@ -16,7 +17,7 @@ import (
 // own, the extension. The next checkpoint cites that first, and so moves the volume to its terms.
 
 // Extend gives the volume the terms of a new grant, from its next checkpoint on. The grant
-// must be for the namespace that the volume has. It can be repeated with the same grant.
+// must be for the volume's namespace, and no older than its present one. It can be repeated with the same grant.
 //
 // The grant need name no snapshot. If the catalog has lost the volume's holds, it
 // should name the latest of the volume's snapshots that is left, for the checkpoint to lie on.
@@ -34,10 +35,11 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 	defer v.m.tasks.end()
 	ctx, cancel := within(ctx, v.ctx)
 	defer cancel()
-	if err := v.publishing.take(ctx); err != nil {
+	unlock, isLent, err := v.lockTerms(ctx)
+	if err != nil {
 		return err
 	}
-	defer v.publishing.give()
+	defer unlock()
 	switch present := v.record.Terms; {
 	case v.closed:
 		return ErrClosed
@@ -48,11 +50,11 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 	case present != nil && present.Namespace != g.Namespace:
 		return fmt.Errorf("%w: the grant is for the namespace %q, and the volume's is %q", api.InvalidArgument, g.Namespace, present.Namespace)
 	}
-	if err := v.checkLabelsKept(g); err != nil {
+	if err := cmp.Or(v.checkNotOlder(g), v.checkLabelsKept(g)); err != nil {
 		return err
 	}
 	// Finish any earlier checkpoint first. If it finished later, it would release the extension
-	// without having used it.
+	// without having used it. During an upload there is none.
 	if err := v.finishEarlier(ctx); err != nil {
 		return fmt.Errorf("the last checkpoint has no outcome yet: %w", err)
 	}
@@ -60,17 +62,26 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 	if err != nil {
 		return explain(err)
 	}
-	record := v.record
-	record.Extension = &extension.record
-	record.Terms = extension.terms()
-	record.Borrowed = false
-	if err := v.save(record); err != nil {
+	if err := v.adoptGrant(extension, isLent); err != nil {
 		extension.Release()
 		return err
 	}
-	v.setExtension(extension)
 	v.m.holds.rescue.Notify()
 	return nil
+}
+
+// checkNotOlder refuses a renewal that a later one has overtaken. A fork's first grant is exempt, because the
+// fork's terms are its original's.
+func (v *Volume) checkNotOlder(g client.Grant) error {
+	present, _ := ids.ParseToken(v.record.Terms.GetToken()) // a volume with no grant takes any
+	offered, err := ids.ParseToken(g.Token)
+	if err != nil {
+		return fmt.Errorf("%w: the grant's token: %w", api.InvalidArgument, err)
+	}
+	if v.record.Borrowed || offered.UnixMilli() >= present.UnixMilli() {
+		return nil
+	}
+	return fmt.Errorf("%w: the volume keeps its grant, which was signed after this one; to replace it, sign another", api.NotGranted)
 }
 
 // checkLabelsKept refuses a grant that says nothing of a label which the volume's checkpoints have had. Lookups
@@ -159,8 +170,8 @@ func (v *Volume) retainChains() (chains []*chain, latest string, err error) {
 	if v.ctx.Err() != nil { // letGo takes mu between ending the context and releasing the chains
 		return nil, "", ErrClosed
 	}
-	if v.extension != nil {
-		chains = append(chains, v.extension)
+	if extension := cmp.Or(v.renewal, v.extension); extension != nil {
+		chains = append(chains, extension)
 	}
 	chains = append(chains, v.base)
 	if v.next != nil {
@@ -249,9 +260,33 @@ func (h *holds) pin(ctx context.Context, snapshot string, o OpenOptions) (*chain
 		return h.holdChain(ctx, (*chain).admit, func(host *client.Host) (*client.Hold, error) { return host.Citing(cited...).Pin(ctx, snapshot) })
 	}
 	if o.ForkOf != nil { // Its hold inherits the terms of its original.
-		return pin()
+		c, err := pin()
+		if errors.Is(err, api.NotGranted) {
+			return h.pinAsOpened(ctx, o.ForkOf, snapshot, cited, err)
+		}
+		return c, err
 	}
 	return h.pins.get(ctx, pinTarget{snapshot, o.Memory}, pin)
+}
+
+// pinAsOpened is for a fork that was refused the snapshot on which its original was opened. A sandbox's grant and a renewal name no
+// snapshot, so the host may not ask about a template of another namespace. But it holds the layers, and may pin those.
+func (h *holds) pinAsOpened(ctx context.Context, original *Volume, snapshot string, cited []string, refusal error) (*chain, error) {
+	original.mu.Lock()
+	record, base := original.record, original.base
+	original.mu.Unlock()
+	hasPublished := record.Base.Generation > 0 || record.Next != nil || record.Last != nil
+	if hasPublished || snapshot != record.Snapshot || base.depth() == 0 {
+		return nil, refusal
+	}
+	c, err := h.holdChain(ctx, (*chain).admit, func(host *client.Host) (*client.Hold, error) {
+		return host.Citing(cited...).PinLayerWithKey(ctx, base.head(), base.record.Key)
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.forked = snapshot
+	return c, nil
 }
 
 // pinOnGrant opens the chain of a grant's snapshot. If the caller names a snapshot too, it must be the same.

@@ -40,6 +40,7 @@ type Volume struct {
 	// publishing is held by whoever moves the volume from one chain to the next.
 	// Changing record, base and next takes mu too, so either is enough to read them.
 	publishing turn
+	lent       turn      // free only during an upload; see renewal.go
 	merge      *merge    // the one that is running or waits to be used, or nil
 	published  *chain    // as in the record
 	placement  placement // of the latest checkpoint
@@ -54,6 +55,7 @@ type Volume struct {
 	next      *uploaded       // as in the record
 	omitted   *chain          // as in the record; changing it takes publishing too
 	extension *chain          // as in the record; changing it takes publishing too
+	renewal   *chain          // the extension that has arrived during an upload; see renewal.go
 	last      <-chan struct{} // closed once all checkpoints so far have ended
 	failure   error           // of the last checkpoint
 	verdict   verdict
@@ -62,7 +64,8 @@ type Volume struct {
 func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
 	none := make(chan struct{})
 	close(none)
-	v := &Volume{m: m, id: id, name: record.Name, record: record, rebooted: record.Rebooted, publishing: newTurn(), last: none}
+	v := &Volume{m: m, id: id, name: record.Name, record: record, rebooted: record.Rebooted, publishing: newTurn(), lent: newTurn(), last: none}
+	v.lent <- struct{}{}
 	now := time.Now()
 	age := now.Sub(time.UnixMicro(record.Made))
 	v.made = now.Add(-max(age, 0)) // the clock may have been set back

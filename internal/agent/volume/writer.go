@@ -46,13 +46,13 @@ func (m *Manager) beginWriterAnyway(ctx context.Context, started time.Time) writ
 }
 
 // describeWriter tells retention what the checkpoint of a generation displaces.
-func (v *Volume) describeWriter(o *client.PublishOptions, generation uint64) {
+func (v *Volume) describeWriter(o *client.PublishOptions, generation uint64, isFork bool) {
 	o.Writer = strconv.FormatUint(v.id, 10)
 	o.FirstHolder = v.record.Writer.Holder
 	o.Step = int64(generation)
 	o.Began = time.UnixMilli(v.record.Writer.Began)
 	o.BeganConfirmed = v.record.Writer.Confirmed
-	o.Fork = v.record.Borrowed
+	o.Fork = isFork
 	if !o.Fork {
 		o.Marks = v.record.Writer.Marks
 	}

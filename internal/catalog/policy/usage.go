@@ -74,15 +74,18 @@ func CountLayer(tx *schema.Tx, l *schema.Layer) {
 
 // CountSealing turns an open upload into stored bytes. The caller then stores the layer.
 func CountSealing(tx *schema.Tx, l *schema.Layer) {
+	namespace := tenants.Namespace(l.Payer.Namespace)
 	upload := LayerCharge(l)
 	if l.Payer.Host != "" {
 		tx.Tenants().Charge(tenants.Host(l.Payer.Host), upload.Negated())
 	}
+	if l.Payer.OnlyHost {
+		upload = tenants.Amounts{}
+	}
 	l.NeverSealed = false
-	l.Payer.Host = ""
-	l.Payer.Credential = ""
+	l.Payer = schema.Payer{Namespace: l.Payer.Namespace}
 	tx.State.Counts.Bytes += l.Spec.Size
-	tx.Tenants().Charge(tenants.Namespace(l.Payer.Namespace), LayerCharge(l).Minus(upload))
+	tx.Tenants().Charge(namespace, LayerCharge(l).Minus(upload))
 }
 
 // UncountLayer ends the charge for a layer that is deleted. An abandoned upload goes on

@@ -170,7 +170,7 @@ func (l *Layer) sealAndPayer(c *codec) {
 	named := l.Payer.Namespace != "" && l.Payer.Namespace != tenants.DefaultNamespace && !l.Synthetic
 	signed := l.Payer.Credential != ""
 	stamped := l.SealStamp != 0
-	c.flags(&l.NeverSealed, &named, &signed, &stamped)
+	c.flags(&l.NeverSealed, &named, &signed, &stamped, &l.Payer.OnlyHost)
 	if stamped {
 		newer(c, l.ID.Serial, &l.SealStamp)
 	}
@@ -246,4 +246,6 @@ type Payer struct {
 	Host      string // only until the layer is sealed; "" if it is not known
 	// Credential is the ID of the one that added the layer. It too is kept only until the layer is sealed.
 	Credential string
+	// OnlyHost spares the namespace until the layer is sealed. It is never set before format 12.
+	OnlyHost bool
 }

@@ -46,5 +46,8 @@ func (p Payer) Accounts() []tenants.Account {
 	if p.Host == "" {
 		return accounts[:1]
 	}
+	if p.OnlyHost {
+		return accounts[1:]
+	}
 	return accounts
 }

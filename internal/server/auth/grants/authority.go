@@ -84,6 +84,24 @@ func (a authority) lookUp(ctx context.Context, hold, layer string) (*api.LookUpH
 	return found, err
 }
 
+// renewedTerms returns the terms for a publish. If the first hold's have lapsed during its upload, those of another
+// cited hold for the same namespace take their place. The caller could as well have cited that one first.
+func (a authority) renewedTerms(ctx context.Context) (*api.Terms, error) {
+	if len(a.cited) < 2 || api.ReasonOf(a.checker.CheckWriting(a.terms)) != api.GrantLapsed {
+		return a.terms, nil
+	}
+	for _, hold := range a.cited[1:] {
+		found, err := a.lookUp(ctx, hold, "")
+		if err != nil {
+			return nil, err
+		}
+		if found.Terms.GetNamespace() == a.terms.Namespace && api.ReasonOf(a.checker.CheckWriting(found.Terms)) != api.GrantLapsed {
+			return found.Terms, nil
+		}
+	}
+	return a.terms, nil
+}
+
 // reachesLayer returns nil if one of these holds has the layer in its chain, or there is no layer.
 // A hold with another namespace does not count, or a host could keep one tenant's chain under another's grant.
 func (a authority) reachesLayer(ctx context.Context, holds []string, layer string) error {

@@ -130,6 +130,10 @@ func (c *Checker) Publish(ctx context.Context, catalog Catalog, req *api.Publish
 	if err != nil {
 		return Permit{}, err
 	}
+	a.terms, err = a.renewedTerms(ctx)
+	if err != nil {
+		return Permit{}, err
+	}
 	permit := Permit{Terms: a.terms, Confined: a.kind != unlimited}
 	permit.Namespace, err = a.writesTo(req.Namespace)
 	if err != nil {

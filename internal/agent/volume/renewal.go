@@ -1,0 +1,89 @@
+package volume
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// An upload can outlast a grant, so Extend must not wait for one. While a checkpoint builds and uploads its layer, it
+// lends the lock Volume.publishing to Extend. That then changes only the fields of the record that no upload reads, and
+// leaves its hold in Volume.renewal, because the upload may be about to cite the extension.
+
+// lockTerms takes the lock Volume.publishing, or borrows it from an upload.
+func (v *Volume) lockTerms(ctx context.Context) (unlock func(), isLent bool, err error) {
+	select {
+	case v.publishing <- struct{}{}:
+		return v.publishing.give, false, nil
+	case v.lent <- struct{}{}:
+		return v.lent.give, true, nil
+	case <-ctx.Done():
+		return nil, false, context.Cause(ctx)
+	}
+}
+
+// adoptGrant records a grant's hold, and takes over the caller's use of it unless that fails.
+func (v *Volume) adoptGrant(extension *chain, isLent bool) error {
+	record := v.record
+	record.extendWith(extension)
+	if err := v.m.disk.rewriteVolume(v.id, record); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	v.record.extendWith(extension)
+	place := &v.extension
+	if isLent {
+		place = &v.renewal
+	}
+	old := *place
+	*place = extension
+	v.mu.Unlock()
+	if old != nil {
+		old.Release()
+	}
+	return nil
+}
+
+func (r *volumeRecord) extendWith(extension *chain) {
+	r.Extension = &extension.record
+	r.Terms = extension.terms()
+	r.Borrowed = false
+}
+
+// uploadThroughRenewals is upload, during which the volume may be extended. It reports whether that has happened
+// after the chain got its terms, or may have.
+func (v *Volume) uploadThroughRenewals(ctx context.Context, generation uint64, o PublishOptions) (next *chain, omits string, isRenewed bool, err error) {
+	for {
+		v.lent.give()
+		next, omits, err = v.upload(ctx, generation, o)
+		_ = v.lent.take(context.Background()) // Extend gives it back when its own context ends
+		isRenewed = v.promoteRenewal()
+		if !isRenewed || !errors.Is(err, api.GrantLapsed) {
+			return next, omits, isRenewed, err
+		}
+		if err := v.settleExtension(ctx); err != nil {
+			return nil, "", true, err
+		}
+	}
+}
+
+// promoteRenewal makes the renewal the extension, and reports whether there was one.
+func (v *Volume) promoteRenewal() bool {
+	if v.renewal == nil {
+		return false
+	}
+	v.setExtension(v.renewal)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.renewal = nil
+	return true
+}
+
+// citeRenewal returns the holds with which to publish a chain whose own terms may have lapsed.
+func (v *Volume) citeRenewal(ctx context.Context) ([]string, error) {
+	if err := v.settleExtension(ctx); err != nil {
+		return nil, err
+	}
+	return v.citations(ctx)
+}
