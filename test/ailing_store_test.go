@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/storetap"
@@ -173,7 +174,6 @@ func TestAStrayObjectThatCannotBeReadDoesNotStopTheScan(t *testing.T) {
 
 func TestDoctorFailsAStoreThatIgnoresIfMatchOnAMissingKey(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "if-match-on-a-missing-key")
 	sound := localtest.Start(t, local.Options{StoresOnly: true}).File().Store
 	flawed := sound.Store
 	flawed.URL = startTap(t, &storetap.Tap{Reply: func(reply *http.Response) {
@@ -184,16 +184,16 @@ func TestDoctorFailsAStoreThatIgnoresIfMatchOnAMissingKey(t *testing.T) {
 		}
 	}}, sound.URL)
 	if !slices.ContainsFunc(store.Examine(t.Context(), flawed, nil), func(f store.Finding) bool { return f.Err != nil }) {
-		bug.Errorf("the store passes every check")
+		t.Errorf("the store passes every check")
 	}
 }
 
 func TestARestartedNodeRemembersThatTwoConditionalWritesWon(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "restart-forgets-an-unfit-store")
 	w, ways := startWithAilingStores(t, 1)
 	s := w.publish("", 1)
-	var writers sync.Map // path → *atomic.Int32
+	var writers sync.Map   // path → *atomic.Int32
+	var lucky atomic.Int32 // how many of the next races go well
 	node := w.cluster.Nodes()[0]
 	node.Stop()
 	ways[0].set(func(reply http.ResponseWriter, r *http.Request, bucket http.Handler) {
@@ -203,7 +203,7 @@ func TestARestartedNodeRemembersThatTwoConditionalWritesWon(t *testing.T) {
 			overlaps := count.Add(1) > 1
 			time.Sleep(100 * time.Millisecond)
 			count.Add(-1)
-			if overlaps {
+			if overlaps && lucky.Add(-1) < 0 {
 				reply.Header().Set("ETag", `"won"`)
 				return
 			}
@@ -217,9 +217,11 @@ func TestARestartedNodeRemembersThatTwoConditionalWritesWon(t *testing.T) {
 	})
 
 	node.Kill()
-	ways[0].heal() // The next few races happen to go well.
+	lucky.Store(2 * probe.RacesInRoutine)
 	w.start(node)
 	if w.sdk.DeleteSnapshot(w.within(20*time.Second), s.Id) == nil {
-		bug.Errorf("after a restart, the node relies on the store again")
+		t.Errorf("after a restart, the node relies on the store again")
 	}
+	ways[0].heal()
+	w.publish("", 1)
 }

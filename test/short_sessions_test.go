@@ -11,11 +11,9 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestStatusWarnsOfKeysThatAreNotReplaced(t *testing.T) {
-	bug := knownbug.Open(t, "late-keys-shorten-urls")
 	t.Parallel()
 	bucket, dir := localtest.Bucket(t), t.TempDir()
 	keys := fmt.Appendf(nil, `{"Version": 1, "AccessKeyId": %q, "SecretAccessKey": %q, "Expiration": %q}`,
@@ -29,7 +27,7 @@ func TestStatusWarnsOfKeysThatAreNotReplaced(t *testing.T) {
 	}))
 	hold := w.pin(w.publish("", 1).Id)
 	for range 8 { // A node reports a fault once that has lasted for five seconds.
-		status, _ := w.command(localtest.Binary(t), "status").Output() // a warning changes its exit code
+		status, _ := w.command(localtest.Binary(t), "status").CombinedOutput() // a warning changes its exit code
 		if strings.Contains(string(status), "credentials") {
 			return
 		}
@@ -38,6 +36,6 @@ func TestStatusWarnsOfKeysThatAreNotReplaced(t *testing.T) {
 	renewed, err := w.sdk.Raw().GetHold(w.ctx, &api.GetHoldRequest{Hold: hold.ID()})
 	w.check(err)
 	if life := 3 * time.Duration(renewed.GetRenewal().GetAfterMs()) * time.Millisecond; life < 40*time.Minute {
-		bug.Errorf("a new URL lasts %v, and status says nothing of it", life)
+		t.Errorf("a new URL lasts %v, and status says nothing of it", life)
 	}
 }

@@ -121,7 +121,11 @@ func openBucket(ctx context.Context, path string) (config.Node, *store.Layers, e
 	if err != nil {
 		return c, nil, err
 	}
-	layers, _, err := store.Find(ctx, store.Patient(buckets))
+	buckets = store.Patient(buckets)
+	if err := store.CheckOrder(ctx, buckets); err != nil {
+		return c, nil, fmt.Errorf("looking for the repository: %w", err)
+	}
+	layers, _, err := store.Find(ctx, buckets)
 	if errors.Is(err, s3.ErrMissing) {
 		return c, nil, fmt.Errorf("looking for the repository: %w; if this is its bucket, run tidemark doctor --restore-marker", err)
 	} else if err != nil {

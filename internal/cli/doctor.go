@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -51,6 +52,9 @@ TIDEMARK_HOST_SECRET_KEY, and doctor checks that it can neither delete nor overw
 		for _, s := range c.Stores {
 			failed += printFindings(out, s.URL+"/"+s.Bucket, examineStore(cmd.Context(), s))
 		}
+		if err := checkOrder(cmd.Context(), c); err != nil && (failed == 0 || errors.Is(err, store.ErrForeign)) {
+			failed += printFindings(out, *path, []store.Finding{{Check: "the stores are one repository's, in its order", Err: err}})
+		}
 		if c.Credential != "" {
 			failed += printFindings(out, c.Credential, []store.Finding{{Check: "it is this node's, and not about to expire", Err: checkCredential(c)}})
 		}
@@ -75,6 +79,16 @@ func restoreMarkers(ctx context.Context, out io.Writer, c config.Node) error {
 	}
 	fmt.Fprintf(out, "restored %d of %d markers\n", restored, len(buckets))
 	return nil
+}
+
+func checkOrder(ctx context.Context, c config.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	buckets, err := s3.OpenAll(c.Stores)
+	if err != nil {
+		return err
+	}
+	return store.CheckOrder(ctx, buckets)
 }
 
 func examineStore(ctx context.Context, s config.Store) []store.Finding {

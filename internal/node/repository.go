@@ -73,7 +73,7 @@ func repositoryFile(r ids.Repository) string {
 func (n *node) monitorBuckets(ctx context.Context) error {
 	remembered, _ := os.ReadFile(storesPath(n.config)) // without the file, the stores are new to the node
 	options := store.MonitorOptions{
-		Health: &n.health, Log: n.log, BallastSize: int64(n.config.BallastMiB) << 20,
+		Health: &n.health, Log: n.log, Dir: n.config.Dir, BallastSize: int64(n.config.BallastMiB) << 20,
 		CheckedBefore: string(remembered) == describeStores(n.config), DistrustsHosts: n.credential != nil,
 	}
 	group, ctx := errgroup.WithContext(ctx)

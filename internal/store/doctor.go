@@ -36,7 +36,7 @@ func Examine(ctx context.Context, c config.Store, hosts *config.Store) []Finding
 		{"a presigned PUT works", nil},
 		{"a presigned GET works", e.Download(ctx)},
 		{"a PUT can be create-only", cmp.Or(trial.CreateOnly(ctx), e.CreateOnly(ctx), racer.RaceCreates(ctx))},
-		{"a PUT can be conditional on the ETag", cmp.Or(trial.IfMatch(ctx), racer.RaceReplaces(ctx))},
+		{"a PUT can be conditional on the ETag", cmp.Or(trial.IfMatch(ctx), racer.RaceReplaces(ctx), e.ProbeMissingKey(ctx, e.Key+"-missing"))},
 		{"a PUT is bound to its checksum", e.ChecksumBinds(ctx)},
 		{"the checksum is kept", e.ChecksumKept(ctx)},
 		{"a presigned PUT cannot copy", e.CannotCopy(ctx, e.Key+"-copy")},

@@ -109,16 +109,41 @@ func createMarker(ctx context.Context, bucket s3.Bucket, m marker) error {
 // checkMarker returns ErrForeign if the marker is another repository's, or has
 // another place among the buckets, and ErrMissing if there is none.
 func (g *guard) checkMarker(ctx context.Context) error {
-	l := g.layers
-	switch m, err := readMarker(ctx, g.Bucket); {
-	case err != nil:
+	m, err := readMarker(ctx, g.Bucket)
+	if err != nil {
 		return err
+	}
+	return g.accept(m)
+}
+
+func (g *guard) accept(m marker) error {
+	switch l := g.layers; {
 	case m.Repository != l.repository:
 		return fmt.Errorf("%w: %s belongs to another repository, %s, and this node's directory to %s; use a bucket and a directory that belong together",
 			ErrForeign, g.name(), m.Repository, l.repository)
 	case m.Bucket != g.index || m.Buckets != len(l.buckets):
 		return fmt.Errorf("%w: %s of %d was store %d of %d when the repository was made; list the same stores in the same order",
 			ErrForeign, g.name(), len(l.buckets), m.Bucket+1, m.Buckets)
+	}
+	return nil
+}
+
+// CheckOrder fails if the markers that the buckets have are not those of one repository, each in its place.
+func CheckOrder(ctx context.Context, buckets []s3.Bucket) error {
+	var layers *Layers
+	for i, bucket := range buckets {
+		m, err := readMarker(ctx, bucket)
+		if errors.Is(err, s3.ErrMissing) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if layers == nil {
+			layers = NewLayers(m.Repository, buckets)
+		}
+		if err := layers.guards[i].accept(m); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -70,7 +70,7 @@ func (g *guard) probe(ctx context.Context) error {
 	p.Races = g.racesDue()
 	err := p.Run(ctx)
 	if err == nil && p.Races > 0 {
-		err = g.probeChecksums(ctx)
+		err = g.probeFlaws(ctx)
 	}
 	if err == nil && p.Races > 0 {
 		g.raced.Store(new(time.Now()))
@@ -79,15 +79,6 @@ func (g *guard) probe(ctx context.Context) error {
 		g.unfit.set(err)
 	}
 	return err
-}
-
-// probeChecksums finds out whether seals may go by the store's checksums.
-func (g *guard) probeChecksums(ctx context.Context) error {
-	bucket, isS3 := g.client()
-	if !isS3 {
-		return nil
-	}
-	return g.writeScratch(ctx, func() error { return bucket.ProbeChecksums(ctx, probe.Prefix+rand.Text()) })
 }
 
 // racesDue returns how many races a node's next probe runs.
@@ -151,7 +142,8 @@ func wrongClock(bucket s3.Bucket, limit time.Duration) error {
 type MonitorOptions struct {
 	Health      *health.Registry
 	Log         *slog.Logger
-	BallastSize int64 // in bytes, of one row of each bucket's ballast
+	Dir         string // where findings outlast a restart; if it is empty, they do not
+	BallastSize int64  // in bytes, of one row of each bucket's ballast
 	// CheckedBefore says that an earlier run of the node found the markers at these same addresses.
 	// If a bucket now seems empty, that is not a mistake in the configuration, and the store's
 	// answers may be false (I13). So the node waits instead of exiting.
@@ -171,6 +163,7 @@ func (l *Layers) Monitor(ctx context.Context, o MonitorOptions) error {
 	})
 	for _, g := range l.guards {
 		m := &monitor{guard: g, MonitorOptions: o, reported: map[string]bool{}}
+		m.recallVerdict()
 		group.Go(func() error { return m.keepPolling(ctx) })
 		group.Go(func() error {
 			m.keepBallast(ctx)
@@ -185,6 +178,7 @@ type monitor struct {
 	*guard
 	MonitorOptions
 	probed       time.Time // zero until the bucket has passed its first check
+	verdictKept  bool      // see verdictPath
 	rulesRead    time.Time
 	harmfulRules error           // what the lifecycle rules would do to the repository
 	unrefreshed  fault           // why the credentials could not be refreshed
@@ -286,8 +280,8 @@ func (m *monitor) pollRules(ctx context.Context) {
 	m.rulesRead = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	if rules, err := bucket.Rules(ctx); err == nil {
-		m.harmfulRules = bucket.HarmOf(rules)
+	if err := bucket.CheckRules(ctx); !errors.Is(err, s3.ErrUnknownRules) {
+		m.harmfulRules = err
 	}
 }
 
@@ -402,6 +396,7 @@ func (m *monitor) report() {
 		versioned = unfit
 		unfit = nil
 	}
+	m.keepVerdict(unfit != nil || m.verdictKept && versioned != nil)
 	silent := cmp.Or(m.silent.after(faultGrace), m.refusesLayers.after(faultGrace))
 	if err := m.unchecked.err(); errors.Is(err, ErrForeign) {
 		foreign = err

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -51,6 +52,7 @@ type Client struct {
 	suspended atomic.Bool  // CheckVersioning has accepted suspended versioning
 
 	ignoresChecksums atomic.Bool // see ProbeChecksums
+	replacesMissing  atomic.Bool // see ProbeMissingKey
 }
 
 // New returns a bucket of an S3-compatible store. It does not use the network.
@@ -190,6 +192,10 @@ func (s *Client) OpenFrom(ctx context.Context, key string, offset int64) (io.Rea
 func (s *Client) confirmMissing(ctx context.Context) error {
 	exists, err := s.core.BucketExists(ctx, s.bucket)
 	switch {
+	case minio.ToErrorResponse(err).StatusCode == http.StatusForbidden:
+		// The role may list only its prefix. That shows the bucket too, at twelve times the price.
+		_, err := s.listPage(ctx, url.Values{"list-type": {"2"}, "prefix": {s.prefix + OwnPrefix}, "max-keys": {"1"}})
+		return cmp.Or(err, ErrMissing)
 	case err != nil:
 		return err
 	case !exists:

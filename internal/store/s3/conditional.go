@@ -55,6 +55,13 @@ func (s *Client) Replace(ctx context.Context, key string, data []byte, version s
 		// A store would take an empty If-Match for no condition at all.
 		return "", s.failed("replace", key, errors.New("the store gave the object no ETag"))
 	}
+	if s.replacesMissing.Load() {
+		if _, err := s.Head(ctx, key); errors.Is(err, ErrMissing) {
+			return "", s.failed("replace", key, ErrStale)
+		} else if err != nil {
+			return "", err
+		}
+	}
 	forms := []int32{s.etagForm.Load()}
 	if forms[0] == etagUnknown {
 		forms = []int32{etagQuoted, etagBare}
@@ -73,6 +80,25 @@ func (s *Client) Replace(ctx context.Context, key string, data []byte, version s
 		}
 	}
 	return "", s.failed("replace", key, ErrStale)
+}
+
+// ErrReplacesMissing is what ProbeMissingKey finds.
+var ErrReplacesMissing = errors.New("it ignores If-Match on a missing key, so nodes look for the object before each such write; upgrade the store")
+
+// ProbeMissingKey tries If-Match on a key that has no object. If the store writes one, Replace makes up
+// for that from then on. Otherwise a shard would write its deleted record again, and not notice.
+func (s *Client) ProbeMissingKey(ctx context.Context, key string) error {
+	_, err := s.put(ctx, key, []byte("probe"), map[string]string{"If-Match": fmt.Sprintf(`"%x"`, md5.Sum(nil))})
+	switch status := minio.ToErrorResponse(err).StatusCode; {
+	case err == nil:
+		s.replacesMissing.Store(true)
+		s.Delete(ctx, []string{key})
+		return ErrReplacesMissing
+	case status == http.StatusNotFound, status == http.StatusPreconditionFailed:
+		s.replacesMissing.Store(false)
+		return nil
+	}
+	return s.failed("replace", key, err)
 }
 
 // put sends a PUT without the S3 client library, because that puts quotes around every ETag.

@@ -22,6 +22,8 @@ const (
 	// rereadEvery is for credentials that state no expiry. They come from a file, which
 	// another program may rewrite at any time.
 	rereadEvery = 30 * time.Second
+	// leastSession is how long fresh credentials must last, for VMs to go on reading while all nodes are down.
+	leastSession = 20 * time.Minute
 )
 
 // A Session says how long a bucket's present credentials last.
@@ -29,7 +31,7 @@ type Session struct {
 	// Left is the time until they expire, and with them every URL that they have signed.
 	// It is at most TransferLife.
 	Left time.Duration
-	// RefreshError says why the last attempt to get newer ones failed, if it did.
+	// RefreshError says why the last attempt to get newer ones failed, or that those end soon.
 	RefreshError error
 }
 
@@ -106,7 +108,11 @@ func (c *credentialCache) refresh() {
 		next.err = fmt.Errorf("the config has no access_key, and the AWS credential chain failed: %w", err)
 		wait = 0
 	case credentials.CanExpire:
-		wait = c.timeLeft(&credentials) / 2
+		left := c.timeLeft(&credentials)
+		wait = left / 2
+		if left < leastSession {
+			next.err = fmt.Errorf("the newest credentials end at %s, and all URLs with them", credentials.Expires.UTC().Format(time.RFC3339))
+		}
 	}
 	next.refreshAt = time.Now().Add(max(wait, leastRefresh))
 	c.latest.Store(next)

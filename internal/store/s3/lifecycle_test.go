@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // withRule returns a bucket with suspended versioning and one lifecycle rule. The handler answers for its archive tiers.
@@ -29,18 +28,16 @@ func transition(days int, class string) string {
 }
 
 func TestEveryTransitionOfARuleIsChecked(t *testing.T) {
-	bug := knownbug.Open(t, "only-the-last-transition")
 	harmless, archiving := transition(30, "STANDARD_IA"), transition(90, "GLACIER")
 	if withRule(t, harmless+archiving, http.NotFound).CheckRules(t.Context()) == nil {
 		t.Error("a rule whose last transition archives the layers passes")
 	}
 	if withRule(t, archiving+harmless, http.NotFound).CheckRules(t.Context()) == nil {
-		bug.Errorf("a rule whose first transition archives the layers passes")
+		t.Errorf("a rule whose first transition archives the layers passes")
 	}
 }
 
 func TestAnUnansweredQuestionAboutArchiveTiersIsNoPass(t *testing.T) {
-	bug := knownbug.Open(t, "unknown-tiers-count-as-none")
 	const page = "<ListBucketIntelligentTieringConfigurationsOutput>%s</ListBucketIntelligentTieringConfigurationsOutput>"
 	for name, tiers := range map[string]http.HandlerFunc{
 		"a refusal": func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) },
@@ -53,8 +50,8 @@ func TestAnUnansweredQuestionAboutArchiveTiersIsNoPass(t *testing.T) {
 			}
 		},
 	} {
-		if withRule(t, transition(1, intelligentTiering), tiers).CheckRules(t.Context()) == nil {
-			bug.Errorf("after %s, a rule that may archive the layers passes", name)
+		if withRule(t, transition(1, "INTELLIGENT_TIERING"), tiers).CheckRules(t.Context()) == nil {
+			t.Errorf("after %s, a rule that may archive the layers passes", name)
 		}
 	}
 }

@@ -8,11 +8,9 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestARoleThatMayListOnlyItsPrefixLearnsThatAKeyIsMissing(t *testing.T) {
-	bug := knownbug.Open(t, "role-for-one-prefix")
 	s := answering(t, config.Store{Prefix: "team"}, func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case strings.HasPrefix(r.URL.Path, "/bucket/team/"):
@@ -24,6 +22,6 @@ func TestARoleThatMayListOnlyItsPrefixLearnsThatAKeyIsMissing(t *testing.T) {
 		}
 	})
 	if _, err := s.Head(t.Context(), "key"); !errors.Is(err, ErrMissing) {
-		bug.Errorf("a missing key gets: %v", err)
+		t.Errorf("a missing key gets: %v", err)
 	}
 }

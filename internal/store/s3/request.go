@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
+	"encoding/xml"
 	"io"
 	"net/http"
 	"net/url"
@@ -32,6 +33,32 @@ func WithSigningDate(ctx context.Context, date time.Time) context.Context {
 // askBucket sends a request about the whole bucket, and returns what the root of the reply's XML contains.
 // The S3 client library can sign only with the present time, and takes ten times as long to read a page of keys.
 func (s *Client) askBucket(ctx context.Context, method string, query url.Values, body []byte) (markup, error) {
+	reply, err := s.exchange(ctx, method, query, body)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.HasSuffix(reply.root.name, []byte("Result")) {
+		return nil, errGarbled
+	}
+	return reply.root.content, nil
+}
+
+// readSetting decodes one of the bucket's settings.
+func (s *Client) readSetting(ctx context.Context, query url.Values, setting any) error {
+	reply, err := s.exchange(ctx, http.MethodGet, query, nil)
+	if err != nil {
+		return err
+	}
+	return xml.Unmarshal(reply.text, setting)
+}
+
+// A document is a reply that is no refusal.
+type document struct {
+	text []byte
+	root element
+}
+
+func (s *Client) exchange(ctx context.Context, method string, query url.Values, body []byte) (*document, error) {
 	req, err := s.signedRequest(ctx, method, query, body)
 	if err != nil {
 		return nil, err
@@ -54,10 +81,10 @@ func (s *Client) askBucket(ctx context.Context, method string, query url.Values,
 		}
 		return nil, refusal
 	}
-	if err != nil || !bytes.HasSuffix(root.name, []byte("Result")) {
+	if err != nil {
 		return nil, errGarbled
 	}
-	return root.content, nil
+	return &document{reply, root}, nil
 }
 
 func (s *Client) signedRequest(ctx context.Context, method string, query url.Values, body []byte) (*http.Request, error) {

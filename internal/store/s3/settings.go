@@ -3,7 +3,6 @@ package s3
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/lifecycle"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/tidemark/tidemark/internal/config"
@@ -139,7 +137,7 @@ func (s *Client) CheckVersioning(ctx context.Context) error {
 	}
 	tolerated := false
 	if versioning.Suspended() {
-		rules, err := s.Rules(ctx)
+		rules, err := s.rules(ctx)
 		if err != nil {
 			return fmt.Errorf("%w; it is suspended, but the lifecycle rules cannot be read: %v", ErrVersioned, err)
 		}
@@ -171,72 +169,4 @@ func (s *Client) deleted(entry deletion) error {
 		return ErrVersioned
 	}
 	return versioned(entry.markerVersion)
-}
-
-// Rules returns the lifecycle rules that are in force.
-func (s *Client) Rules(ctx context.Context) ([]lifecycle.Rule, error) {
-	all, err := s.core.GetBucketLifecycle(ctx, s.bucket)
-	if code(err) == "NoSuchLifecycleConfiguration" || minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
-		return nil, nil
-	} else if err != nil {
-		return nil, s.failed("read the lifecycle rules of", "", err)
-	}
-	rules := slices.DeleteFunc(all.Rules, func(r lifecycle.Rule) bool { return r.Status != "Enabled" })
-	s.markArchiveTiers(ctx, rules)
-	return rules, nil
-}
-
-func rulePrefix(r lifecycle.Rule) string {
-	return cmp.Or(r.Prefix, r.RuleFilter.Prefix, r.RuleFilter.And.Prefix)
-}
-
-// needsTag reports whether a rule spares Tidemark's objects, which have no tags.
-func needsTag(r lifecycle.Rule) bool {
-	return !r.RuleFilter.Tag.IsEmpty() || len(r.RuleFilter.And.Tags) > 0
-}
-
-// reaches reports whether a rule applies to some of the repository's objects.
-func (s *Client) reaches(r lifecycle.Rule) bool {
-	overlaps := func(ours string) bool {
-		return strings.HasPrefix(ours, rulePrefix(r)) || strings.HasPrefix(rulePrefix(r), ours)
-	}
-	return !needsTag(r) && slices.ContainsFunc([]string{s.prefix + LayersPrefix, s.prefix + OwnPrefix}, overlaps)
-}
-
-func needsSize(r lifecycle.Rule) bool {
-	f := r.RuleFilter
-	return max(f.ObjectSizeGreaterThan, f.ObjectSizeLessThan, f.And.ObjectSizeGreaterThan, f.And.ObjectSizeLessThan) > 0
-}
-
-// expiresOldVersions reports whether a rule frees every old version of every layer.
-func (s *Client) expiresOldVersions(r lifecycle.Rule) bool {
-	expiry := r.NoncurrentVersionExpiration
-	keepsNone := expiry.NoncurrentDays > 0 && expiry.NewerNoncurrentVersions == 0
-	return keepsNone && !needsTag(r) && !needsSize(r) && strings.HasPrefix(s.prefix+LayersPrefix, rulePrefix(r))
-}
-
-// CheckRules fails if a lifecycle rule would take one of the repository's objects away.
-func (s *Client) CheckRules(ctx context.Context) error {
-	rules, err := s.Rules(ctx)
-	if err != nil {
-		return adviseIfDenied(err, "allow s3:GetLifecycleConfiguration")
-	}
-	return s.HarmOf(rules)
-}
-
-// HarmOf returns what some lifecycle rules would do to the repository, or nil if they leave it alone.
-func (s *Client) HarmOf(rules []lifecycle.Rule) error {
-	var errs []error
-	for _, r := range rules {
-		if !s.reaches(r) {
-			continue
-		}
-		if !r.Expiration.IsDaysNull() || !r.Expiration.IsDateNull() {
-			errs = append(errs, fmt.Errorf("rule %q expires objects that snapshots need; remove it", r.ID))
-		}
-		if class := r.Transition.StorageClass; slices.Contains([]string{"GLACIER", "DEEP_ARCHIVE", archiveTiers}, class) {
-			errs = append(errs, fmt.Errorf("rule %q moves objects to %s, where they cannot be read; remove it", r.ID, class))
-		}
-	}
-	return errors.Join(errs...)
 }

@@ -179,3 +179,20 @@ func TestIntelligentTieringIsHarmfulOnlyWithAnArchiveTier(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletedObjectIsNotReplacedOnAStoreThatWouldAllowIt(t *testing.T) {
+	s := answering(t, config.Store{}, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodHead && r.URL.Path == "/bucket/deleted" {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		w.Header().Set("Content-Length", "0")
+	})
+	if err := s.ProbeMissingKey(t.Context(), "probe"); !errors.Is(err, ErrReplacesMissing) {
+		t.Errorf("the probe found: %v", err)
+	}
+	for key, want := range map[string]error{"deleted": ErrStale, "present": nil} {
+		if _, err := s.Replace(t.Context(), key, []byte("new"), "version"); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", key, err, want)
+		}
+	}
+}
