@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,16 +40,22 @@ func hasCode(err error, code string) bool {
 
 // sessionSettings make every statement an index lookup that is planned once.
 // Statistics lag far behind tables that churn as these do.
-var sessionSettings = map[string]string{
-	"application_name":                    "tidemark",
-	"plan_cache_mode":                     "force_generic_plan",
-	"enable_seqscan":                      "off",
-	"enable_bitmapscan":                   "off",
-	"jit":                                 "off",
-	"max_parallel_workers_per_gather":     "0",
-	"default_transaction_isolation":       "read committed",
-	"client_min_messages":                 "warning", // the writer must see warnings; see writer.warning
-	"idle_in_transaction_session_timeout": "30s",     // a frozen node must not hold up vacuum
+const sessionSettings = `
+	SET plan_cache_mode = force_generic_plan;
+	SET enable_seqscan = off;
+	SET enable_bitmapscan = off;
+	SET jit = off;
+	SET max_parallel_workers_per_gather = 0;
+	SET default_transaction_isolation = 'read committed';
+	SET client_min_messages = warning; -- the writer must see warnings; see writer.warning
+	SET idle_in_transaction_session_timeout = '30s'; -- a frozen node must not hold up vacuum
+`
+
+// setUpSession applies those. A pooler would refuse them as parameters of the connection.
+func setUpSession(ctx context.Context, conn *pgconn.PgConn) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return conn.Exec(ctx, sessionSettings).Close()
 }
 
 // Options are what the engine needs from its node.
@@ -95,7 +100,8 @@ func Open(o Options) (*Engine, error) {
 	if err != nil { // do not pass the error on, because it may quote the password
 		return nil, errors.New(`postgres.url: write it like "postgres://user:password@host:5432/database", and check the files that it names`)
 	}
-	maps.Copy(settings.ConnConfig.RuntimeParams, sessionSettings)
+	settings.ConnConfig.RuntimeParams["application_name"] = "tidemark"
+	settings.ConnConfig.AfterConnect = setUpSession
 	settings.ConnConfig.ConnectTimeout = timeout
 	settings.MaxConns = int32(o.Config.Postgres.Readers)
 	e := &Engine{Options: o}

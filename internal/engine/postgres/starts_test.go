@@ -117,6 +117,7 @@ func TestNoEpochOutlivesARollback(t *testing.T) {
 	d := startDatabase(t)
 	admin := d.connect(d.primary)
 	s := d.shard(d.options("a", 1), 0)
+	s.noMirrors = true // A copy in memory would answer with the arbiter's own history, once it had loaded.
 
 	// The dump has the very guard that the arbiter has.
 	guard := d.begin(s)

@@ -5,13 +5,11 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A trigger gives the warning, because a real one takes two billion transactions.
 func TestAWarningOfWraparoundStopsNoShard(t *testing.T) {
 	d := startDatabase(t)
-	bug := knownbug.Open(t, "postgres-warning-stops-shards")
 	s := d.shard(d.options("a", 1), 0)
 	d.exec(d.connect(d.primary),
 		`CREATE FUNCTION warn() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -20,12 +18,11 @@ func TestAWarningOfWraparoundStopsNoShard(t *testing.T) {
 		END $$`,
 		`CREATE TRIGGER warn AFTER UPDATE ON tidemark.shards EXECUTE FUNCTION warn()`)
 	if _, err := s.Begin(t.Context()); err != nil {
-		bug.Errorf("no epoch begins: %v", err)
+		t.Errorf("no epoch begins: %v", err)
 	}
 }
 
 func TestANodeSendsOnlyStartupParametersThatPgBouncerAccepts(t *testing.T) {
-	bug := knownbug.Open(t, "pgbouncer-refuses-nodes")
 	accepted := []string{"application_name", "client_encoding", "datestyle", "standard_conforming_strings", "timezone"}
 	c := config.Default()
 	c.Postgres.URL = "postgres://tidemark@127.0.0.1:6432/tidemark"
@@ -36,7 +33,7 @@ func TestANodeSendsOnlyStartupParametersThatPgBouncerAccepts(t *testing.T) {
 	defer e.pool.Close()
 	for name := range e.pool.Config().ConnConfig.RuntimeParams {
 		if !slices.Contains(accepted, name) {
-			bug.Errorf("PgBouncer refuses a connection that begins with %s", name)
+			t.Errorf("PgBouncer refuses a connection that begins with %s", name)
 		}
 	}
 }

@@ -62,12 +62,16 @@ type writer struct {
 	warning error
 }
 
+// harmlessWarners are the functions of PostgreSQL whose warnings say nothing of a commit's fate: the two that
+// announce a wraparound, and RAISE in an operator's trigger. Unlike the texts, these are the same in every language.
+var harmlessWarners = []string{"GetNewTransactionId", "GetNewMultiXactId", "exec_stmt_raise"}
+
 func (s *shard) newWriter(ctx context.Context) (_ *writer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	w := &writer{shard: s, token: engine.NewColdStart(), wake: make(chan struct{}, 1)}
 	w.conn, err = s.connect(ctx, fmt.Sprint("arbiter of shard ", s.id), func(_ *pgconn.PgConn, n *pgconn.Notice) {
-		if n.SeverityUnlocalized == "WARNING" {
+		if n.SeverityUnlocalized == "WARNING" && !slices.Contains(harmlessWarners, n.Routine) {
 			w.warning = fmt.Errorf("PostgreSQL warns: %s", n.Message)
 		}
 	})
