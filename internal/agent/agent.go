@@ -20,6 +20,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/image"
+
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/life"
@@ -67,6 +69,9 @@ type Options struct {
 	// because its members can use every volume. Set it only if they all may; otherwise bind-mount one volume for
 	// each VMM. No journal entry covers it; docs/how-to/agent.md does.
 	Group uint32
+	// ImportFrom has the private networks and the directories that imports may read. Without it, a tenant
+	// who names an image gets none that only this host can reach.
+	ImportFrom image.Origins
 	// NoEncryption stores new layers unencrypted, unless they lie on encrypted ones.
 	//
 	// It gains little: with encryption, cold resumes and checkpoints took from 10% less to 4% more time
@@ -93,12 +98,13 @@ type Options struct {
 // An agent is the state of one server.
 type agent struct {
 	Options
-	began    time.Time // after the last server has ended, and before this one takes a call
-	health   health.Registry
-	locks    keyedLocks
-	captures *vmm.Allowance
-	trackers vmm.Trackers
-	kinds    atomic.Pointer[[]string] // the kinds of the present problems, for heartbeats
+	began     time.Time // after the last server has ended, and before this one takes a call
+	health    health.Registry
+	locks     keyedLocks
+	importing chan struct{} // has a value for each running import
+	captures  *vmm.Allowance
+	trackers  vmm.Trackers
+	kinds     atomic.Pointer[[]string] // the kinds of the present problems, for heartbeats
 
 	schedules sync.Map // a schedule by its volume's ID; a change needs the lock of the volume's name
 	// suspensions has the vmControl of each volume whose VM is being suspended.
@@ -165,6 +171,7 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 		return err
 	}
 	a := &agent{Options: o, began: time.Now(), captures: vmm.NewAllowance(captureBytes), ready: make(chan struct{})}
+	a.importing = make(chan struct{}, importsAtOnce)
 	stopCalls, err := a.listen()
 	if err != nil {
 		return err

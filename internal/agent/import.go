@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -12,12 +14,17 @@ import (
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/internal/image"
 	"github.com/tidemark/tidemark/internal/image/ext4"
 )
 
-// importWorkers leaves the host's other cores to its VMs.
-const importWorkers = 4
+const (
+	// importWorkers leaves the host's other cores to its VMs.
+	importWorkers = 4
+	// importsAtOnce bounds their memory.
+	importsAtOnce = 3
+)
 
 func checkImageSource(from *api.ImageSource) error {
 	if path := image.LocalPath(from.GetSource()); path != "" && !filepath.IsAbs(path) {
@@ -30,7 +37,7 @@ func (a *agent) InspectImage(ctx context.Context, req *api.InspectImageRequest) 
 	if err := checkImageSource(req.Image); err != nil {
 		return nil, err
 	}
-	return files.InspectImage(ctx, req.Image, req.Size)
+	return files.InspectImage(a.ImportFrom.Confine(ctx), req.Image, req.Size)
 }
 
 func (a *agent) ImportImage(ctx context.Context, req *api.ImportImageRequest) (*api.ImportImageResponse, error) {
@@ -50,8 +57,7 @@ func (a *agent) ImportImage(ctx context.Context, req *api.ImportImageRequest) (*
 	if err := a.checkRepository(); err != nil {
 		return nil, err
 	}
-	// Imports take turns, which bounds their memory, and makes a repeat wait for its original.
-	unlock, err := a.locks.lock(ctx, "import")
+	unlock, err := a.awaitImportsTurn(ctx, req)
 	if err != nil {
 		return nil, fmt.Errorf("waiting for another import on this host: %w", err)
 	}
@@ -73,6 +79,36 @@ func (a *agent) ImportImage(ctx context.Context, req *api.ImportImageRequest) (*
 	return &api.ImportImageResponse{Snapshot: snapshot}, nil // The client goes on with a release that has failed.
 }
 
+// awaitImportsTurn makes a repeat wait for its original. The imports of one tenant take turns too, so that
+// its slow registry leaves places for others.
+func (a *agent) awaitImportsTurn(ctx context.Context, req *api.ImportImageRequest) (end func(), _ error) {
+	grant, _ := client.ParseGrant(req.Grant) // the nodes refuse a bad one
+	unlockTenant, err := a.locks.lock(ctx, "imports for "+cmp.Or(req.Namespace, grant.Namespace))
+	if err != nil {
+		return nil, err
+	}
+	unlockToken, err := a.locks.lock(ctx, "import "+cmp.Or(req.Token, rand.Text()))
+	if err != nil {
+		unlockTenant()
+		return nil, err
+	}
+	unlock := func() {
+		unlockToken()
+		unlockTenant()
+	}
+	defer waits.Begin("other imports").End()
+	select {
+	case a.importing <- struct{}{}:
+		return func() {
+			<-a.importing
+			unlock()
+		}, nil
+	case <-ctx.Done():
+		unlock()
+		return nil, ctx.Err()
+	}
+}
+
 // importOnce returns the snapshot that the request's token has made, or else makes one.
 func (a *agent) importOnce(ctx context.Context, host *client.Host, req *api.ImportImageRequest, started time.Time) (*api.Snapshot, error) {
 	dir := filepath.Join(a.State, "imports")
@@ -92,7 +128,7 @@ func (a *agent) importOnce(ctx context.Context, host *client.Host, req *api.Impo
 		return nil, err
 	}
 	free, _ := a.freeDisk()
-	snapshot, err := files.Import(ctx, host.WithGrant(req.Grant), files.ImportOptions{
+	snapshot, err := files.Import(a.ImportFrom.Confine(ctx), host.WithGrant(req.Grant), files.ImportOptions{
 		Image: req.Image, Size: req.Size, Memory: req.MemoryBytes, Base: req.Base,
 		Namespace: req.Namespace, Labels: req.Labels, TTL: time.Duration(req.TtlMs) * time.Millisecond, Started: started,
 		NoEncryption: a.NoEncryption, TempDir: dir, ListBudget: a.MemoryBytes / 8, Workers: importWorkers,

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 // The receipt is that of a server that died two hours ago, just before it sent its Publish.
 func TestAnImportBeginsAgainOnceItsPublishHasExpired(t *testing.T) {
 	w := newWorld(t, 1)
-	h := w.startHost()
+	h := w.startHost("--import-from", os.TempDir())
 	source := imagetest.NewLayout(t, imagetest.Tar(t, imagetest.File("a", "b"))).Source()
 	req := &api.ImportImageRequest{Token: "once", Image: &api.ImageSource{Source: source}, Size: 16 * mib}
 	r, err := receipt.OfCall(req.Token, req)

@@ -19,8 +19,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/image/imagetest"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
+
+const fromLoopback = "--import-from=127.0.0.0/8"
 
 // serveImage starts a registry with one image, and returns its source. If send is set, it writes the layer.
 func (w *world) serveImage(send func(out http.ResponseWriter, layer []byte)) string {
@@ -69,30 +70,33 @@ func (h host) beginImportFor(namespace, source string) *pending {
 }
 
 func TestByDefaultAnAgentImportsNothingFromItsLoopback(t *testing.T) {
-	bug := knownbug.Open(t, "import-from-loopback")
 	w := newWorld(t, 1)
-	if w.startHost().beginImportFor("tenant", w.serveImage(nil)).await() == nil {
-		bug.Errorf("an image that only the host can reach is now a tenant's snapshot")
+	h := w.startHost()
+	for _, source := range []string{w.serveImage(nil), "oci:" + t.TempDir()} {
+		_, err := h.InspectImage(w.ctx, &api.InspectImageRequest{Image: &api.ImageSource{Source: source}, Size: 16 * mib})
+		for _, err := range []error{err, h.beginImportFor("tenant", source).await()} {
+			if !errors.Is(err, api.PermissionDenied) {
+				t.Errorf("%s, which only the host can reach, gets %v", source, err)
+			}
+		}
 	}
 }
 
 func TestASlowRegistryHoldsUpNoOtherImport(t *testing.T) {
-	bug := knownbug.Open(t, "slow-registry-blocks-imports")
 	w := newWorld(t, 1)
-	h := w.startHost()
+	h := w.startHost(fromLoopback)
 	source, hasStalled, resume := w.serveStalledImage()
 	slow := h.beginImportFor("slow", source)
 	w.eventually("the registry stalls", hasStalled)
 	healthy := h.beginImportFor("healthy", w.serveImage(nil))
 	if !healthy.endsWithin(16 * moment) {
-		bug.Errorf("an import waits for another tenant's registry")
+		t.Errorf("an import waits for another tenant's registry")
 	}
 	resume()
 	w.check(errors.Join(slow.await(), healthy.await()))
 }
 
 func TestAnImportOutlastsOneBrokenConnection(t *testing.T) {
-	bug := knownbug.Open(t, "import-never-retries")
 	w := newWorld(t, 1)
 	var hasBroken atomic.Bool
 	source := w.serveImage(func(out http.ResponseWriter, layer []byte) {
@@ -101,13 +105,12 @@ func TestAnImportOutlastsOneBrokenConnection(t *testing.T) {
 		}
 		_, _ = out.Write(layer) // the importer reports any failure
 	})
-	if err := w.startHost().beginImportFor("tenant", source).await(); err != nil {
-		bug.Errorf("the import got %v", err)
+	if err := w.startHost(fromLoopback).beginImportFor("tenant", source).await(); err != nil {
+		t.Errorf("the import got %v", err)
 	}
 }
 
 func TestAnImportSaysThatItWaitsForItsRegistry(t *testing.T) {
-	bug := knownbug.Open(t, "import-waits-in-silence")
 	w := newWorld(t, 1)
 	source, hasStalled, resume := w.serveStalledImage()
 	cmd := exec.CommandContext(w.ctx, localtest.Binary(t), "import", source, "--size", "16MiB")
@@ -123,7 +126,7 @@ func TestAnImportSaysThatItWaitsForItsRegistry(t *testing.T) {
 		w.check(err)
 		return bytes.Contains(said, []byte("wait"))
 	}) {
-		bug.Errorf("the import does not say what it waits for")
+		t.Errorf("the import does not say what it waits for")
 	}
 	resume()
 	w.check(cmd.Wait())

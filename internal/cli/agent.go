@@ -59,6 +59,7 @@ func init() {
 	flags.IntVar(&f.Nice, "nice", -10, "the nice `value` of the server, for which VMs wait; 0 leaves it as it is")
 	flags.StringVar(&f.Host, "host", "", "the `name` to register under (default: the credential's, or the hostname)")
 	flags.StringVar(&f.group, "group", "", "let this `group` enter the mount, and so use every volume")
+	flags.Var(&f.ImportFrom, "import-from", "a private network such as 10.1.0.0/16, or a directory, from which images may be imported; repeat it for more")
 	flags.BoolVar(&f.jsonLogs, "json", false, "log JSON, one object on each line")
 	// See agent.Options for what this, --group and --no-encryption gain, and when to turn them on.
 	flags.BoolVar(&f.ShowHoles, "show-holes", false, "show the zeros in volumes as holes, which cp skips; no program may then take such a file for a diff")

@@ -82,8 +82,10 @@ func open(ctx context.Context, from *api.ImageSource, spool *Spool) (*Image, err
 	}
 	transport, rest, _ := strings.Cut(from.GetSource(), ":")
 	path, tag, _ := strings.Cut(rest, ":")
-	switch {
+	switch refusal := originsOf(ctx).checkPath(path); {
 	case path == "":
+	case refusal != nil:
+		return nil, refusal
 	case transport == "oci":
 		return openLayout(ctx, folder(path), tag, wanted)
 	case transport == "oci-archive", transport == "docker-archive":
@@ -109,6 +111,8 @@ func withReason(err error) error {
 		return fmt.Errorf("%w: %w", api.NotFound, err)
 	case isDenial(err):
 		return fmt.Errorf("%w: %w; check the image's name, and log in to its registry", api.PermissionDenied, err)
+	case isPassing(err):
+		return fmt.Errorf("%w: %w", api.Unavailable, err)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package image
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -19,10 +20,13 @@ import (
 	"oras.land/oras-go/v2/registry/remote/retry"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
 // stallTimeout is how long a source may take over an image's description, or over the next bytes of a layer.
 const stallTimeout = 2 * time.Minute
+
+const waitedFor = "the image's source"
 
 // fullName adds what Docker lets a name leave out: its registry, "library/" and its tag.
 func fullName(name string) string {
@@ -53,15 +57,16 @@ func openInRegistry(ctx context.Context, name string, from *api.ImageSource, wan
 	host := (&url.URL{Host: parsed.Registry}).Hostname()
 	repository := &remote.Repository{Reference: parsed}
 	repository.PlainHTTP = host == "localhost" || net.ParseIP(host).IsLoopback()
-	repository.Client = &auth.Client{Client: retry.DefaultClient, Cache: auth.NewCache(), Credential: login}
+	repository.Client = &auth.Client{Client: &http.Client{Transport: retry.NewTransport(originsOf(ctx).transport())}, Cache: auth.NewCache(), Credential: login}
 
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
+	defer waits.Begin(waitedFor).End()
 	manifest, err := repository.Resolve(ctx, parsed.ReferenceOrDefault())
 	if err != nil {
 		return nil, err
 	}
-	return openManifest(ctx, repository, manifest, wanted)
+	return openManifest(ctx, resuming{repository}, manifest, wanted)
 }
 
 // loginFor returns the caller's password, or else what `docker login` has stored. It may return nil.
@@ -84,4 +89,17 @@ func isDenial(err error) bool {
 		return reply.StatusCode == http.StatusUnauthorized || reply.StatusCode == http.StatusForbidden
 	}
 	return errors.Is(err, auth.ErrBasicCredentialNotFound)
+}
+
+// isPassing reports whether a registry's failure may end by itself. A name that does not exist is rather a mistake.
+func isPassing(err error) bool {
+	if reply, found := errors.AsType[*errcode.ErrorResponse](err); found {
+		return reply.StatusCode >= http.StatusInternalServerError || reply.StatusCode == http.StatusTooManyRequests
+	}
+	if lookup, found := errors.AsType[*net.DNSError](err); found {
+		return !lookup.IsNotFound
+	}
+	_, ofNetwork := errors.AsType[*net.OpError](err)
+	request, ofRequest := errors.AsType[*url.Error](err)
+	return ofNetwork || ofRequest && (request.Timeout() || errors.Is(request, io.EOF))
 }

@@ -8,6 +8,10 @@ import (
 	"io/fs"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
 // A Spool keeps a plain copy of an archive that is compressed or comes through a pipe, because members are read out of order.
@@ -31,6 +35,9 @@ func (s *Spool) archive(ctx context.Context, name string) (bundle, error) {
 		return archive(name), nil
 	}
 	defer context.AfterFunc(ctx, func() { file.Close() })()
+	if err := awaitWriter(file); err != nil {
+		return nil, cmp.Or(ctx.Err(), err)
+	}
 	copied, size, err := s.copy(file)
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), err)
@@ -39,6 +46,22 @@ func (s *Spool) archive(ctx context.Context, name string) (bundle, error) {
 		member, size, err := findMember(io.NewSectionReader(copied, 0, size), name)
 		return io.NopCloser(member), size, err
 	}, nil
+}
+
+// awaitWriter waits until a file has bytes, or its writer has gone. A named pipe reads as empty before its writer comes.
+func awaitWriter(file *os.File) error {
+	defer waits.Begin(waitedFor).End()
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return raw.Read(func(fd uintptr) bool {
+		for {
+			if ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); err != unix.EINTR {
+				return ready != 0
+			}
+		}
+	})
 }
 
 func needsSpool(file *os.File) bool {

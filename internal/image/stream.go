@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
 const (
@@ -75,7 +76,9 @@ func (s *stream) fill(l Layer, advance func(int64)) (err error) {
 	defer func() { err = cmp.Or(context.Cause(ctx), err) }()
 	stall := time.AfterFunc(stallTimeout, func() { cancel(errStalled) })
 	defer stall.Stop()
+	opening := waits.Begin(waitedFor)
 	blob, err := l.open(ctx)
+	opening.End()
 	if err != nil {
 		return err
 	}
@@ -144,6 +147,7 @@ type watched struct {
 }
 
 func (w watched) Read(p []byte) (int, error) {
+	defer waits.Begin(waitedFor).End()
 	w.stall.Reset(stallTimeout)
 	n, err := w.blob.Read(p)
 	w.stall.Stop()

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/image/imagetest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func smallArchive(t *testing.T) []byte {
@@ -34,7 +33,6 @@ func TestZstdMayBeginWithASkippableFrame(t *testing.T) {
 }
 
 func TestANamedPipeWaitsForItsWriter(t *testing.T) {
-	bug := knownbug.Open(t, "pipe-with-a-late-writer")
 	pipe, saved := filepath.Join(t.TempDir(), "pipe"), smallArchive(t)
 	check(t, syscall.Mkfifo(pipe, 0o600))
 	writer := time.AfterFunc(time.Second, func() { _ = os.WriteFile(pipe, saved, 0o600) }) // the reader reports any failure
@@ -42,6 +40,6 @@ func TestANamedPipeWaitsForItsWriter(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if _, err := Open(ctx, &api.ImageSource{Source: "docker-archive:" + pipe + ":app"}, newSpool(t)); err != nil {
-		bug.Errorf("the import got %v", err)
+		t.Errorf("the import got %v", err)
 	}
 }

@@ -43,7 +43,7 @@ func startSandboxFleet(t *testing.T, hosts int, changes ...func(*config.Node)) *
 		_, err := certs.Issue(f.cluster.Authority(), certs.Order{Role: certs.Host, Name: host}, credential)
 		check(t, err)
 		f.hosts = append(f.hosts, host)
-		f.agents[host] = agenttest.Start(t, f.cluster, "--host", host, "--credential", credential)
+		f.agents[host] = agenttest.Start(t, f.cluster, "--host", host, "--credential", credential, "--import-from", os.TempDir())
 	}
 	f.user = settings{
 		nodes: f.cluster.File().URLs(), authority: filepath.Join(f.cluster.Authority(), certs.PublicFile), agent: f.agents[f.hosts[0]].Socket(),

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -38,7 +39,7 @@ func startFleet(t *testing.T) *fleet {
 	credential := filepath.Join(t.TempDir(), "host.pem")
 	_, err := certs.Issue(cluster.Authority(), certs.Order{Role: certs.Host, Name: hostName}, credential)
 	check(t, err)
-	return &fleet{cluster, agenttest.Start(t, cluster, "--host", hostName, "--credential", credential)}
+	return &fleet{cluster, agenttest.Start(t, cluster, "--host", hostName, "--credential", credential, "--import-from", os.TempDir())}
 }
 
 func (f *fleet) authority() string { return filepath.Join(f.cluster.Authority(), certs.PublicFile) }
