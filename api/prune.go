@@ -9,6 +9,7 @@ const (
 	PruneDeleted = "deleted"
 	PruneNamed   = "named"
 	PruneSpared  = "spared"
+	PruneGone    = "gone" // only from an SDK: somebody else has deleted or squashed it, or a reply was lost
 )
 
 // MaxChosen is how many values, sandboxes and snapshots a SnapshotChoice may name together.

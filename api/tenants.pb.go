@@ -846,6 +846,7 @@ type SetQuotaRequest struct {
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Scope         *QuotaScope            `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
 	Quota         *Quota                 `protobuf:"bytes,3,opt,name=quota,proto3" json:"quota,omitempty"`
+	Only          []string               `protobuf:"bytes,4,rep,name=only,proto3" json:"only,omitempty"` // if given, the fields of `quota` to replace, such as "open_uploads"; the others stay
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +898,13 @@ func (x *SetQuotaRequest) GetScope() *QuotaScope {
 func (x *SetQuotaRequest) GetQuota() *Quota {
 	if x != nil {
 		return x.Quota
+	}
+	return nil
+}
+
+func (x *SetQuotaRequest) GetOnly() []string {
+	if x != nil {
+		return x.Only
 	}
 	return nil
 }
@@ -1511,6 +1519,7 @@ type Pruned struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // with its size in a dry run
 	// "deleted"; "due" in a dry run; "named" if only a name keeps it; or "spared" if it or a successor has changed meanwhile.
+	// The SDKs add "gone", if somebody else has deleted it, or a try whose reply was lost.
 	Outcome       string   `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	InFavourOf    []string `protobuf:"bytes,3,rep,name=in_favour_of,json=inFavourOf,proto3" json:"in_favour_of,omitempty"` // if it is named and in `only`: its successors, just checked, for DeleteSnapshotRequest
 	unknownFields protoimpl.UnknownFields
@@ -2450,11 +2459,12 @@ const file_tenants_proto_rawDesc = "" +
 	"\x10GetQuotaResponse\x12$\n" +
 	"\x03own\x18\x01 \x01(\v2\x12.tidemark.v1.QuotaR\x03own\x12-\n" +
 	"\bin_force\x18\x02 \x01(\v2\x12.tidemark.v1.QuotaR\ainForce\x12(\n" +
-	"\x05usage\x18\x03 \x01(\v2\x12.tidemark.v1.UsageR\x05usage\"\x80\x01\n" +
+	"\x05usage\x18\x03 \x01(\v2\x12.tidemark.v1.UsageR\x05usage\"\x94\x01\n" +
 	"\x0fSetQuotaRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12-\n" +
 	"\x05scope\x18\x02 \x01(\v2\x17.tidemark.v1.QuotaScopeR\x05scope\x12(\n" +
-	"\x05quota\x18\x03 \x01(\v2\x12.tidemark.v1.QuotaR\x05quota\"9\n" +
+	"\x05quota\x18\x03 \x01(\v2\x12.tidemark.v1.QuotaR\x05quota\x12\x12\n" +
+	"\x04only\x18\x04 \x03(\tR\x04only\"9\n" +
 	"\x10SetQuotaResponse\x12%\n" +
 	"\x0epending_shards\x18\x01 \x03(\rR\rpendingShards\"\x98\x01\n" +
 	"\x13SetRetentionRequest\x12\x14\n" +

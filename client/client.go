@@ -264,14 +264,14 @@ func pages[T any](fetch func(token string) ([]*T, string, error)) iter.Seq2[*T, 
 	return func(yield func(*T, error) bool) {
 		for token := ""; ; {
 			items, next, err := fetch(token)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
 			for _, item := range items {
 				if !yield(item, nil) {
 					return
 				}
+			}
+			if err != nil {
+				yield(nil, err)
+				return
 			}
 			token = next
 			if token == "" {

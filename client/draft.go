@@ -340,7 +340,7 @@ func (d *Draft) sendPublish(ctx context.Context, o PublishOptions, uploaded bool
 	sent := proto.CloneOf(req)
 	sent.Uploaded = uploaded
 	resp, err := d.c.rpc.Publish(ctx, sent)
-	if errors.Is(err, api.LayerNotSealed) || errors.Is(err, api.QuotaExceeded) {
+	if errors.Is(err, api.LayerNotSealed) || errors.Is(err, api.QuotaExceeded) || errors.Is(err, api.TokenExpired) {
 		d.mu.Lock()
 		d.refused = req
 		d.mu.Unlock()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -37,11 +38,13 @@ func (d *Draft) latest() *Draft {
 }
 
 // ID returns the hold's ID. It changes if the catalog loses the layers before they are sealed.
-func (d *Draft) ID() string {
-	if a := d.c.ledgerOf(d.note).answerTo(d.req.GetToken()); a != nil && a.Successor != "" {
+func (d *Draft) ID() string { return cmp.Or(d.successorID(), d.latest().held.ID()) }
+
+func (d *Draft) successorID() string {
+	if a := d.c.ledgerOf(d.note).answerTo(d.req.GetToken()); a != nil {
 		return a.Successor
 	}
-	return d.latest().held.ID()
+	return ""
 }
 
 // Head returns the ID of the last layer, which is the one that is held. Like those of Layers, it can change until it is sealed.
@@ -50,6 +53,11 @@ func (d *Draft) Head() string { return d.latest().held.Head() }
 // Release ends the hold. If ctx ends first, it returns an error and the Client
 // carries on in the background, so there is no need to call it again.
 func (d *Draft) Release(ctx context.Context) error { return d.latest().held.Release(ctx) }
+
+// ReleaseAfter is as for a Hold.
+func (d *Draft) ReleaseAfter(ctx context.Context, work error) error {
+	return d.latest().held.ReleaseAfter(ctx, work)
+}
 
 // Settle waits until the bucket has a Draft that was granted early on a ticket. Its ID no longer changes then.
 func (d *Draft) Settle(ctx context.Context) error {
@@ -64,20 +72,23 @@ func (d *Draft) Settle(ctx context.Context) error {
 func (d *Draft) outlastLoss(ctx context.Context, step func(*Draft) error) error {
 	tried := d.latest()
 	refusal := step(tried)
+	if d.sources == nil && errors.Is(refusal, api.LayerNotSealed) && d.successorID() != "" {
+		return ErrLayersLost // Recover has built it on the successor's layers, which nobody has uploaded.
+	}
 	if tried != d || !suggestsLoss(refusal) {
 		return refusal
 	}
 	if err := d.Settle(ctx); err != nil {
 		return err
 	}
-	a := d.c.ledgerOf(d.note).answerTo(d.req.Token)
-	if a == nil || a.Successor == "" || a.Successor == d.held.ID() {
+	successor := d.successorID()
+	if successor == "" || successor == d.held.ID() {
 		return refusal
 	}
 	if d.sources == nil || d.note != nil && d.note.j.chainOf != nil {
 		return ErrLayersLost
 	}
-	if err := d.succeedWith(ctx, a.Successor); err != nil {
+	if err := d.succeedWith(ctx, successor); err != nil {
 		return err
 	}
 	return step(d.latest())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -85,6 +86,16 @@ func (h *held) Release(ctx context.Context) error {
 		return fmt.Errorf("releasing hold %s: %w", hold.Id, err)
 	}
 	return nil
+}
+
+// ReleaseAfter releases the hold after some work, and adds any failure to the work's. If ctx has ended
+// that work, it says nothing of the release, which has not been tried yet and goes on in the background.
+func (h *held) ReleaseAfter(ctx context.Context, work error) error {
+	timedOut := work != nil && ctx.Err() != nil
+	if err := h.Release(ctx); !timedOut {
+		return errors.Join(work, err)
+	}
+	return work
 }
 
 // Unhurried returns a context for a Release that nobody waits for. On a busy Client, that then shares the

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/prunes"
 )
 
 // Prune runs a retention rule once, through all pages, and returns what has become of each snapshot that
@@ -23,12 +24,34 @@ func (c *Client) Prune(ctx context.Context, req *api.PruneRequest) (all []*api.P
 }
 
 // PruneEach is Prune for any number of snapshots. It keeps only one page in memory, and sends
-// the request for a page when the loop reaches it. So nothing is deleted unless you loop.
+// the requests for a page when the loop reaches it. So nothing is deleted unless you loop.
 func (c *Client) PruneEach(ctx context.Context, req *api.PruneRequest) iter.Seq2[*api.Pruned, error] {
 	return pages(func(token string) ([]*api.Pruned, string, error) {
-		next := proto.CloneOf(req)
-		next.PageToken = cmp.Or(token, req.PageToken)
-		page, err := c.rpc.Prune(ctx, next)
-		return page.GetSnapshots(), page.GetNextPageToken(), err
+		plan := proto.CloneOf(req)
+		plan.DryRun = true
+		plan.PageToken = cmp.Or(token, req.PageToken)
+		page, err := c.rpc.Prune(ctx, plan)
+		if err != nil || req.DryRun {
+			return page.GetSnapshots(), page.GetNextPageToken(), err
+		}
+		pruned, err := c.carryOut(ctx, req, page.Snapshots)
+		return pruned, page.NextPageToken, err
 	})
+}
+
+// carryOut deletes only what a dry run has listed, so that a lost reply hides no deletion.
+func (c *Client) carryOut(ctx context.Context, req *api.PruneRequest, planned []*api.Pruned) (pruned []*api.Pruned, _ error) {
+	var due []*api.Snapshot
+	for _, one := range planned {
+		if one.Outcome == api.PruneDue || len(req.Only) > 0 {
+			due = append(due, one.Snapshot)
+		} else {
+			pruned = append(pruned, one)
+		}
+	}
+	err := prunes.CarryOut(ctx, c.rpc.Prune, req, due, func(one *api.Pruned) error {
+		pruned = append(pruned, one)
+		return nil
+	})
+	return pruned, err
 }

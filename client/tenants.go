@@ -69,8 +69,13 @@ func (c *Client) Quota(ctx context.Context, scope *api.QuotaScope) (*api.GetQuot
 // SetQuota replaces the limits of a scope. Requests beyond them then fail with
 // api.QuotaExceeded. It returns the shards that are down, and so do not have them yet.
 func (c *Client) SetQuota(ctx context.Context, scope *api.QuotaScope, quota *api.Quota) (pending []uint32, err error) {
+	return c.SetLimits(ctx, scope, quota, nil)
+}
+
+// SetLimits is SetQuota for only some of the quota's fields, such as "open_uploads". The others stay as they are.
+func (c *Client) SetLimits(ctx context.Context, scope *api.QuotaScope, quota *api.Quota, only []string) (pending []uint32, err error) {
 	resp, err := changeSetting(ctx, c, nil, func(token string) (*api.SetQuotaResponse, error) {
-		return c.rpc.SetQuota(ctx, &api.SetQuotaRequest{Token: token, Scope: scope, Quota: quota})
+		return c.rpc.SetQuota(ctx, &api.SetQuotaRequest{Token: token, Scope: scope, Quota: quota, Only: only})
 	})
 	return resp.GetPendingShards(), err
 }

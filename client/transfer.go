@@ -129,6 +129,8 @@ func storeError(resp *http.Response) error {
 	case status >= 500, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests,
 		status == http.StatusConflict, body.Code == "RequestTimeout", body.Code == "IncompleteBody":
 		return again{err}
+	case body.Code == "QuotaExceeded", body.Code == "XMinioAdminBucketQuotaExceeded": // uploads wait for room
+		return again{err}
 	case body.Code == "ExpiredToken":
 		return resign{errSessionExpired}
 	case status == http.StatusForbidden:

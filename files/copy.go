@@ -3,7 +3,6 @@ package files
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -52,7 +51,7 @@ func Copy(ctx context.Context, from, to *client.Host, snapshot string, o CopyOpt
 	if err != nil {
 		return Copied{}, err
 	}
-	defer func() { err = errors.Join(err, hold.Release(ctx)) }()
+	defer func() { err = hold.ReleaseAfter(ctx, err) }()
 	j := &copyJob{job: &job{host: to, tempDir: o.TempDir, progress: o.Progress}, original: hold}
 	defer j.close()
 	j.options = client.PublishOptions{
@@ -67,7 +66,7 @@ func Copy(ctx context.Context, from, to *client.Host, snapshot string, o CopyOpt
 	if base == nil {
 		return j.send(ctx, nil)
 	}
-	defer func() { err = errors.Join(err, base.Release(ctx)) }()
+	defer func() { err = base.ReleaseAfter(ctx, err) }()
 	j.host = to.Citing(base.ID())
 	if len(shared) < len(hold.Chain()) {
 		return j.send(ctx, shared)
@@ -132,7 +131,7 @@ func (j *copyJob) send(ctx context.Context, shared []*api.Layer) (copied Copied,
 		return Copied{}, fmt.Errorf("adding layers to the destination: %w", err)
 	}
 	copied.Snapshot, err = draft.PublishWith(ctx, j.options)
-	return copied, errors.Join(err, draft.Release(ctx))
+	return copied, draft.ReleaseAfter(ctx, err)
 }
 
 // download fetches a layer of the original into a scratch file, and checks it against the catalog's checksum.

@@ -13,21 +13,17 @@ import (
 
 // These labels let later copies find a copy's layers. They are only hints, for the catalog's checksums decide what is shared.
 const (
-	CopyRootLabel   = "tidemark.copy.root"
-	CopyLayersLabel = "tidemark.copy.layers"
+	CopyRootLabel   = api.CopyRootLabel
+	CopyLayersLabel = api.CopyLayersLabel
 )
 
-// labelsOfCopy adds the hints to the original's labels, if there is room for them.
+// labelsOfCopy adds the hints to the original's labels.
 func labelsOfCopy(original *api.Snapshot, chain []*api.Layer) map[string]string {
-	const maxLabels = 32
 	hints := hintsOf(chain)
 	labels := map[string]string{}
 	maps.Copy(labels, original.Labels)
 	labels[CopyRootLabel] = hints[0]
 	labels[CopyLayersLabel] = strings.Join(hints, ".")
-	if len(labels) > maxLabels {
-		return original.Labels
-	}
 	return labels
 }
 
@@ -78,7 +74,7 @@ func (j *copyJob) tryBase(ctx context.Context, snapshot string) (*client.Hold, [
 			return hold, shared[:i], nil
 		}
 		if err != nil {
-			return nil, nil, errors.Join(err, hold.Release(ctx))
+			return nil, nil, hold.ReleaseAfter(ctx, err)
 		}
 	}
 	return hold, shared, nil

@@ -2,7 +2,6 @@ package files
 
 import (
 	"context"
-	"errors"
 	"strings"
 
 	"github.com/tidemark/tidemark/api"
@@ -36,7 +35,7 @@ func pinAndDescribe(ctx context.Context, from *client.Host, snapshot string) (*c
 	}
 	original, _, err := from.Citing(hold.ID()).Snapshot(ctx, hold.Snapshot())
 	if err != nil {
-		return nil, nil, errors.Join(err, hold.Release(ctx))
+		return nil, nil, hold.ReleaseAfter(ctx, err)
 	}
 	return hold, original, nil
 }

@@ -10,7 +10,6 @@ package files
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -156,7 +155,7 @@ func (j *job) publish(ctx context.Context, below []*api.Layer, objects []*layer.
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, draft.Release(ctx)) }()
+	defer func() { err = draft.ReleaseAfter(ctx, err) }()
 	err = draft.Upload(ctx)
 	// A changed file explains a failed upload better than the store does.
 	if err := cmp.Or(j.checkInputs((*watchedFile).checkAttributes), err); err != nil {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -115,7 +114,7 @@ func Import(ctx context.Context, host *client.Host, o ImportOptions) (_ *api.Sna
 		return nil, err
 	}
 	if hold != nil {
-		defer func() { err = errors.Join(err, hold.Release(ctx)) }()
+		defer func() { err = hold.ReleaseAfter(ctx, err) }()
 		j.host = host.Citing(hold.ID())
 		if err := j.adopt(ctx, hold); err != nil {
 			return nil, err

@@ -3,7 +3,6 @@ package files
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -111,7 +110,7 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, hold.Release(ctx)) }()
+	defer func() { err = hold.ReleaseAfter(ctx, err) }()
 	j.host = host.Citing(hold.ID())
 	publish.Marks = hold.Marks()
 	kept, objects, err := j.buildOn(ctx, hold, o, inputs)

@@ -19,7 +19,6 @@ import (
 )
 
 func TestAPushThatCannotPrintLeavesNoUnknownHold(t *testing.T) {
-	bug := knownbug.Open(t, "unprinted-hold-stays")
 	t.Parallel()
 	w := enter(t, startCluster(t, 1, 1, time.Hour))
 	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
@@ -39,14 +38,13 @@ func TestAPushThatCannotPrintLeavesNoUnknownHold(t *testing.T) {
 	for _, holder := range listed(w, w.sdk.Holders(w.ctx, "")) {
 		for _, hold := range w.holds(w.sdk.Host(holder.Id)) {
 			if !strings.Contains(leftovers, hold) {
-				bug.Errorf("nobody was told of the hold %s", hold)
+				t.Errorf("nobody was told of the hold %s", hold)
 			}
 		}
 	}
 }
 
 func TestARepeatedCopyWithManyLabelsSendsNothing(t *testing.T) {
-	bug := knownbug.Open(t, "copy-with-31-labels")
 	t.Parallel()
 	w, to := enter(t, startCluster(t, 1, 1, time.Hour)), enter(t, startCluster(t, 1, 1, time.Hour))
 	push := []string{"push", "disk=" + w.file([]byte("data"))}
@@ -58,12 +56,11 @@ func TestARepeatedCopyWithManyLabelsSendsNothing(t *testing.T) {
 	again, err := files.Copy(w.ctx, w.host, to.host, original, files.CopyOptions{})
 	w.check(err)
 	if again.Layers != 0 {
-		bug.Errorf("the repeat stored %d layers again", again.Layers)
+		t.Errorf("the repeat stored %d layers again", again.Layers)
 	}
 }
 
 func TestAnImportOfFormat4GoesOnAfterASquash(t *testing.T) {
-	bug := knownbug.Open(t, "import-after-a-squash")
 	t.Parallel()
 	w := enter(t, startCluster(t, 1, 1, time.Hour))
 	dir := t.TempDir()
@@ -100,7 +97,7 @@ func TestAnImportOfFormat4GoesOnAfterASquash(t *testing.T) {
 	}
 	output, err := w.command(localtest.Binary(t), "salvage", "import", "--config", file).CombinedOutput()
 	if !strings.Contains(string(output), "left out: 1;") {
-		bug.Errorf("the repeat stops at a fork: %v: %s", err, output)
+		t.Errorf("the repeat stops at a fork: %v: %s", err, output)
 	}
 }
 

@@ -24,7 +24,6 @@ func (w *world) exitsWell(args ...string) bool {
 
 func TestSettingOneLimitOfAQuotaUndoesNoOther(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "quota-set-undoes-another")
 	var overtake atomic.Pointer[func()]
 	w := startIntercepted(t, func(reply http.ResponseWriter, r *http.Request, node http.Handler) {
 		if r.URL.Path == api.TenantServiceSetQuotaProcedure {
@@ -40,7 +39,7 @@ func TestSettingOneLimitOfAQuotaUndoesNoOther(t *testing.T) {
 	w.expect(overtake.Load() == nil && <-confirmed, "the other command not to succeed")
 	own := ask(w, w.sdk.Raw().GetQuota, &api.GetQuotaRequest{Scope: &api.QuotaScope{Scope: &api.QuotaScope_Namespace{Namespace: "team"}}}).Own
 	if own.GetBytes() != 1<<30 || own.GetSnapshots() != 100 {
-		bug.Errorf("both limits were confirmed, and the quota is {%v}", own)
+		t.Errorf("both limits were confirmed, and the quota is {%v}", own)
 	}
 }
 
@@ -74,7 +73,6 @@ func TestMayStopCountsTheVotersOfAClusterThatHasGrown(t *testing.T) {
 
 func TestToolsRefuseStoresInTheWrongOrder(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "stores-in-the-wrong-order")
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Stores: 2}))
 	w.publish("", 1)
 	settings, err := config.Load(w.cluster.Nodes()[0].Config)
@@ -83,10 +81,10 @@ func TestToolsRefuseStoresInTheWrongOrder(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "node.toml")
 	w.check(settings.Save(file))
 	if w.exitsWell("backup", "list", "--config", file) {
-		bug.Errorf("backup list accepts a file that every node refuses")
+		t.Errorf("backup list accepts a file that every node refuses")
 	}
 	if w.exitsWell("doctor", "--config", file) {
-		bug.Errorf("doctor passes a file that every node refuses")
+		t.Errorf("doctor passes a file that every node refuses")
 	}
 }
 

@@ -36,7 +36,6 @@ func unavailableIf(applies func(*http.Request) bool) storetap.Hook {
 }
 
 func TestADraftIsPublishedAfterATokenWindowWithoutAnAnswer(t *testing.T) {
-	bug := knownbug.Open(t, "draft-keeps-an-expired-token")
 	const window = 10 * time.Second
 	var isDown atomic.Bool
 	w := enterBehindTap(t, &storetap.Tap{Request: unavailableIf(func(r *http.Request) bool {
@@ -54,7 +53,7 @@ func TestADraftIsPublishedAfterATokenWindowWithoutAnAnswer(t *testing.T) {
 			return
 		}
 	}
-	bug.Errorf("the Draft is held and uploaded, and each publish gets %v", err)
+	t.Errorf("the Draft is held and uploaded, and each publish gets %v", err)
 }
 
 // timeOutWithoutDownloads runs a command on a snapshot that cannot be downloaded.
@@ -75,14 +74,12 @@ func TestAnAttachThatTimesOutExitsLikeOtherCommands(t *testing.T) {
 }
 
 func TestACommandThatTimesOutReportsNoFailedRelease(t *testing.T) {
-	bug := knownbug.Open(t, "timeout-blames-the-release")
 	if _, output := timeOutWithoutDownloads(t, "restore", t.TempDir()); strings.Contains(output, "releasing hold") {
-		bug.Errorf("the catalog is well, and restore says: %s", output)
+		t.Errorf("the catalog is well, and restore says: %s", output)
 	}
 }
 
 func TestAnUploadWaitsForABucketsQuota(t *testing.T) {
-	bug := knownbug.Open(t, "upload-fails-on-a-bucket-quota")
 	var isFull atomic.Bool
 	w := enterBehindTap(t, &storetap.Tap{Request: func(out http.ResponseWriter, r *http.Request, store http.Handler) {
 		if isFull.Load() && storetap.Presigned(r) {
@@ -95,7 +92,7 @@ func TestAnUploadWaitsForABucketsQuota(t *testing.T) {
 	draft := w.add("", randomLayers(1)...)
 	defer time.AfterFunc(5*time.Second, func() { isFull.Store(false) }).Stop()
 	if err := draft.Upload(w.within(timeout)); err != nil {
-		bug.Errorf("the upload got %v", err)
+		t.Errorf("the upload got %v", err)
 	}
 }
 

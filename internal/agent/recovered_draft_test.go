@@ -6,11 +6,9 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestARecoveredDraftSaysThatItsLayersWereLost(t *testing.T) {
-	bug := knownbug.Open(t, "recovered-draft-misreports-loss")
 	w := startDoubting(t)
 	file := filepath.Join(t.TempDir(), "journal")
 	sdk, err := client.New(client.Config{Nodes: w.cluster.File().URLs()})
@@ -42,6 +40,6 @@ func TestARecoveredDraftSaysThatItsLayersWereLost(t *testing.T) {
 		return
 	}
 	if _, err = kept[0].Draft.Publish(w.within(timeout), "", nil); err != nil && !errors.Is(err, client.ErrLayersLost) {
-		bug.Errorf("the Draft is neither published nor reported as lost: %v", err)
+		t.Errorf("the Draft is neither published nor reported as lost: %v", err)
 	}
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -70,12 +69,8 @@ func addLayers(ctx context.Context, r *remote, namespace, parent string, sources
 	if err != nil {
 		return err
 	}
-	err = draft.Upload(ctx)
-	if err == nil {
-		err = draft.HandOver()
-	}
-	if err != nil {
-		return errors.Join(err, draft.Release(ctx))
+	if err := draft.Upload(ctx); err != nil {
+		return draft.ReleaseAfter(ctx, err)
 	}
 	resp := &api.AddLayersResponse{Hold: &api.Hold{Id: draft.ID(), Holder: r.holder, Layer: draft.Head(), Token: draft.Request().Token}}
 	for _, l := range draft.Layers() {
@@ -83,7 +78,9 @@ func addLayers(ctx context.Context, r *remote, namespace, parent string, sources
 		l.Transfer = nil // the upload URL has been used
 		resp.Layers = append(resp.Layers, l)
 	}
-	r.row("hold " + draft.ID())
-	r.layers(resp.Layers...)
-	return r.object(resp, nil)
+	return r.handOver(ctx, draft, func() error {
+		r.row("hold " + draft.ID())
+		r.layers(resp.Layers...)
+		return r.object(resp, nil)
+	})
 }

@@ -145,7 +145,7 @@ func (a *attachment) run(starting, serving context.Context, target string, names
 	// Do not use the context that Ctrl-C cancels, so that the release can outlast a failover.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(serving), shortTimeout)
 	defer cancel()
-	return errors.Join(err, hold.Release(ctx))
+	return hold.ReleaseAfter(ctx, err)
 }
 
 // serve serves the files until ctx ends, or until a read finds that the hold has ended.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -27,23 +26,22 @@ The hold outlives this command and never expires; end it with tidemark release.`
 			return err
 		}
 		resp, err := r.pinReply(ctx, hold, presign)
-		if err == nil {
-			err = hold.HandOver()
-		}
 		if err != nil {
-			return errors.Join(err, hold.Release(ctx))
+			return hold.ReleaseAfter(ctx, err)
 		}
-		r.row("hold " + hold.ID())
-		r.layers(resp.Chain...)
-		for _, l := range resp.Chain {
-			if l.Transfer.GetUrl() != "" {
-				r.row(l.Transfer.Url)
+		return r.handOver(ctx, hold, func() error {
+			r.row("hold " + hold.ID())
+			r.layers(resp.Chain...)
+			for _, l := range resp.Chain {
+				if l.Transfer.GetUrl() != "" {
+					r.row(l.Transfer.Url)
+				}
+				for _, part := range l.Transfer.GetParts() {
+					r.row(part.Url)
+				}
 			}
-			for _, part := range l.Transfer.GetParts() {
-				r.row(part.Url)
-			}
-		}
-		return r.object(resp, nil)
+			return r.object(resp, nil)
+		})
 	})
 	r.addHolderFlag(cmd)
 	r.addGrantFlags(cmd)

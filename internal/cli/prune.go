@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/prunes"
 	"github.com/tidemark/tidemark/internal/tenancy/retention"
 )
 
@@ -189,39 +188,20 @@ func (p *pruning) carryOut(ctx context.Context, r *remote) error {
 }
 
 func (p *pruning) deleteBatch(ctx context.Context, r *remote, batch []*api.Snapshot) error {
-	req := p.request()
-	unreported := map[string]*api.Snapshot{}
+	withSizes := map[string]*api.Snapshot{}
 	for _, s := range batch {
-		req.Only = append(req.Only, s.Id)
-		unreported[s.Id] = s
+		withSizes[s.Id] = s
 	}
-	unlisted := "gone" // somebody else has deleted or squashed it, or a reply was lost
-	for more := true; more; more = req.PageToken != "" {
-		page, err := unlessUnreadable(ctx, r.Raw().Prune, req)
+	prune := func(ctx context.Context, req *api.PruneRequest) (*api.PruneResponse, error) {
+		return unlessUnreadable(ctx, r.Raw().Prune, req)
+	}
+	return prunes.CarryOut(ctx, prune, p.request(), batch, func(pruned *api.Pruned) error {
+		outcome, err := p.deleteIfNamed(ctx, r, pruned)
 		if err != nil {
 			return err
 		}
-		for _, pruned := range page.Snapshots {
-			outcome, err := p.deleteIfNamed(ctx, r, pruned)
-			if err != nil {
-				return err
-			}
-			if err := p.report(r, outcome, unreported[pruned.Snapshot.Id]); err != nil {
-				return err
-			}
-			delete(unreported, pruned.Snapshot.Id)
-		}
-		if page.Incomplete {
-			unlisted = api.PruneSpared
-		}
-		req.PageToken = page.NextPageToken
-	}
-	for _, id := range slices.Sorted(maps.Keys(unreported)) {
-		if err := p.report(r, unlisted, unreported[id]); err != nil {
-			return err
-		}
-	}
-	return nil
+		return p.report(r, outcome, withSizes[pruned.Snapshot.Id])
+	})
 }
 
 // deleteIfNamed deletes a snapshot that only its names keep, with those of them that the user has seen. It returns the outcome.

@@ -157,11 +157,14 @@ func (p *printer) published(snapshot *api.Snapshot) error {
 
 // publishedAndHeld prints a new snapshot, and hands a hold on it over to the user.
 func (p *printer) publishedAndHeld(ctx context.Context, snapshot *api.Snapshot, hold *client.Hold) error {
-	if err := hold.HandOver(); err != nil {
-		return errors.Join(err, p.published(snapshot), hold.Release(ctx))
+	err := p.handOver(ctx, hold, func() error {
+		p.row(snapshot.Id, hold.ID())
+		return p.object(&api.PublishResponse{Snapshot: snapshot}, map[string]any{"hold": hold.ID()})
+	})
+	if err != nil {
+		return fmt.Errorf("%s is published, but has no hold: %w", snapshot.Id, err)
 	}
-	p.row(snapshot.Id, hold.ID())
-	return p.object(&api.PublishResponse{Snapshot: snapshot}, map[string]any{"hold": hold.ID()})
+	return nil
 }
 
 type pusher func(context.Context, *client.Host, files.PushOptions) (*api.Snapshot, error)

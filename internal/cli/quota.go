@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -122,16 +123,18 @@ a limit deletes nothing.`,
 		if err != nil {
 			return err
 		}
-		quota := orEmpty(present.Own)
+		quota := orEmpty(present.Own) // A node that is yet to be upgraded replaces all of it.
+		var changed []string
 		for _, l := range limitFlags {
 			if flag := cmd.Flags().Lookup(l.name); flag.Changed {
 				*l.field(quota), err = l.parse(flag.Value.String())
+				changed = append(changed, strings.ReplaceAll(l.name, "-", "_"))
 			}
 			if err != nil {
 				return err
 			}
 		}
-		pending, err := r.SetQuota(ctx, scope(), quota)
+		pending, err := r.SetLimits(ctx, scope(), quota, changed)
 		if err != nil {
 			return err
 		}

@@ -45,7 +45,7 @@ all are verified and on disk.`,
 			r.row(path, byteCount(m.Size))
 			err = errors.Join(err, r.object(&emptypb.Empty{}, map[string]any{"name": m.Name, "path": path, "size": m.Size}))
 		}
-		return errors.Join(err, hold.Release(ctx))
+		return hold.ReleaseAfter(ctx, err)
 	})
 	r.addOwnHolderFlag(cmd)
 	root.AddCommand(cmd)

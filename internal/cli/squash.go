@@ -52,7 +52,7 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 		if failed == nil {
 			failed = r.published(squashed)
 		}
-		err = errors.Join(failed, err, hold.Release(ctx))
+		err = hold.ReleaseAfter(ctx, errors.Join(failed, err))
 		// The squash's own holder, layer or copy may be what was not found.
 		if errors.Is(err, api.NotFound) && !r.isGone(ctx, hold.Snapshot()) && !r.isGone(ctx, o.Onto) {
 			return interrupted(err)

@@ -35,7 +35,7 @@ func TestNoDecisionWritesManyLargeSnapshots(t *testing.T) {
 	s := newEarlyShard(t)
 	s.Arbiter = weighing{s.Arbiter, t}
 	labels := map[string]string{}
-	for i := range maxLabels {
+	for i := range api.MaxLabels {
 		labels[fmt.Sprint("label", i)] = strings.Repeat("v", maxText)
 	}
 	specs := []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}}

@@ -20,7 +20,6 @@ const (
 	maxKind      = 64
 	maxName      = 255 // of a host, a boot, a namespace or a label
 	maxText      = 1024
-	maxLabels    = 32
 	maxLayerSize = 5 << 30 // the most that one PUT can carry
 	maxSynthetic = 10_000
 
@@ -84,8 +83,8 @@ func (f *form) namespace(value string) string {
 }
 
 func (f *form) labels(labels map[string]string) []schema.Label {
-	if len(labels) > maxLabels {
-		f.reject("labels", "use at most %d", maxLabels)
+	if api.CountLabels(labels) > api.MaxLabels {
+		f.reject("labels", "use at most %d", api.MaxLabels)
 	}
 	var sorted []schema.Label
 	for _, name := range slices.Sorted(maps.Keys(labels)) {

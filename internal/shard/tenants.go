@@ -197,8 +197,14 @@ func (s *Shard) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.Se
 		f.reject("quota", "%v", err)
 	}
 	f.message(req.Quota)
+	for _, name := range req.Only {
+		if !tenants.IsLimit(name) {
+			f.reject("only", "a quota has no field %.40q", name)
+		}
+		f.see(name)
+	}
 	setting := catalog.Setting("quota " + account)
-	return &api.SetQuotaResponse{}, s.changePolicy(ctx, f, req.Token, setting, func(tx *catalog.Tx) { tx.Tenants().SetQuota(account, req.Quota) })
+	return &api.SetQuotaResponse{}, s.changePolicy(ctx, f, req.Token, setting, func(tx *catalog.Tx) { tx.Tenants().SetQuota(account, req.Quota, req.Only...) })
 }
 
 // SetRetention records a namespace's rule. The other shards hear of it with their next report.

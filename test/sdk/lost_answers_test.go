@@ -91,7 +91,6 @@ await new Cluster().sandboxes.create("acme/typescript", "acme/app:latest", { tok
 }
 
 func TestAPruneHidesNoDeletionAfterALostReply(t *testing.T) {
-	bug := knownbug.Open(t, "prune-hides-its-deletions")
 	c := startPlainCluster(t)
 	for name, program := range map[string]string{
 		"python": `
@@ -110,31 +109,37 @@ await new Cluster().prune("typescript", { keepLast: 1 }).then((all) => console.l
 		node := c.proxy(func(method string) bool { return method == "Prune" && !isLost.Swap(true) })
 		told := install(t, name).evaluate(t, []string{node}, program)
 		if _, _, err := c.host.Client().Snapshot(t.Context(), old.Id); err != nil && told != "1" && told != "unavailable" {
-			bug.Errorf("%s has deleted a snapshot, and reports %s", name, told)
+			t.Errorf("%s has deleted a snapshot, and reports %s", name, told)
 		}
 	}
 }
 
-func TestPythonsEventsPassASilentNode(t *testing.T) {
-	bug := knownbug.Open(t, "frozen-node-ends-a-follower")
+func TestEventsPassASilentNode(t *testing.T) {
 	c := startPlainCluster(t)
-	// The node that is asked first falls silent.
-	var silent atomic.Int32
-	var nodes []string
-	for _, number := range []int32{1, 2} {
-		nodes = append(nodes, c.proxy(func(string) bool {
-			if silent.CompareAndSwap(0, number); silent.Load() == number {
-				<-t.Context().Done()
-			}
-			return false
-		}))
-	}
-	if failure := install(t, "python").evaluate(t, nodes, `
+	for name, program := range map[string]string{
+		"python": `
 import tidemark
 try:
     next(tidemark.Cluster(timeout=12).events("default", follow=True))
 except tidemark.TidemarkError as error:
-    print(error)`); failure != "" {
-		bug.Errorf("the follower ended: %s", failure)
+    print(error)`,
+		"typescript": `
+import { Cluster } from "tidemark";
+await new Cluster({ timeoutMs: 12000 }).events("default", { follow: true }).next().catch((e) => console.log(e.message));`,
+	} {
+		// The node that is asked first falls silent.
+		var silent atomic.Int32
+		var nodes []string
+		for _, number := range []int32{1, 2} {
+			nodes = append(nodes, c.proxy(func(string) bool {
+				if silent.CompareAndSwap(0, number); silent.Load() == number {
+					<-t.Context().Done()
+				}
+				return false
+			}))
+		}
+		if failure := install(t, name).evaluate(t, nodes, program); failure != "" {
+			t.Errorf("the follower in %s ended: %s", name, failure)
+		}
 	}
 }

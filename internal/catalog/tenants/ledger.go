@@ -1,6 +1,7 @@
 package tenants
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"strings"
@@ -197,9 +198,30 @@ func (tx Tx) changePolicy(a Account, change func(p *policy, serial uint64)) {
 	store(tx, totalKey(a), before, after)
 }
 
-// SetQuota replaces an account's own limits.
-func (tx Tx) SetQuota(a Account, q *api.Quota) {
-	tx.changePolicy(a, func(p *policy, _ uint64) { p.own = limitsOf(q) })
+var quotaFields = (&api.Quota{}).ProtoReflect().Descriptor().Fields()
+
+// IsLimit reports whether a quota has a field of that name.
+func IsLimit(name string) bool { return quotaFields.ByTextName(name) != nil }
+
+// SetQuota replaces an account's own limits, or only those that are named.
+func (tx Tx) SetQuota(a Account, q *api.Quota, only ...string) {
+	tx.changePolicy(a, func(p *policy, _ uint64) {
+		if len(only) > 0 {
+			q = mergeLimits(cmp.Or(p.own.quota(), &api.Quota{}), q, only)
+		}
+		p.own = limitsOf(q)
+	})
+}
+
+func mergeLimits(into, from *api.Quota, names []string) *api.Quota {
+	for _, name := range names {
+		if field := quotaFields.ByTextName(name); from.ProtoReflect().Has(field) {
+			into.ProtoReflect().Set(field, from.ProtoReflect().Get(field))
+		} else {
+			into.ProtoReflect().Clear(field)
+		}
+	}
+	return into
 }
 
 // SetRule replaces a namespace's retention rule with one that is already encoded, or

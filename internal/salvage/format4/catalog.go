@@ -18,11 +18,13 @@ import (
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
-// The rows of all shards are kept in one table, under these letters. The first three are also those of the old tables.
+// The rows of all shards are kept in one table, under these letters. The first four are also those of the old tables.
 const (
 	tableLayer    = 'l' // shard, serial → the old row
 	tableSnapshot = 's' // time of creation, shard, serial → the old row
 	tableNamed    = 'S' // shard and serial of a snapshot, one of its names, 0
+	tableHeld     = 'h' // shard and serial of a layer that has a hold
+	tableCovered  = 'v' // shard and serial of a layer in a chain that the import has come to
 	tableCopied   = 'c' // shard and serial of a layer → the ID of its copy
 )
 
@@ -97,6 +99,8 @@ func (s *source) keep(shard ids.Shard, key schema.Key, value []byte) error {
 	switch key[0] {
 	case tableLayer:
 		s.rows.Put(layerKey(tableLayer, ids.Layer{Shard: shard, Serial: key.LastSerial()}), value)
+	case tableHeld:
+		s.rows.Put(layerKey(tableHeld, ids.Layer{Shard: shard, Serial: key.SerialAt(1)}), nil)
 	case tableNamed:
 		s.rows.Put(key, nil)
 	case tableSnapshot:
@@ -190,6 +194,7 @@ func shardsIn(state []byte) (uint64, error) {
 
 type oldLayer struct {
 	id, parent ids.Layer
+	sealed     bool
 	kind       string
 	size       int64
 	partSize   int64 // 0 unless the object was uploaded in parts, whose checksums sum is then made of
@@ -200,7 +205,8 @@ func decodeLayer(id ids.Layer, row []byte) (oldLayer, error) {
 	const child, foreign, copies, skips = 1 << 3, 1 << 4, 1 << 5, 1 << 6
 	const sizeBits = 42
 	l, r := oldLayer{id: id}, reader{rest: row}
-	r.number() // its state
+	const stateSealed = 2
+	l.sealed = r.number() == stateSealed
 	flags := r.number()
 	r.number() // its depth
 	if flags&child != 0 {

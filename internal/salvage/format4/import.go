@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -21,7 +22,10 @@ import (
 )
 
 // originLabel has the old ID of each copy. A second run finds the copies by it.
-const originLabel = "imported-from"
+const originLabel = api.ImportedFromLabel
+
+// ownOriginLabel takes the value of a snapshot's own label of that name.
+const ownOriginLabel = "tidemark.old." + originLabel
 
 // errLost wraps the reason why one snapshot cannot be copied. The import goes on with the others.
 var errLost = errors.New("it is not whole")
@@ -84,20 +88,28 @@ func Import(ctx context.Context, o Options) error {
 }
 
 func (i *importer) copyAll(ctx context.Context) error {
+	err := i.eachRow(tableSnapshot, func(k schema.Key, row []byte) error {
+		old, err := decodeSnapshot(ids.Snapshot{Shard: k.ShardAt(1 + 8), Serial: k.LastSerial()}, row)
+		if err == nil {
+			err = i.copyWithNames(ctx, old)
+		}
+		return i.outlast(old, err)
+	})
+	if err != nil {
+		return err
+	}
+	return i.copyHeld(ctx)
+}
+
+func (i *importer) eachRow(letter byte, visit func(schema.Key, []byte) error) error {
 	const page = 1024
-	view, table := schema.NewView(0, i.rows), schema.Table(tableSnapshot)
+	view, table := schema.NewView(0, i.rows), schema.Table(letter)
 	for from := table; ; {
 		keys := view.Keys(from, table.End(), page)
 		for _, k := range keys {
 			row, _ := view.GetBytes(k)
-			old, err := decodeSnapshot(ids.Snapshot{Shard: k.ShardAt(1 + 8), Serial: k.LastSerial()}, row)
-			if err == nil {
-				err = i.copyWithNames(ctx, old)
-			}
-			if errors.Is(err, errLost) {
-				i.leaveOut("snapshot %v is left out, because %v", old.id, err)
-			} else if err != nil {
-				return errors.Join(view.Err(), fmt.Errorf("snapshot %v: %w", old.id, err))
+			if err := visit(k, row); err != nil {
+				return errors.Join(view.Err(), err)
 			}
 			from = k.Tag(0)
 		}
@@ -105,6 +117,16 @@ func (i *importer) copyAll(ctx context.Context) error {
 			return view.Err()
 		}
 	}
+}
+
+// outlast lets the import go on after a failure that is one snapshot's own, and that no repeat would mend.
+func (i *importer) outlast(old oldSnapshot, err error) error {
+	if errors.Is(err, errLost) || errors.Is(err, api.InvalidArgument) {
+		i.leaveOut("snapshot %v is left out, because %v", old.origin(), err)
+	} else if err != nil {
+		return fmt.Errorf("snapshot %v: %w", old.origin(), err)
+	}
+	return nil
 }
 
 func (i *importer) leaveOut(format string, args ...any) {
@@ -115,13 +137,13 @@ func (i *importer) leaveOut(format string, args ...any) {
 func (i *importer) copyWithNames(ctx context.Context, old oldSnapshot) error {
 	copied, err := i.copy(ctx, old)
 	if errors.Is(err, errDeletedSince) {
-		i.Note(fmt.Sprintf("snapshot %v is skipped, because %v; to import all such again, remove %s", old.id, err, i.done.path))
+		i.Note(fmt.Sprintf("snapshot %v is skipped, because %v; to import all such again, remove %s", old.origin(), err, i.done.path))
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	i.Copied(old.id.String(), copied)
+	i.Copied(old.origin(), copied)
 	names, err := i.names(old.id)
 	for _, name := range names {
 		err = errors.Join(err, i.setName(ctx, name, copied))
@@ -156,22 +178,25 @@ func (i *importer) copy(ctx context.Context, old oldSnapshot) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	for _, l := range chain {
+		i.rows.Put(layerKey(tableCovered, l.id), nil)
+	}
 	copied, err := i.findCopy(ctx, old)
 	switch {
 	case err != nil:
-	case copied == nil && i.done.has(old.id.String()):
+	case copied == nil && i.done.has(old.origin()):
 		err = errDeletedSince
 	case copied == nil, copied.Missing:
 		copied, err = i.publish(ctx, old, chain)
 	}
 	if err == nil {
-		err = i.done.add(old.id.String())
+		err = i.done.add(old.origin())
 	}
 	if err != nil {
 		return "", err
 	}
 	_, layers, err := sdk.Snapshot(ctx, copied.Id)
-	if len(layers) == len(chain) { // Otherwise it has been squashed since.
+	if len(layers) == len(chain) && !slices.ContainsFunc(layers, isEncrypted) { // Otherwise it has been squashed since.
 		for depth, l := range chain {
 			i.rows.Put(layerKey(tableCopied, l.id), []byte(layers[depth].Id))
 		}
@@ -179,9 +204,11 @@ func (i *importer) copy(ctx context.Context, old oldSnapshot) (string, error) {
 	return copied.Id, err
 }
 
+func isEncrypted(l *api.Layer) bool { return ids.CheckInKind(l.Spec.Kind) != "" }
+
 // findCopy prefers a copy that is whole.
 func (i *importer) findCopy(ctx context.Context, old oldSnapshot) (found *api.Snapshot, _ error) {
-	req := &api.ListSnapshotsRequest{Namespace: old.namespace, Labels: map[string]string{originLabel: old.id.String()}, WithMissing: true}
+	req := &api.ListSnapshotsRequest{Namespace: old.namespace, Labels: map[string]string{originLabel: old.origin()}, WithMissing: true}
 	for {
 		page, err := i.Host.Client().Raw().ListSnapshots(ctx, req)
 		for _, found = range page.GetSnapshots() {
@@ -216,7 +243,11 @@ func (i *importer) publish(ctx context.Context, old oldSnapshot, chain []oldLaye
 		}
 		sources = append(sources, converted)
 	}
-	old.labels[originLabel] = old.id.String()
+	if own, has := old.labels[originLabel]; has {
+		old.labels[ownOriginLabel] = own
+		i.Note(fmt.Sprintf("the label %s of snapshot %v is now called %s", originLabel, old.id, ownOriginLabel))
+	}
+	old.labels[originLabel] = old.origin()
 	created := time.UnixMilli(int64(old.created)) // With the present time, the copy would displace newer work.
 	if len(sources) == 0 {
 		reply, err := i.Host.Client().Raw().Publish(ctx, &api.PublishRequest{
@@ -232,5 +263,5 @@ func (i *importer) publish(ctx context.Context, old oldSnapshot, chain []oldLaye
 	snapshot, err := draft.PublishWith(ctx, client.PublishOptions{
 		Namespace: old.namespace, Labels: old.labels, Created: created, Began: created, BeganConfirmed: true,
 	})
-	return snapshot, errors.Join(err, draft.Release(ctx))
+	return snapshot, draft.ReleaseAfter(ctx, err)
 }

@@ -312,10 +312,27 @@ export class Cluster {
 
   /** Is prune for any number of snapshots. It asks for each page when the loop reaches it, so nothing is deleted unless you loop. */
   async *pruneEach(namespace: string, rule: Init<messages.RetentionRule>, options?: CallOptions & { dryRun?: boolean }): AsyncGenerator<messages.Pruned> {
-    const request = { namespace: named(namespace), rule, dryRun: options?.dryRun ?? false };
-    for await (const page of pages((pageToken) => this.tenants.prune({ ...request, pageToken }, options))) {
-      yield* page.snapshots;
+    const request = { namespace: named(namespace), rule };
+    for await (const page of pages((pageToken) => this.tenants.prune({ ...request, dryRun: true, pageToken }, options))) {
+      yield* options?.dryRun ? page.snapshots : this.#carryOut(request, page.snapshots, options);
     }
+  }
+
+  /** Deletes only what a dry run has listed, so that a lost reply hides no deletion. */
+  async *#carryOut(request: Init<messages.PruneRequest>, planned: messages.Pruned[], options?: CallOptions): AsyncGenerator<messages.Pruned> {
+    yield* planned.filter((one) => one.outcome !== "due");
+    const due = new Map(planned.filter((one) => one.outcome === "due").map((one) => [present(one.snapshot).id, one]));
+    if (due.size === 0) return;
+    const only = [...due.keys()];
+    let unlisted = "gone";
+    for await (const page of pages((pageToken) => this.tenants.prune({ ...request, only, pageToken }, options))) {
+      for (const one of page.snapshots) {
+        due.delete(present(one.snapshot).id);
+        yield one;
+      }
+      if (page.incomplete) unlisted = "spared";
+    }
+    for (const one of due.values()) yield { ...one, outcome: unlisted };
   }
 
   /**

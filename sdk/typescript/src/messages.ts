@@ -1398,7 +1398,8 @@ export interface PruneResponse {
 export interface Pruned {
   /** with its size in a dry run */
   snapshot?: Snapshot;
-  /** "deleted"; "due" in a dry run; "named" if only a name keeps it; or "spared" if it or a successor has changed meanwhile. */
+  /** "deleted"; "due" in a dry run; "named" if only a name keeps it; or "spared" if it or a successor has changed meanwhile.
+   * The SDKs add "gone", if somebody else has deleted it, or a try whose reply was lost. */
   outcome: string;
   /** if it is named and in `only`: its successors, just checked, for DeleteSnapshotRequest */
   inFavourOf: string[];
@@ -1730,6 +1731,8 @@ export interface SetQuotaRequest {
   token: string;
   scope?: QuotaScope;
   quota?: Quota;
+  /** if given, the fields of `quota` to replace, such as "open_uploads"; the others stay */
+  only: string[];
 }
 
 export interface SetQuotaResponse {

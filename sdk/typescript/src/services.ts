@@ -1216,6 +1216,7 @@ const schema: Schema = {
     token: { type: "string" },
     scope: { type: "QuotaScope", shape: "optional" },
     quota: { type: "Quota", shape: "optional" },
+    only: { type: "string", shape: "list" },
   },
   SetQuotaResponse: {
     pendingShards: { type: "number", shape: "list" },

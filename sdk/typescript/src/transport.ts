@@ -35,8 +35,9 @@ export interface Limits {
 
 const firstPauseMs = 10;
 const longestPauseMs = 1000;
-// These calls read a whole namespace, so a long silence does not show that their node is stuck.
+// These calls read a whole namespace, so a long silence does not show that their node is stuck. A probe does.
 const longCalls = /\/(PlanRetention|Prune|ListEvents|PlanDeletion|DeleteNamespace)$/;
+const probe = "/tidemark.v1.RepositoryService/GetTopology";
 const holdCalls = /\/(Pin|AddLayers|Release)$/;
 // Connect gives these codes to errors that leave the outcome open.
 const openCodes = ["unavailable", "canceled", "deadline_exceeded", "aborted", "internal", "unknown"];
@@ -82,7 +83,7 @@ export class Transport {
     const body = encode(request);
     let lastReached = performance.now();
     const deadline = lastReached + (timeoutMs ?? this.#limits.timeoutMs);
-    let tryTimeoutMs = longCalls.test(procedure) ? Infinity : this.#limits.tryTimeoutMs;
+    let tryTimeoutMs = this.#limits.tryTimeoutMs;
     let pauseMs = firstPauseMs;
     let at = this.#preferred;
     const failures = new Map<Endpoint, Error>();
@@ -95,7 +96,7 @@ export class Transport {
       }
       let failure: NodeJS.ErrnoException;
       try {
-        const reply = await this.#try(endpoint, procedure, body, Math.min(tryTimeoutMs, deadline - performance.now()), signal);
+        const reply = await this.#try(endpoint, procedure, body, tryTimeoutMs, deadline - performance.now(), signal);
         this.#preferred = at;
         this.#budget.noteAnswer(failures.size > 0);
         return reply;
@@ -129,11 +130,13 @@ export class Transport {
     }
   }
 
-  async #try(endpoint: Endpoint, procedure: string, body: string, timeoutMs: number, signal?: AbortSignal): Promise<string> {
+  async #try(endpoint: Endpoint, procedure: string, body: string, tryTimeoutMs: number, leftMs: number, signal?: AbortSignal): Promise<string> {
     signal?.throwIfAborted();
     const controller = new AbortController();
     const abort = () => controller.abort();
-    const timer = setTimeout(abort, timerMs(timeoutMs));
+    const watch = longCalls.test(procedure) ? new AbortController() : undefined;
+    const timer = setTimeout(abort, timerMs(watch ? leftMs : Math.min(tryTimeoutMs, leftMs)));
+    if (watch) probeUntilSilent(endpoint, timerMs(tryTimeoutMs), watch.signal).catch(() => watch.signal.aborted || abort());
     signal?.addEventListener("abort", abort);
     let reply: Reply;
     try {
@@ -143,6 +146,7 @@ export class Transport {
       throw controller.signal.aborted ? new TryTimeout("no reply in time") : error;
     } finally {
       clearTimeout(timer);
+      watch?.abort();
       signal?.removeEventListener("abort", abort);
     }
     this.#hasAnswered = true;
@@ -155,6 +159,13 @@ export class Transport {
     const mistakes = failures.filter((failure) => failure instanceof ConfigurationError);
     const allTried = failures.length === this.#endpoints.length;
     if (allTried && !this.#hasAnswered && 2 * mistakes.length > failures.length) throw mistakes[0];
+  }
+}
+
+async function probeUntilSilent(endpoint: Endpoint, periodMs: number, signal: AbortSignal): Promise<never> {
+  for (;;) {
+    await sleep(periodMs, undefined, { signal });
+    await endpoint.post(probe, "{}", AbortSignal.timeout(Math.ceil(periodMs)));
   }
 }
 

@@ -285,13 +285,25 @@ class Cluster:
 
     def prune_each(self, namespace: str, rule: messages.RetentionRule, *, dry_run: bool = False) -> Iterator[messages.Pruned]:
         """Is prune for any number of snapshots. It asks for each page when the loop reaches it, so nothing is deleted unless you loop."""
-        request = messages.PruneRequest(namespace=named(namespace), rule=rule, dry_run=dry_run)
-        while True:
-            page = self.tenants.prune(request)
-            yield from page.snapshots
-            if not page.next_page_token:
-                return
-            request = replace(request, page_token=page.next_page_token)
+        request = messages.PruneRequest(namespace=named(namespace), rule=rule)
+        for page in pages(lambda token: self.tenants.prune(replace(request, dry_run=True, page_token=token))):
+            yield from page.snapshots if dry_run else self._carry_out(request, page.snapshots)
+
+    def _carry_out(self, request: messages.PruneRequest, planned: Sequence[messages.Pruned]) -> Iterator[messages.Pruned]:
+        """Deletes only what a dry run has listed, so that a lost reply hides no deletion."""
+        yield from (one for one in planned if one.outcome != "due")
+        due = {present(one.snapshot).id: one for one in planned if one.outcome == "due"}
+        if not due:
+            return
+        request = replace(request, only=list(due))
+        unlisted = "gone"
+        for page in pages(lambda token: self.tenants.prune(replace(request, page_token=token))):
+            for one in page.snapshots:
+                due.pop(present(one.snapshot).id, None)
+                yield one
+            if page.incomplete:
+                unlisted = "spared"
+        yield from (replace(one, outcome=unlisted) for one in due.values())
 
     def _change_setting(self, token: str | None, send: Callable[[str], Message], expiry_of: str = "") -> Message:
         """Begins and sends a request that overwrites a name, an expiry, a rule or a quota, under the caller's token or a new one.

@@ -1,6 +1,8 @@
 """One HTTP request to one node or agent, on a connection that is kept for the next."""
 
+import contextlib
 import http.client
+import math
 import os
 import socket
 import ssl
@@ -13,6 +15,7 @@ from .errors import PermissionDeniedError
 
 _CONNECT_TIMEOUT = 3.0
 _MAX_IDLE_CONNECTIONS = 64
+_PROBE = "/tidemark.v1.RepositoryService/GetTopology"
 
 
 class Unreachable(OSError):
@@ -28,10 +31,13 @@ class Endpoint:
         self._lock = threading.Lock()
         self._idle: list[http.client.HTTPConnection] = []
 
-    def post(self, path: str, body: bytes, timeout: float) -> tuple[int, bytes, str]:
+    def post(self, path: str, body: bytes, timeout: float, probe_every: float = math.inf) -> tuple[int, bytes, str]:
         """Returns the reply's status, its body, and the groups that have given it."""
         connection = self._take_idle() or self._open(min(timeout, _CONNECT_TIMEOUT))
+        ended = threading.Event()
         try:
+            if probe_every < timeout:
+                threading.Thread(target=self._watch, args=(connection.sock, probe_every, ended), daemon=True).start()
             connection.sock.settimeout(timeout)
             connection.request("POST", path, body, self._headers)
             response = connection.getresponse()
@@ -40,12 +46,24 @@ class Endpoint:
             connection.close()
             self.close()  # the idle connections have probably met the same fate
             raise
+        finally:
+            ended.set()
         with self._lock:
             if response.will_close or len(self._idle) >= _MAX_IDLE_CONNECTIONS:
                 connection.close()
             else:
                 self._idle.append(connection)
         return response.status, reply, response.getheader("Tidemark-Group", "")
+
+    def _watch(self, waiting: socket.socket, period: float, ended: threading.Event) -> None:
+        """Breaks a long call's connection if its node does not answer a short one."""
+        try:
+            while not ended.wait(period):
+                self.post(_PROBE, b"{}", period)
+        except (OSError, http.client.HTTPException, ConfigurationError):
+            with contextlib.suppress(OSError):  # it has just been closed
+                if not ended.is_set():
+                    socket.socket.shutdown(waiting, socket.SHUT_RDWR)
 
     def close(self) -> None:
         with self._lock:
@@ -83,9 +101,9 @@ class NodeEndpoint(Endpoint):
         if api_key and self._tls:
             self._headers["Authorization"] = f"Bearer {api_key}"
 
-    def post(self, path: str, body: bytes, timeout: float) -> tuple[int, bytes, str]:
+    def post(self, path: str, body: bytes, timeout: float, probe_every: float = math.inf) -> tuple[int, bytes, str]:
         try:
-            status, reply, groups = super().post(path, body, timeout)
+            status, reply, groups = super().post(path, body, timeout, probe_every)
         except ssl.SSLError as error:  # in TLS 1.3, a node refuses a certificate after the handshake
             self._raise_if_misconfigured(error)
             raise

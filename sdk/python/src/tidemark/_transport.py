@@ -22,7 +22,7 @@ from .errors import OverloadedError, UnavailableError
 
 _FIRST_PAUSE = 0.01
 _LONGEST_PAUSE = 1.0
-# These calls read a whole namespace, so a long silence does not show that their node is stuck.
+# These calls read a whole namespace, so a long silence does not show that their node is stuck. A probe does.
 _LONG_CALLS = ("/PlanRetention", "/Prune", "/ListEvents", "/PlanDeletion", "/DeleteNamespace")
 # Connect gives these codes to errors that leave the outcome open.
 _OPEN_CODES = ("unavailable", "canceled", "deadline_exceeded", "aborted", "internal", "unknown")
@@ -83,7 +83,7 @@ class Transport:
         body = _codec.encode(request)
         last_reached = time.monotonic()
         deadline = last_reached + timeout
-        try_timeout = math.inf if procedure.endswith(_LONG_CALLS) else self._try_timeout
+        try_timeout = self._try_timeout
         pause = _FIRST_PAUSE
         at = self._preferred
         failures: dict[Endpoint, Exception] = {}
@@ -92,7 +92,7 @@ class Transport:
             if not self._in_flight.acquire(timeout=_time_until(deadline)):
                 raise UnavailableError("unavailable: gave up while this client's other calls took all its connections")
             try:
-                reply = self._try(endpoint, procedure, body, min(try_timeout, _time_until(deadline)))
+                reply = self._try(endpoint, procedure, body, try_timeout, deadline)
                 self._preferred = at
                 self._budget.note_answer(was_retry=bool(failures))
                 return reply
@@ -121,9 +121,12 @@ class Transport:
                 reason = "overloaded" if isinstance(failure, OverloadedError) else "unavailable"
                 raise error_for(reason, f"{reason}: gave up without an answer; {endpoint.name} last said: {failure}") from failure
 
-    def _try(self, endpoint: Endpoint, procedure: str, body: bytes, timeout: float) -> bytes:
-        deadline = time.monotonic() + timeout
-        status, reply, groups = endpoint.post(procedure, body, timeout)
+    def _try(self, endpoint: Endpoint, procedure: str, body: bytes, try_timeout: float, deadline: float) -> bytes:
+        if procedure.endswith(_LONG_CALLS):
+            status, reply, groups = endpoint.post(procedure, body, _time_until(deadline), probe_every=try_timeout)
+        else:
+            deadline = min(deadline, time.monotonic() + try_timeout)
+            status, reply, groups = endpoint.post(procedure, body, _time_until(deadline))
         self._has_answered = True
         self._groups.check(endpoint, groups, _time_until(deadline))
         if status != 200:

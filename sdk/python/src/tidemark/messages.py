@@ -1498,7 +1498,8 @@ class Pruned:
     snapshot: Snapshot | None = None
     """with its size in a dry run"""
     outcome: str = ""
-    """"deleted"; "due" in a dry run; "named" if only a name keeps it; or "spared" if it or a successor has changed meanwhile."""
+    """"deleted"; "due" in a dry run; "named" if only a name keeps it; or "spared" if it or a successor has changed meanwhile.
+    The SDKs add "gone", if somebody else has deleted it, or a try whose reply was lost."""
     in_favour_of: list[str] = field(default_factory=list)
     """if it is named and in `only`: its successors, just checked, for DeleteSnapshotRequest"""
 
@@ -1864,6 +1865,8 @@ class SetQuotaRequest:
     token: str = ""
     scope: QuotaScope | None = None
     quota: Quota | None = None
+    only: list[str] = field(default_factory=list)
+    """if given, the fields of `quota` to replace, such as "open_uploads"; the others stay"""
 
 
 @dataclass(frozen=True, kw_only=True)
