@@ -14,7 +14,6 @@ import (
 
 func TestAKeyThatIsMadeAfterANewRootOutlivesTheOldRoot(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "new-key-under-the-old-root")
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
 	node := w.cluster.Nodes()[0]
 	s := w.publish("", 1)
@@ -24,13 +23,12 @@ func TestAKeyThatIsMadeAfterANewRootOutlivesTheOldRoot(t *testing.T) {
 		return w.command(localtest.Binary(w), "api-key", "revoke", "root-1", "--yes").Run() == nil
 	})
 	if status, text := deleteThrough(w, node.URL, key, s.Id); status != http.StatusOK {
-		bug.Errorf("the new key gets %d: %s", status, text)
+		t.Errorf("the new key gets %d: %s", status, text)
 	}
 }
 
 func TestTheRevocationOfAKeyThatNobodyHasIsRefused(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "revoking-an-unknown-id")
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
 	id := w.newTenant().id
 	mistyped := id[:len(id)-1] + "0"
@@ -38,13 +36,12 @@ func TestTheRevocationOfAKeyThatNobodyHasIsRefused(t *testing.T) {
 		mistyped = id[:len(id)-1] + "1"
 	}
 	if w.exitsWell("api-key", "revoke", mistyped, "--yes") {
-		bug.Errorf("the revocation of %s was confirmed, and the only key is %s", mistyped, id)
+		t.Errorf("the revocation of %s was confirmed, and the only key is %s", mistyped, id)
 	}
 }
 
 func TestNoRootKeyIsAddedThatMostNodesCannotOpen(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "root-key-of-one-node")
 	w := enter(t, startCluster(t, 3, 1, time.Hour))
 	node := w.cluster.Nodes()[0]
 	ownFile := w.cluster.MasterKey() + ".own"
@@ -54,6 +51,15 @@ func TestNoRootKeyIsAddedThatMostNodesCannotOpen(t *testing.T) {
 	w.reconfigure(node, func(c *config.Node) { c.MasterKey = ownFile })
 	w.restart(node)
 	if w.exitsWell("keys", "rotate", "--config", node.Config) && w.exitsWell("keys", "add-root", "--config", node.Config) {
-		bug.Errorf("new layers get a root key that only one node of three can open")
+		t.Errorf("new layers get a root key that only one node of three can open")
+	}
+}
+
+func TestTheRevocationOfACertificateThatNobodyHasIsRefused(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "revoking-an-unknown-certificate")
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	if w.exitsWell("certs", "revoke", "host-9f2c41d07be35a6c88d1", "--yes") {
+		bug.Errorf("the revocation was confirmed")
 	}
 }

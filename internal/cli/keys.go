@@ -3,10 +3,14 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/store"
@@ -39,8 +43,8 @@ Keep a copy somewhere safe: if the key is lost, so is every snapshot.`,
 		Use:   "rotate --config FILE",
 		Short: "Wrap the root keys under the newest master key",
 		Long: `Rotate makes the last key in the master key's file the only one that opens the keyring
-in the bucket. It rewrites no layer, row or log, and can be repeated. Give every
-node that file first; docs/how-to/encryption.md has the steps.`,
+in the bucket. It rewrites no layer, row or log, and can be repeated. It refuses
+while a running node lacks that key; docs/how-to/encryption.md has the steps.`,
 		Example: `  tidemark keys rotate --config /etc/tidemark/node.toml`,
 	}
 	addRoot := &cobra.Command{
@@ -52,35 +56,74 @@ next, and end the old ones with "tidemark api-key revoke root-1".`,
 		Example: `  tidemark keys add-root --config /etc/tidemark/node.toml`,
 	}
 	onKeyring(status, nil)
-	onKeyring(rotate, func(ctx context.Context, layers *store.Layers, masterFile string) error {
-		return keyring.Rotate(ctx, layers, masterFile)
+	onKeyring(rotate, func(ctx context.Context, layers *store.Layers, c config.Node) error {
+		masters := keyring.MastersIn(c.MasterKey)
+		if err := requireOnNodes(ctx, c, masters[len(masters)-1]); err != nil {
+			return err
+		}
+		return keyring.Rotate(ctx, layers, c.MasterKey)
 	})
 	onKeyring(addRoot, claimAndAddRoot)
 	commandGroup("keys", "Make and rotate the master key, which protects the layers' encryption keys").AddCommand(add, status, rotate, addRoot)
 }
 
 // claimAndAddRoot adds a root key unless the keyring has lost one, with which the new one would conflict.
-func claimAndAddRoot(ctx context.Context, layers *store.Layers, masterFile string) error {
-	status, err := keyring.Inspect(ctx, layers, masterFile)
+func claimAndAddRoot(ctx context.Context, layers *store.Layers, c config.Node) error {
+	status, err := keyring.Inspect(ctx, layers, c.MasterKey)
+	if err == nil {
+		err = requireOnNodes(ctx, c, status.WrappedBy)
+	}
 	// Without a master key AddRoot refuses, and that must use up no number.
-	if err == nil && masterFile != "" {
+	if err == nil && c.MasterKey != "" {
 		err = layers.ClaimRootKey(ctx, status.RootKeys+1)
 	}
 	if err != nil {
 		return err
 	}
-	return keyring.AddRoot(ctx, layers, masterFile)
+	return keyring.AddRoot(ctx, layers, c.MasterKey)
+}
+
+// requireOnNodes fails if a running node lacks a master key, and so could not learn of another root key.
+// Most nodes must show that they have it, unless none answers, as in a cluster that was stopped for this.
+func requireOnNodes(ctx context.Context, c config.Node, master string) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	r := &remote{}
+	r.nodes, r.credentialFile = slices.Concat([]string{c.URL}, c.Founders, c.Join), c.Credential
+	if err := r.connect(); err != nil {
+		return err
+	}
+	defer r.disconnect(ctx)
+	status, err := r.Raw().GetStatus(ctx, &api.GetStatusRequest{})
+	if api.ReasonOf(err).Retryable() {
+		fmt.Fprintln(os.Stderr, "No node answers, so check yourself that each has the master key", master)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	silent := 0
+	for _, node := range status.Nodes {
+		if node.Error != "" {
+			silent++
+		} else if len(node.MasterKeys) > 0 && !slices.Contains(node.MasterKeys, master) { // One that is yet to be upgraded names none.
+			return fmt.Errorf("%s lacks the master key %s; copy the file to every node first", node.Url, master)
+		}
+	}
+	if 2*silent >= len(status.Nodes) {
+		return fmt.Errorf("%w: %d of %d nodes do not say which master keys they have", api.Unavailable, silent, len(status.Nodes))
+	}
+	return nil
 }
 
 // onKeyring makes cmd apply a change, if there is one, and then describe the keyring.
-func onKeyring(cmd *cobra.Command, change func(ctx context.Context, layers *store.Layers, masterFile string) error) {
+func onKeyring(cmd *cobra.Command, change func(ctx context.Context, layers *store.Layers, c config.Node) error) {
 	cmd.Args = cobra.NoArgs
 	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, _ []string) error {
 		if change != nil {
 			if err := layers.Check(ctx); err != nil {
 				return err
 			}
-			if err := change(ctx, layers, c.MasterKey); err != nil {
+			if err := change(ctx, layers, c); err != nil {
 				return err
 			}
 		}

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -81,6 +80,7 @@ func Open(ctx context.Context, o Options) (*Cache, error) {
 		return nil, fmt.Errorf("%w: %w", ErrMasterFile, err)
 	}
 	c := &Cache{Options: o}
+	c.ring.hurry = make(chan struct{})
 	text, _ := os.ReadFile(o.CacheFile) // if the copy is missing or damaged, the bucket's is used
 	cached, _ := decode(o.Bucket.Repository(), text)
 	var copyErr error
@@ -191,7 +191,7 @@ func (c *Cache) Behind() bool { return c.behind.Load() }
 // what is wrong with them. It never removes a key from the ring.
 func (c *Cache) Run(ctx context.Context, problems *health.Registry) {
 	const kind = "keyring_mismatch"
-	for going := true; going; going = clock.Sleep(ctx, refreshEvery) {
+	for going := true; going; going = c.rest(ctx) {
 		step, cancel := context.WithTimeout(ctx, refreshTimeout)
 		err := c.refresh(step)
 		cancel()
@@ -211,6 +211,16 @@ func (c *Cache) Run(ctx context.Context, problems *health.Registry) {
 			c.Log.Debug("the keyring could not be refreshed", "error", err)
 		}
 	}
+}
+
+func (c *Cache) rest(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-c.ring.hurry:
+	case <-time.After(refreshEvery):
+	}
+	return true
 }
 
 // refresh repairs the node's copy and then compares it with the bucket's. The repair does not depend

@@ -122,3 +122,15 @@ func lockBeside(path string) (unlock func(), _ error) {
 		}
 	}
 }
+
+// MastersIn returns the fingerprints of a file's master keys. One that cannot be read has only "none".
+func MastersIn(file string) (names []string) {
+	masters, err := loadMasters(file)
+	if err != nil {
+		masters = []Key{noMaster}
+	}
+	for _, master := range masters {
+		names = append(names, masterName(master))
+	}
+	return names
+}

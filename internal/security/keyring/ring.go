@@ -7,6 +7,7 @@
 package keyring
 
 import (
+	"context"
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
@@ -15,6 +16,9 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
 // A Key is 256 secret bits.
@@ -76,6 +80,8 @@ type Ring struct {
 	readsBegun, lastRead atomic.Uint64
 	// missed has, for each Version that was wanted and unknown, the value of readsBegun at that time.
 	missed sync.Map
+	// hurry makes the Cache read the bucket's keyring at once. It is nil without a Cache.
+	hurry chan struct{}
 }
 
 // NewRing returns a ring with the given root keys, the oldest first. A node gets
@@ -94,6 +100,22 @@ func (r *Ring) all() []Key { return *r.roots.Load() }
 func (r *Ring) CheckShared() error {
 	if doubt := r.doubt.Load(); doubt != nil {
 		return *doubt
+	}
+	return nil
+}
+
+// AwaitNewest waits until the ring has every root key that the bucket had when it was called.
+func (r *Ring) AwaitNewest(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*refreshTimeout)
+	defer cancel()
+	for before := r.readsBegun.Load(); r.hurry != nil && r.lastRead.Load() <= before; {
+		select {
+		case r.hurry <- struct{}{}:
+		default:
+		}
+		if !clock.Sleep(ctx, 20*time.Millisecond) {
+			return errors.New("this node cannot tell which root key is the newest; see tidemark status")
+		}
 	}
 	return nil
 }

@@ -26,10 +26,7 @@ func Inspect(ctx context.Context, bucket Bucket, masterFile string) (Status, err
 	if err != nil {
 		return Status{}, err
 	}
-	status := Status{WrappedBy: stored.Wrapped[0].Master, RootKeys: len(stored.Roots)}
-	for _, master := range masters {
-		status.InFile = append(status.InFile, masterName(master))
-	}
+	status := Status{WrappedBy: stored.Wrapped[0].Master, RootKeys: len(stored.Roots), InFile: MastersIn(masterFile)}
 	_, _, err = stored.open(masters)
 	return status, err
 }

@@ -92,6 +92,15 @@ func shareOf(who *certs.Identity) string {
 	return "the users of " + strings.Join(who.Namespaces, ",")
 }
 
+// chargedTo returns a caller's usual share, unless its credential has ended. Its refused calls then
+// take places of their own, and none from the credential that has replaced it.
+func (g *Guard) chargedTo(who *certs.Identity, usual string) string {
+	if who != nil && usual != "" && api.ReasonOf(g.authenticate(who)) == api.Unauthenticated {
+		return who.ID
+	}
+	return usual
+}
+
 func shareOfAddress(hostAndPort string) string {
 	host, _, _ := net.SplitHostPort(hostAndPort) // without it, all strangers have one share
 	return "the address " + host
@@ -154,16 +163,30 @@ func listingPlaces(call string) int {
 	return 0
 }
 
+// ofAllShards has the listings that wait, and keep their places, while any shard is down.
+var ofAllShards = []string{
+	api.RepositoryServiceListSnapshotsProcedure, api.RepositoryServiceListHoldsProcedure, api.SandboxServiceListSandboxesProcedure,
+	api.TenantServiceListEventsProcedure, api.TenantServiceListNamespacesProcedure,
+}
+
+// listingShare gives those places of their own, so that they hold up no listing that could be answered.
+func listingShare(share, call string) string {
+	if share != "" && (slices.Contains(ofAllShards, call) || listingPlaces(call) == listingLimits.Places) {
+		return share + ", on all shards"
+	}
+	return share
+}
+
 // admitRequest is admit for a plain request. The caller must end the listing's turn, which may be nil.
 func (g *Guard) admitRequest(req *http.Request, who *certs.Identity) (_ visit, listing *fair.Turn, err error) {
 	v := visit{guard: g, who: who, address: req.RemoteAddr, call: req.URL.Path}
-	share := shareOf(who)
+	share := g.chargedTo(who, shareOf(who))
 	if who == nil {
 		share = shareOfAddress(req.RemoteAddr)
 	}
 	v, err = g.admit(req.Context(), v, share, plainCallCost, expectedSize(req))
 	if places := listingPlaces(v.call); places > 0 && err == nil {
-		v.listing, err = g.listingQueue.Enter(req.Context(), share, places)
+		v.listing, err = g.listingQueue.Enter(req.Context(), listingShare(share, v.call), places)
 	}
 	return v, v.listing, err
 }

@@ -41,6 +41,8 @@ func (o *outside) Revoke(_ context.Context, id, _ string) error {
 	return o.err
 }
 
+func (*outside) ReadAPIKey(context.Context, string) ([]byte, error) { return nil, nil }
+
 func (o *outside) Revoked(context.Context) ([]string, error) { return o.revoked, o.err }
 
 // start returns a guard whose tasks have each had one turn.

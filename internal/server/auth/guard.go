@@ -293,7 +293,7 @@ type trunk struct {
 func (t *trunk) Allow(ctx context.Context, procedure string, size int) (done func(error), err error) {
 	v := t.upgrade
 	v.call = procedure
-	v, err = v.guard.admit(ctx, v, t.share, muxCallCost, size)
+	v, err = v.guard.admit(ctx, v, v.guard.chargedTo(v.who, t.share), muxCallCost, size)
 	if err == nil && procedure != "" {
 		err = v.guard.allow(v.who, procedure)
 	}
@@ -372,8 +372,8 @@ func (g *Guard) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revoke
 		}
 		return &api.RevokeResponse{}, nil
 	}
-	if isRootID(req.Credential) && !g.isFormerRoot(req.Credential) {
-		return nil, api.Errorf(api.InvalidArgument, "credential: this node knows of no later root key, so no API key would work; run tidemark keys add-root first")
+	if err := g.mayRevokeRoot(ctx, req.Credential); err != nil {
+		return nil, err
 	}
 	if err := g.revoked.add(ctx, req.Credential, by.ID); err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
@@ -382,6 +382,9 @@ func (g *Guard) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revoke
 	if err := g.revoked.tellPeers(ctx, req.Credential); err != nil {
 		return nil, api.Errorf(api.Unavailable, "the revocation is stored, but %v, and the others accept the credential if they are running without the store; "+
 			"repeat this once they are in reach", err)
+	}
+	if err := g.checkIssued(ctx, req.Credential); err != nil {
+		return nil, err
 	}
 	return &api.RevokeResponse{}, nil
 }

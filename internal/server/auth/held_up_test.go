@@ -19,7 +19,6 @@ import (
 )
 
 func TestARevokedKeyTakesNoPlacesFromItsSuccessor(t *testing.T) {
-	bug := knownbug.Open(t, "revoked-key-takes-places")
 	synctest.Test(t, func(t *testing.T) {
 		g := start(t, &outside{revoked: []string{"old"}}, t.TempDir())
 		call := func(id string) error {
@@ -41,13 +40,12 @@ func TestARevokedKeyTakesNoPlacesFromItsSuccessor(t *testing.T) {
 		began := time.Now()
 		wantReason(t, "the new key", call("new"), "")
 		if waited := time.Since(began); waited > 0 {
-			bug.Errorf("the new key waited for %v", waited)
+			t.Errorf("the new key waited for %v", waited)
 		}
 	})
 }
 
 func TestFeedsThatWaitForADeadShardDelayNoOtherListing(t *testing.T) {
-	bug := knownbug.Open(t, "feeds-block-listings")
 	synctest.Test(t, func(t *testing.T) {
 		g := start(t, &outside{}, t.TempDir())
 		list := func(call string, takes time.Duration) {
@@ -66,7 +64,7 @@ func TestFeedsThatWaitForADeadShardDelayNoOtherListing(t *testing.T) {
 		began := time.Now()
 		list(api.RepositoryServiceListHoldersProcedure, 0)
 		if waited := time.Since(began); waited > 5*time.Second {
-			bug.Errorf("a listing of holders waited for %v", waited)
+			t.Errorf("a listing of holders waited for %v", waited)
 		}
 	})
 }
@@ -80,7 +78,6 @@ func (*longList) Revoked(ctx context.Context) ([]string, error) {
 }
 
 func TestANodeServesAlthoughListingTheRevocationsTakesLong(t *testing.T) {
-	bug := knownbug.Open(t, "long-list-of-revocations")
 	synctest.Test(t, func(t *testing.T) {
 		o := &longList{}
 		g := New(Options{Catalog: o, Bucket: o, Dir: t.TempDir(), Log: slog.Default()})
@@ -88,7 +85,7 @@ func TestANodeServesAlthoughListingTheRevocationsTakesLong(t *testing.T) {
 			_, _ = g.revoked.refresh(t.Context())
 		}
 		if err := g.authenticate(caller(certs.Admin, "admin")); err != nil {
-			bug.Errorf("after ten tries with the store up: %v", err)
+			t.Errorf("after ten tries with the store up: %v", err)
 		}
 	})
 }

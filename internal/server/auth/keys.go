@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/security/apikey"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/security/keyring"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 const usualKeyLife = 365 * 24 * time.Hour
@@ -35,6 +36,34 @@ func (g *Guard) isFormerRoot(id string) bool {
 		}
 	}
 	return false
+}
+
+func (g *Guard) mayRevokeRoot(ctx context.Context, id string) error {
+	if !isRootID(id) || g.isFormerRoot(id) {
+		return nil
+	}
+	if err := g.ring.AwaitNewest(ctx); err != nil {
+		return api.Errorf(api.Unavailable, "%v", err)
+	}
+	if !g.isFormerRoot(id) {
+		return api.Errorf(api.InvalidArgument, "credential: there is no later root key, so no API key would work; run tidemark keys add-root first")
+	}
+	return nil
+}
+
+// checkIssued reports the ID of an API key that has no record, which is probably mistyped. It comes
+// after the revocation, because a key whose record was lost still works.
+func (g *Guard) checkIssued(ctx context.Context, id string) error {
+	if !strings.HasPrefix(id, "key-") {
+		return nil
+	}
+	switch _, err := g.bucket.ReadAPIKey(ctx, id); {
+	case errors.Is(err, s3.ErrMissing):
+		return api.Errorf(api.NotFound, "no key %s was issued, so the one that you mean may still work; find its ID with `tidemark api-key list`", id)
+	case err != nil:
+		return api.Errorf(api.Unavailable, "%s is revoked, but whether a key has that ID is unknown: %v", id, err)
+	}
+	return nil
 }
 
 // identify returns who has sent a request, or nil if it has no credential. An API key takes
@@ -65,6 +94,9 @@ func (g *Guard) identifyKey(secret string) (*certs.Identity, error) {
 func (g *Guard) CreateApiKey(ctx context.Context, req *api.CreateApiKeyRequest) (*api.CreateApiKeyResponse, error) {
 	if err := g.checkPatterns(ctx, req); err != nil {
 		return nil, err
+	}
+	if err := g.ring.AwaitNewest(ctx); err != nil { // The one before it may have leaked.
+		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
 	asked := req.GetKey()
 	claims := apikey.Claims{

@@ -42,6 +42,7 @@ type Peer interface {
 // restoring an old catalog cannot undo one.
 type Bucket interface {
 	Revoke(ctx context.Context, credential, by string) error
+	// Revoked must limit the time of each of its requests.
 	Revoked(ctx context.Context) ([]string, error)
 
 	RecordAPIKey(ctx context.Context, id string, record []byte) error
@@ -174,8 +175,6 @@ func (r *revocations) tellPeers(ctx context.Context, id string) error {
 }
 
 func (r *revocations) refresh(ctx context.Context) (time.Duration, error) {
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
 	began := time.Now()
 	listed, err := r.bucket.Revoked(ctx)
 	answered := err == nil
@@ -196,6 +195,8 @@ func (r *revocations) refresh(ctx context.Context) (time.Duration, error) {
 // storeUnlisted gives the bucket the revocations that it could not be told of. Otherwise this node
 // would show a credential as revoked that the others still accept.
 func (r *revocations) storeUnlisted(ctx context.Context, listed []string) error {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
 	unlisted := maps.Clone(*r.set.Load())
 	for _, id := range listed {
 		delete(unlisted, id)

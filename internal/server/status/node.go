@@ -11,12 +11,13 @@ import (
 	"github.com/tidemark/tidemark/internal/base/version"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/security/keyring"
 )
 
 // Describe says how this node is doing.
 func (o *Observer) Describe() *api.NodeStatus {
 	status := &api.NodeStatus{
-		Url: o.URL, Version: version.String(), RowFormat: schema.FormatVersion, AcceptsHolderTags: true,
+		Url: o.URL, Version: version.String(), RowFormat: schema.FormatVersion, AcceptsHolderTags: true, MasterKeys: keyring.MastersIn(o.MasterFile),
 		Grants: grants(o.Latency), Replicas: replicas(o.view(), o.URL),
 	}
 	for _, p := range o.Health.Problems() {

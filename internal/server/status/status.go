@@ -33,10 +33,11 @@ type Cluster interface {
 
 // An Observer sees the cluster from one node.
 type Observer struct {
-	Cluster Cluster
-	Engine  engine.Engine
-	URL     string
-	Copies  int // how many replicas each shard should have
+	MasterFile string
+	Cluster    Cluster
+	Engine     engine.Engine
+	URL        string
+	Copies     int // how many replicas each shard should have
 	// Health has this node's problems.
 	Health *health.Registry
 	// Latency has this node's calls, by method.

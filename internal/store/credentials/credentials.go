@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
@@ -51,5 +52,14 @@ func (r Records) Revoke(ctx context.Context, credential, by string) error {
 
 // Revoked lists the credentials that Revoke was called for.
 func (r Records) Revoked(ctx context.Context) ([]string, error) {
-	return s3.NamesUnder(ctx, r.bucket, RevokedPrefix)
+	return s3.NamesUnder(ctx, timedPages{r.bucket}, RevokedPrefix)
+}
+
+// timedPages limits the time of each page of a listing. A limit for the whole would fail a long one every time.
+type timedPages struct{ s3.Bucket }
+
+func (b timedPages) List(ctx context.Context, prefix, after string) ([]s3.Object, bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	return b.Bucket.List(ctx, prefix, after)
 }
