@@ -107,6 +107,10 @@ type Builder struct {
 	// NewScratch is called up to once for each worker, one call at a time. The
 	// caller closes those files when it has finished with the Object.
 	NewScratch func() (Scratch, error)
+	// NewSpareScratch, if set, takes the place of NewScratch for all but the sums, which are 0.4% of the data. Its files
+	// may refuse or drop any bytes with ErrNotKept. Each read of those then makes them again from the inputs,
+	// which works until the context of Build ends.
+	NewSpareScratch func() (Scratch, error)
 	// Progress, if set, is called with the number of bytes just read. Many goroutines call it at
 	// once.
 	Progress func(n int64)
@@ -146,6 +150,9 @@ func (b Builder) Build(ctx context.Context, inputs ...Input) (*Object, error) {
 	}
 	job := b.begin(DataSize(inputs))
 	defer job.release()
+	if b.NewSpareScratch != nil {
+		job.remaker = newRemaker(ctx, job, inputs)
+	}
 	for group := range slices.Chunk(job.divide(inputs), batchesAtOnce) {
 		err := job.add(ctx, group)
 		if err != nil {
@@ -195,8 +202,10 @@ type buildJob struct {
 	dataSize int64
 	known    *knownBlocks // nil until the first batches are added
 	silent   sync.Map     // has the *index of each ancestor that the store has failed to send
+	remaker  *remaker     // nil without NewSpareScratch
 
 	numbering  sync.Mutex
+	sums       spool // for the pages of sums, if the workers' own files are spare ones
 	unnumbered []*batch
 	blocks     blockTable
 }
@@ -235,7 +244,7 @@ func (job *buildJob) release() {
 // addWorkers adds workers until there are n.
 func (job *buildJob) addWorkers(n int) error {
 	for len(job.workers) < n {
-		scratch, err := job.NewScratch()
+		scratch, err := job.newWorkerScratch()
 		if err != nil {
 			return err
 		}
@@ -243,6 +252,21 @@ func (job *buildJob) addWorkers(n int) error {
 	}
 	return nil
 }
+
+func (job *buildJob) newWorkerScratch() (_ Scratch, err error) {
+	if job.remaker == nil {
+		return job.NewScratch()
+	}
+	if job.sums.Scratch == nil {
+		job.sums.Scratch, err = job.NewScratch()
+		if err != nil {
+			return nil, err
+		}
+	}
+	return job.NewSpareScratch()
+}
+
+func (job *buildJob) mostWorkers() int { return cmp.Or(job.Workers, cores()) }
 
 // batchesAtOnce is how many batches have their blocks' sums loaded at a time. It limits the memory
 // for those sums to 8 MiB.
@@ -296,7 +320,7 @@ func (job *buildJob) add(ctx context.Context, batches []*batch) error {
 
 // pack runs the workers until they have packed all the batches. They take the batches in order.
 func (job *buildJob) pack(ctx context.Context, batches []*batch) error {
-	busy := min(cmp.Or(job.Workers, cores()), len(batches), 1+int(job.dataSize/MaxChunkSize))
+	busy := min(job.mostWorkers(), len(batches), 1+int(job.dataSize/MaxChunkSize))
 	err := job.addWorkers(busy)
 	if err != nil {
 		return err
@@ -325,7 +349,7 @@ func (job *buildJob) pack(ctx context.Context, batches []*batch) error {
 // finish appends the pages of sums and the tail after the chunks, and returns the object.
 func (job *buildJob) finish() (*Object, error) {
 	if len(job.blocks.page) > 0 {
-		err := job.blocks.endPage(&job.workers[0].spool)
+		err := job.blocks.endPage(job.workers[0].sumsSpool())
 		if err != nil {
 			return nil, err
 		}

@@ -106,7 +106,11 @@ func Kinds(layers []*api.Layer) []string {
 }
 
 // encryptionOverhead is the size of an AES-GCM nonce and tag.
-const encryptionOverhead = 12 + 16
+const encryptionOverhead = nonceSize + 16
+
+const nonceSize = 12
+
+type nonce [nonceSize]byte
 
 func newKey() *Key {
 	key := new(Key)
@@ -136,6 +140,20 @@ func (s crypter) encrypt(dst, plain []byte) []byte {
 		return append(dst, plain...)
 	}
 	return s.aead.Seal(dst, nil, plain, nil)
+}
+
+// encryptAgain repeats an earlier call of encrypt. The bytes must be the same as then: a nonce
+// that encrypts two texts reveals both.
+func (s crypter) encryptAgain(dst, plain []byte, used nonce) ([]byte, error) {
+	if s.aead == nil {
+		return append(dst, plain...), nil
+	}
+	block, _ := aes.NewCipher(s.key[:]) // it cannot fail with a key of this length
+	aead, err := cipher.NewGCM(block)
+	if err != nil {
+		return nil, err
+	}
+	return aead.Seal(append(dst, used[:]...), used[:], plain, nil), nil
 }
 
 // open decrypts stored bytes. The result uses the memory of buf, or is stored itself if the layer

@@ -109,10 +109,8 @@ type blockUse struct {
 // parallelMergeReads is how many requests one worker of a merge makes at once.
 const parallelMergeReads = 16
 
-// gather fetches into the worker's slots the blocks that a batch of a merge has to store. If all of
-// a chunk is needed, its compressed payload is put in its slots instead, and so is not
-// compressed again.
-func (w *worker) gather(ctx context.Context, m *Image) error {
+// gather fetches the chunks that have the blocks of the worker's slots, and passes each payload to place.
+func (w *worker) gather(ctx context.Context, m *Image, place func(*Chain, *Chunk, []byte, []blockUse) error) error {
 	uses := map[*Chunk][]blockUse{}
 	var chunks []*Chunk
 	for slot, b := range w.blocks {
@@ -131,15 +129,15 @@ func (w *worker) gather(ctx context.Context, m *Image) error {
 	for run := range Runs(SortChunks(chunks), batchSize/2, m.chain.maxGap()) {
 		group.Go(func() error {
 			return m.chain.readPayloads(ctx, run, func(c *Chunk, payload []byte) error {
-				return w.place(m.chain, c, payload, uses[c])
+				return place(m.chain, c, payload, uses[c])
 			})
 		})
 	}
 	return group.Wait()
 }
 
-// place puts what is wanted of a chunk into the worker's slots.
-func (w *worker) place(chain *Chain, c *Chunk, payload []byte, uses []blockUse) error {
+// unpack puts what is wanted of a chunk into the worker's slots.
+func (w *worker) unpack(chain *Chain, c *Chunk, payload []byte, uses []blockUse) error {
 	buf := chunkBuffers.Get().(*chunkBuffer)
 	defer chunkBuffers.Put(buf)
 	data, err := chain.decompress(c, buf[:], payload)
@@ -150,9 +148,20 @@ func (w *worker) place(chain *Chain, c *Chunk, payload []byte, uses []blockUse) 
 		block := w.slot(use.slot)
 		copy(block, data[use.skip:][:use.length])
 		clear(block[use.length:])
+	}
+	return nil
+}
+
+// place is unpack, and checks the blocks' sums. If all of a chunk is needed, its compressed
+// payload is put in its slots instead, and so is not compressed again.
+func (w *worker) place(chain *Chain, c *Chunk, payload []byte, uses []blockUse) error {
+	if err := w.unpack(chain, c, payload, uses); err != nil {
+		return err
+	}
+	for _, use := range uses {
 		// The new chunk's sum may be computed from this block's sum, so a wrong one would make the
 		// new chunk unreadable. The block would also stand in for any that really has that sum.
-		if SumOf(block) != w.blocks[use.slot].sum {
+		if SumOf(w.slot(use.slot)) != w.blocks[use.slot].sum {
 			return chain.blame(c.Layer(), corrupt("a block of the chunk at byte %d does not match its sum", c.Offset))
 		}
 	}

@@ -2,6 +2,7 @@ package layer
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -38,6 +39,7 @@ type segment struct {
 
 	scratch io.ReaderAt
 	at      int64
+	recipe  *recipe // if set, scratch may be nil or may drop the bytes
 
 	in     *Input
 	blocks []extent
@@ -115,7 +117,13 @@ func (s *segment) readWhole(p []byte) error {
 		}
 		return nil
 	}
-	n, err := s.scratch.ReadAt(p, s.at)
+	n, err := 0, ErrNotKept
+	if s.scratch != nil {
+		n, err = s.scratch.ReadAt(p, s.at)
+	}
+	if s.recipe != nil && errors.Is(err, ErrNotKept) {
+		n, err = len(p), s.recipe.remake(p)
+	}
 	if err != nil && err != io.EOF {
 		return err
 	}
@@ -126,12 +134,8 @@ func (s *segment) readWhole(p []byte) error {
 }
 
 func (s *segment) reread(p []byte) error {
-	rest := p
-	for _, e := range s.blocks {
-		if err := s.in.read(rest[:e.end-e.start], e.start); err != nil {
-			return err
-		}
-		rest = rest[e.end-e.start:]
+	if err := s.in.readBlocks(p, s.blocks); err != nil {
+		return err
 	}
 	if crc32.ChecksumIEEE(p) != s.crc {
 		return ErrChanged

@@ -98,7 +98,7 @@ func newOpener(source Source, o OpenOptions) *opener {
 	return &opener{
 		chain:      &Chain{source: source, options: o, indexes: make([]*index, len(source.Chain()))},
 		budget:     budget{limit: cmp.Or(o.IndexBudget, DefaultIndexBudget)},
-		claim:      claim{pool: o.Pool, required: o.Required},
+		claim:      claim{pool: o.Pool, layers: source.Chain(), required: o.Required},
 		headLoaded: make(chan struct{}),
 	}
 }

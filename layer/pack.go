@@ -3,6 +3,7 @@ package layer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"hash/crc32"
 	"io"
 	"sync"
@@ -15,7 +16,8 @@ type worker struct {
 	// single file could not keep up with all cores.
 	spool
 	*workspace
-	shrank bool // the batch's last chunk got smaller when compressed
+	shrank bool   // the batch's last chunk got smaller when compressed
+	recipe recipe // of the chunks in stored, if the job has a remaker
 }
 
 // A workspace is the memory that a worker uses for each batch, so that it makes no garbage.
@@ -56,6 +58,14 @@ func newWorker(job *buildJob, scratch Scratch) *worker {
 
 func (w *worker) release() { workspaces.Put(w.workspace) }
 
+// sumsSpool returns where the worker writes pages of sums, which cannot be made again.
+func (w *worker) sumsSpool() *spool {
+	if w.job.remaker != nil {
+		return &w.job.sums
+	}
+	return &w.spool
+}
+
 func (w *worker) slot(n int) []byte { return w.data[n*BlockSize:][:BlockSize] }
 
 func (w *worker) pack(ctx context.Context, s *batch) error {
@@ -78,7 +88,7 @@ func (w *worker) pack(ctx context.Context, s *batch) error {
 	}
 	w.dropDuplicates(s)
 	if s.in.from != nil {
-		err = w.gather(ctx, s.in.from)
+		err = w.gather(ctx, s.in.from, w.place)
 		if err != nil {
 			return err
 		}
@@ -208,7 +218,7 @@ func (w *worker) numberBlocks(s *batch) error {
 			if block.isHole {
 				continue
 			}
-			at, isNew, err := w.job.blocks.place(block, &w.spool)
+			at, isNew, err := w.job.blocks.place(block, w.sumsSpool())
 			if err != nil {
 				return err
 			}
@@ -265,11 +275,13 @@ func (w *worker) writeChunks(s *batch) error {
 		first += len(blocks)
 		c.Stored = int32(len(payload)) + int32(w.job.index.overhead())
 		s.chunks = append(s.chunks, c)
-		// An encrypted chunk always goes to the scratch file. That way it is encrypted only once,
-		// even if its input file changes.
+		// An encrypted chunk always goes to the scratch file, so it stays the same even if its input file changes.
 		spooled := c.Stored != c.Size || w.job.Encrypt || s.in.from != nil
 		if spooled {
 			w.stored = w.job.index.encrypt(w.stored, payload)
+		}
+		if spooled && w.job.remaker != nil {
+			w.recipe.note(c, blocks, payload, w.stored[len(w.stored)-int(c.Stored):])
 		}
 		if !spooled || len(w.stored) >= MaxChunkSize {
 			err := w.flush(s)
@@ -320,6 +332,13 @@ func (w *worker) flush(s *batch) error {
 		return nil
 	}
 	written, err := w.add(w.stored)
+	if w.job.remaker != nil {
+		written.recipe = &recipe{remaker: w.job.remaker, file: s.in.Name, blocks: w.recipe.blocks, chunks: w.recipe.chunks}
+		w.recipe = recipe{}
+		if errors.Is(err, ErrNotKept) {
+			written.scratch, err = nil, nil
+		}
+	}
 	s.segments = append(s.segments, written)
 	w.stored = w.stored[:0]
 	return err
@@ -332,6 +351,17 @@ func segmentInFile(in *Input, blocks []pendingBlock, data []byte) segment {
 		s.blocks = appendExtent(s.blocks, extent{b.offset, b.offset + BlockSize, int64(i) * BlockSize})
 	}
 	return s
+}
+
+// readBlocks reads some extents into p, one after another.
+func (in *Input) readBlocks(p []byte, blocks []extent) error {
+	for _, e := range blocks {
+		if err := in.read(p[:e.end-e.start], e.start); err != nil {
+			return err
+		}
+		p = p[e.end-e.start:]
+	}
+	return nil
 }
 
 // read fills p with whole blocks. The file's last block is padded with zeros.

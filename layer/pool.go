@@ -25,7 +25,7 @@ func Identity(l *api.Layer) string {
 // pool for as long as some Chain refers to it. A nil pool shares and bounds nothing.
 //
 // It refuses only where that does no harm to others: never a chain that is required (see
-// OpenOptions), and never one that adds little. So it can be over its limit.
+// OpenOptions), never one that adds little, and up to its Ceiling never the only one. So it can be over its limit.
 type IndexPool struct {
 	limit int64
 	// reading bounds the stored indexes that are being read, before anybody knows what they cost.
@@ -56,6 +56,10 @@ func NewIndexPool(limit int64) *IndexPool {
 
 // Limit returns the size of the pool.
 func (p *IndexPool) Limit() int64 { return p.limit }
+
+// Ceiling returns how much one chain may take if it has the pool to itself. Writers must keep
+// their chains below it, and then can always open them again.
+func (p *IndexPool) Ceiling() int64 { return 2 * p.limit }
 
 // Allowance returns how much a chain may add to the pool even if that is full. Without it, whoever
 // had filled the pool would keep everybody else from opening anything.
@@ -94,6 +98,7 @@ func (p *IndexPool) find(l *api.Layer) *index {
 // A claim is what the opening of one chain asks of a pool.
 type claim struct {
 	pool     *IndexPool
+	layers   []*api.Layer
 	required bool
 	added    int64 // guarded by the pool's lock charging
 }
@@ -104,12 +109,36 @@ func (c *claim) refusal(added, uncounted int64) error {
 	switch {
 	case c.required || added <= p.Allowance():
 		return nil
-	case added > p.limit:
-		return fmt.Errorf("%w: more than the %d MiB that all open chains may have", ErrIndexTooLarge, p.limit>>20)
-	case p.Exceeds(p.limit - uncounted):
+	case added > p.Ceiling():
+		return p.tooLarge()
+	case c.fitsOnlyAlone(uncounted):
+		return nil
+	case p.Exceeds(p.limit-uncounted) && !c.fitsOnlyAlone(uncounted): // Exceeds may find that the others are gone
 		return fmt.Errorf("%w: with the other open chains, more than %d MiB", ErrIndexTooLarge, p.limit>>20)
 	}
 	return nil
+}
+
+func (p *IndexPool) tooLarge() error {
+	return fmt.Errorf("%w: more than the %d MiB that one chain may have", ErrIndexTooLarge, p.Ceiling()>>20)
+}
+
+// fitsOnlyAlone reports whether some more bytes take the pool beyond its limit, and may do so because other chains have next to nothing.
+func (c *claim) fitsOnlyAlone(uncounted int64) bool {
+	p := c.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if total := p.used + uncounted; total <= p.limit || total > p.Ceiling()+p.Allowance() {
+		return false
+	}
+	var others int64
+	for _, entry := range p.entries {
+		others += entry.cost
+	}
+	for _, l := range c.layers {
+		others -= p.entries[Identity(l)].cost
+	}
+	return others <= p.Allowance()
 }
 
 // requiredWait is the longest that a required chain waits for others to be read. They may be stuck.
@@ -125,7 +154,7 @@ func (c *claim) awaitRoomToRead(ctx context.Context, layers []*api.Layer) (relea
 	}
 	// Only their size counts here. The pool may be full because a fork is adding the same layers.
 	if bytes > p.limit && !c.required {
-		return nil, c.refusal(bytes, bytes)
+		return nil, p.tooLarge() // an index costs at least twice its stored size
 	}
 	waiting := ctx
 	if c.required {

@@ -264,6 +264,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	}
 	for _, v := range a.manager.Volumes() {
 		a.prefetcher.WatchDisks(v)
+		v.NoteRefusal() // the last server may have refused a write
 	}
 	err = a.fs.BeginServing(resends)
 	if err != nil {

@@ -53,6 +53,7 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		return nil, err
 	}
 	if earlier != nil {
+		a.resumeAfterNoSpace(ctx, v, req)
 		return &api.CheckpointVolumeResponse{Snapshot: earlier}, nil
 	}
 	if err := a.checkLife(); err != nil {
@@ -82,6 +83,7 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if err != nil {
 		return nil, err
 	}
+	a.resumeAfterNoSpace(ctx, v, req)
 	if req.AcceptLoss {
 		a.fs.ForgetAcceptance(v, req.Token)
 	}

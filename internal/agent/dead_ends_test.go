@@ -144,7 +144,6 @@ func TestACheckpointThatSucceedsLateIsNoFailure(t *testing.T) {
 }
 
 func TestAVolumeIsSavedAfterItsFolderWasDeleted(t *testing.T) {
-	bug := knownbug.Open(t, "deleted-folder-stops-checkpoints")
 	w := newWorld(t, 1)
 	h := w.startHost()
 	content := h.createWithWork("vm")
@@ -153,9 +152,11 @@ func TestAVolumeIsSavedAfterItsFolderWasDeleted(t *testing.T) {
 	w.eventually("the folder is gone", func() bool { return os.RemoveAll(filepath.Dir(records[0])) == nil })
 	checkpoint := h.beginCheckpoint("vm")
 	if err := checkpoint.await(); err != nil {
-		bug.Fatalf("the checkpoint got %v", err)
+		t.Fatalf("the checkpoint got %v", err)
 	}
 	w.wantSnapshot(string(checkpoint.data), content)
+	h.KillServer()
+	w.wantSnapshot(h.checkpoint("vm"), content)
 }
 
 func TestAnAgentGivesUpAPlaceThatASalvageBroughtBack(t *testing.T) {

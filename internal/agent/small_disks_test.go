@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // startHostOnSmallDisk keeps the cache on another disk.
@@ -35,19 +34,17 @@ func (h host) checkpointPatiently(name string) (err error) {
 }
 
 func TestWarmingAdmitsWhatAFullDiskLeftOut(t *testing.T) {
-	bug := knownbug.Open(t, "warm-on-a-full-disk")
 	w := newWorld(t, 1)
 	cache := t.TempDir()
 	w.diskOfSize(cache, 4*mib)
 	h := w.startHost("--cache", cache)
 	warmed, err := h.WarmSnapshot(w.ctx, &api.WarmSnapshotRequest{Snapshot: w.push(files{"disk": noise(16 * mib)})})
 	if err == nil && warmed.LeftOutBytes < 10*mib {
-		bug.Errorf("a cache on a disk of 4 MiB answered %v", warmed)
+		t.Errorf("a cache on a disk of 4 MiB answered %v", warmed)
 	}
 }
 
 func TestCheckpointsGoOnWhenAVolumeOutgrowsTheStateDisk(t *testing.T) {
-	bug := knownbug.Open(t, "merges-outgrow-the-disk")
 	w := newWorld(t, 1)
 	const step, turns = mib / 2, 100
 	h := w.startHostOnSmallDisk(16 * step)
@@ -59,16 +56,15 @@ func TestCheckpointsGoOnWhenAVolumeOutgrowsTheStateDisk(t *testing.T) {
 			err = errors.Join(err, disk.Close())
 		}
 		if err != nil {
-			bug.Fatalf("a merge has taken the room of write %d: %v", turn+1, err)
+			t.Fatalf("a merge has taken the room of write %d: %v", turn+1, err)
 		}
 		if err := h.checkpointPatiently("vm"); err != nil {
-			bug.Fatalf("checkpoint %d always fails: %v", turn+1, err)
+			t.Fatalf("checkpoint %d always fails: %v", turn+1, err)
 		}
 	}
 }
 
 func TestTheCacheLeavesRoomForACheckpoint(t *testing.T) {
-	bug := knownbug.Open(t, "cache-crowds-out-checkpoints")
 	w := newWorld(t, 1)
 	h := w.newHost()
 	w.diskOfSize(h.State, 160*mib)
@@ -80,12 +76,11 @@ func TestTheCacheLeavesRoomForACheckpoint(t *testing.T) {
 	w.check(err)
 	h.close("reader")
 	if err := h.checkpointPatiently("vm"); err != nil {
-		bug.Errorf("60 MiB of writes cannot be saved on a disk of 160 MiB: %v", err)
+		t.Errorf("60 MiB of writes cannot be saved on a disk of 160 MiB: %v", err)
 	}
 }
 
 func TestAnAgentCanOpenWhatItHasSaved(t *testing.T) {
-	bug := knownbug.Open(t, "saved-indexes-too-large")
 	w := newWorld(t, 1)
 	h := w.startHostOnSmallDisk(256*mib, "--max-memory", fmt.Sprint(agent.MinMemoryBytes))
 	h.create("vm", nil)
@@ -106,12 +101,11 @@ func TestAnAgentCanOpenWhatItHasSaved(t *testing.T) {
 	h.close("vm")
 	h.KillServer()
 	if err := h.tryOpen("vm", saved); err != nil {
-		bug.Errorf("the idle agent cannot open its own checkpoint: %v", err)
+		t.Errorf("the idle agent cannot open its own checkpoint: %v", err)
 	}
 }
 
 func TestVolumesCannotUseUpTheAgentsDescriptors(t *testing.T) {
-	bug := knownbug.Open(t, "volumes-use-up-descriptors")
 	w := newWorld(t, 1)
 	h := w.newHost()
 	h.Command = append([]string{needProgram(t, "prlimit"), "--nofile=1024"}, h.Command...)
@@ -125,17 +119,16 @@ func TestVolumesCannotUseUpTheAgentsDescriptors(t *testing.T) {
 		for i := range 20 {
 			err := os.WriteFile(h.Path(fmt.Sprint("vm", v), fmt.Sprint("f", i)), []byte("x"), 0o600)
 			if err != nil && !errors.Is(err, syscall.ENOSPC) {
-				bug.Fatalf("a write got %v", err)
+				t.Fatalf("a write got %v", err)
 			}
 		}
 	}
 	if err := h.checkpointPatiently("vm0"); err != nil {
-		bug.Errorf("the checkpoint that would free descriptors got %v", err)
+		t.Errorf("the checkpoint that would free descriptors got %v", err)
 	}
 }
 
 func TestACheckpointFreesAQEMUThatHasSpentItsBudget(t *testing.T) {
-	bug := knownbug.Open(t, "spent-budget-freezes-qemu")
 	w := newWorld(t, 1)
 	h := w.startHostOnSmallDisk(160 * mib)
 	h.open("vm", w.pushQEMUFiles())
@@ -152,13 +145,12 @@ func TestACheckpointFreesAQEMUThatHasSpentItsBudget(t *testing.T) {
 	})
 	w.check(os.Remove(filepath.Join(h.State, "filler")))
 	if err := h.beginCheckpoint("vm").await(); err != nil {
-		bug.Fatalf("the checkpoint that would make room got %v", err)
+		t.Fatalf("the checkpoint that would make room got %v", err)
 	}
 	q.awaitRunning()
 }
 
 func TestCapturedMemoryDoesNotSpendTheGuestsBudget(t *testing.T) {
-	bug := knownbug.Open(t, "capture-spends-the-budget")
 	w := newWorld(t, 1)
 	const size = 68 * mib
 	h := w.startHostOnSmallDisk(180 * mib)
@@ -177,6 +169,6 @@ func TestCapturedMemoryDoesNotSpendTheGuestsBudget(t *testing.T) {
 	resume()
 	w.check(checkpoint.await())
 	if err := write.await(); err != nil {
-		bug.Errorf("the guest's first write got %v", err)
+		t.Errorf("the guest's first write got %v", err)
 	}
 }

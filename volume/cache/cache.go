@@ -168,7 +168,7 @@ func (c *Cache) seedEnd(l *api.Layer, built *layer.Object, length int64) {
 
 func (c *Cache) seedSpan(id objectID, built *layer.Object, s span) {
 	buf := make([]byte, min(requestSize, s.size()))
-	for at := s.start; at < s.end; at += requestSize {
+	for at := s.start; at < s.end && c.disk.usable(); at += requestSize {
 		part := buf[:min(requestSize, s.end-at)]
 		_, err := built.ReadAt(part, at)
 		if err == nil {

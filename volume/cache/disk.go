@@ -44,13 +44,14 @@ func objectIDOf(l *api.Layer) objectID { return objectID(layer.SumOf([]byte(laye
 
 // A disk is the cache's directory. A nil disk has nothing, and keeps nothing.
 type disk struct {
-	dir   string
-	limit int64
-	log   *slog.Logger
+	dir    string
+	device uint64 // of its file system
+	limit  int64
+	log    *slog.Logger
 
 	// space is held while room is made, which can take a while.
 	space     sync.Mutex
-	scanned   bool
+	scannedAt time.Time
 	used      int64 // the size at the last scan, plus what this process has added since
 	sinceScan int64 // what this process has added since the last scan
 	writing   int64 // what has been given room, and may not be in the files yet
@@ -81,7 +82,7 @@ func openDisk(dir string, limit int64, log *slog.Logger) *disk {
 	case limit <= 0:
 		limit = DefaultDiskBytes
 	}
-	return &disk{dir: dir, limit: limit, log: log}
+	return &disk{dir: dir, device: deviceOf(dir), limit: limit, log: log}
 }
 
 func (d *disk) path(id objectID, offset int64) string {

@@ -35,7 +35,7 @@ func (d *disk) reserve(size int64) error {
 	if err != nil {
 		return err
 	}
-	if d.scanned && d.used <= d.limit && d.writing <= spare && d.sinceScan <= d.limit/8 {
+	if !d.scannedAt.IsZero() && d.used <= d.limit && d.writing <= spare && d.sinceScan <= d.limit/8 {
 		return nil
 	}
 	files, err := d.scan()
@@ -52,7 +52,7 @@ func (d *disk) reserve(size int64) error {
 	return nil
 }
 
-// reserveUnlisted makes room, for as long as the process lives, for a file that has no name.
+// reserveUnlisted makes room for a file that has no name.
 func (d *disk) reserveUnlisted(size int64) error {
 	err := d.reserve(size)
 	d.space.Lock()
@@ -102,7 +102,7 @@ func (d *disk) scan() ([]segmentFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.scanned = true
+	d.scannedAt = time.Now()
 	d.sinceScan = 0
 	d.used = d.writing + d.unlisted
 	var files []segmentFile

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -64,6 +65,8 @@ type fetch struct {
 	done    chan struct{}
 	data    []byte
 	err     error
+	// retired is closed after done, once the disk has been given the data.
+	retired chan struct{}
 
 	// These are guarded by the fetcher's lock.
 	finished bool
@@ -88,6 +91,8 @@ type fetcher struct {
 	mu sync.Mutex
 	// pages has the fetches that are under way, and those in recent.
 	pages map[pageID]*fetch
+	// unwritten has the fetches that have finished, and are not retired yet.
+	unwritten map[*fetch]bool
 	// recent has the latest finished fetches, oldest first. They serve the readers if the disk keeps nothing.
 	recent                   []*fetch
 	recentBytes, recentLimit int64
@@ -99,7 +104,7 @@ func newFetcher(d *disk, recentLimit int64, hedge bool) *fetcher {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &fetcher{
 		disk: d, window: newStoreWindow(), ctx: ctx, cancel: cancel, pages: map[pageID]*fetch{}, recentLimit: recentLimit,
-		hedging: hedging{enabled: hedge, credit: firstHedgeCredit},
+		hedging: hedging{enabled: hedge, credit: firstHedgeCredit}, unwritten: map[*fetch]bool{},
 	}
 }
 
@@ -225,7 +230,7 @@ func (f *fetcher) find(w want, page int64) *fetch {
 
 // start makes a request for some pages. The caller holds the lock.
 func (f *fetcher) start(w want, firstPage, pages int64) *fetch {
-	next := &fetch{object: w.object, started: time.Now(), done: make(chan struct{})}
+	next := &fetch{object: w.object, started: time.Now(), done: make(chan struct{}), retired: make(chan struct{})}
 	next.span = span{firstPage * pageSize, min(w.object.size, (firstPage+pages)*pageSize)}
 	for page := range pages {
 		f.pages[pageID{w.object.id, firstPage + page}] = next
@@ -239,6 +244,7 @@ func (f *fetcher) start(w want, firstPage, pages int64) *fetch {
 }
 
 func (f *fetcher) run(r *fetch, w want) {
+	defer close(r.retired)
 	defer f.retire(r)
 	data := make([]byte, r.size())
 	// Look at the disk again, because another fetch may have finished since the reader looked. From
@@ -304,13 +310,25 @@ func (f *fetcher) finish(r *fetch, data []byte, err error) {
 	r.err = err
 	r.finished = true
 	r.hedges = nil
+	f.unwritten[r] = true
 	close(r.done)
+}
+
+// awaitWrites waits until the disk has been given all that readers have got so far.
+func (f *fetcher) awaitWrites() {
+	f.mu.Lock()
+	finished := maps.Clone(f.unwritten)
+	f.mu.Unlock()
+	for r := range finished {
+		<-r.retired
+	}
 }
 
 // retire keeps a fetch that succeeded among the recent ones.
 func (f *fetcher) retire(r *fetch) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	delete(f.unwritten, r)
 	if r.err != nil {
 		f.forget(r)
 		return

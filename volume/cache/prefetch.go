@@ -128,6 +128,9 @@ func (c *Chain) prefetch(ctx context.Context, wants []want, priority Priority) e
 	return cmp.Or(group.Wait(), context.Cause(ctx))
 }
 
+// AwaitWrites waits for the disk to keep or refuse what has been fetched. Prefetch does not wait for that.
+func (c *Chain) AwaitWrites() { c.cache.fetcher.awaitWrites() }
+
 // Missing returns about how many bytes a Prefetch of the same ranges would fetch.
 func (c *Chain) Missing(name string, ranges []layer.Extent) int64 {
 	f := c.files[name]

@@ -36,9 +36,10 @@ type ring struct {
 	placing sync.Mutex
 	closed  bool
 	size    int64
-	next    int64        // where the next chunk goes
-	placed  []*ringChunk // oldest first
-	file    *os.File     // set before the first chunk is listed
+	next    int64          // where the next chunk goes
+	placed  []*ringChunk   // oldest first
+	file    *os.File       // set before the first chunk is listed
+	writes  sync.WaitGroup // has the chunks that are placed and not yet written
 
 	mu     sync.RWMutex
 	chunks map[chunkID]*ringChunk
@@ -116,6 +117,7 @@ func (r *ring) add(id chunkID, data []byte) bool {
 	if !placed {
 		return false
 	}
+	defer r.writes.Done()
 	defer chunk.written.Store(true)
 	_, err := r.file.WriteAt(data, chunk.offset)
 	if err != nil {
@@ -154,6 +156,7 @@ func (r *ring) place(chunk *ringChunk, size int64) bool {
 	chunk.offset = r.next
 	r.next += size
 	r.placed = append(r.placed, chunk)
+	r.writes.Add(1)
 	return true
 }
 

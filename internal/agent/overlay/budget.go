@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/tidemark/tidemark/internal/agent/room"
 )
 
 const (
@@ -21,23 +23,29 @@ const (
 )
 
 // A Pool counts what all Overlays of a process take together. Its zero value is ready for use.
-type Pool struct{ mapBytes, deltas atomic.Int64 }
+type Pool struct {
+	// Disk is the budget of their disk. Without one, each Overlay sees only how much is free.
+	Disk *room.Disk
+
+	mapBytes, deltas atomic.Int64
+}
 
 // A budget bounds what one Overlay takes of the resources that all of a process's share. Only changes
 // to the newest generation are refused, so a checkpoint can always be made, and frees what it includes.
 type budget struct {
 	mapBytes, deltas quota
-	disk             diskShare
+	disk             *room.Share
+	memoryFile       string       // as Options.Volatile
 	sumsBytes        atomic.Int64 // on the tmpfs; see sums.checkRoom
 
 	mu       sync.Mutex
 	captures [][]string // for each call of UseReserve that has not ended, its files
 }
 
-func newBudget(mapBytes int64, pool *Pool) *budget {
-	pool = cmp.Or(pool, &Pool{})
-	b := &budget{}
-	mapBytes = cmp.Or(mapBytes, DefaultMapBytes)
+func newBudget(path string, o Options) *budget {
+	pool := cmp.Or(o.Pool, &Pool{})
+	b := &budget{disk: cmp.Or(pool.Disk, room.NewDisk(path, nil)).NewShare(), memoryFile: o.Volatile}
+	mapBytes := cmp.Or(o.MapBytes, DefaultMapBytes)
 	b.mapBytes = quota{most: mapBytes, poolSize: 2 * mapBytes, pooled: &pool.mapBytes}
 	descriptors := syscall.Rlimit{Cur: 1 << 20}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // after an error, that guess stays
@@ -149,7 +157,7 @@ func (b *budget) isShort() bool {
 func (b *budget) count(d *delta, sign int64) {
 	b.deltas.add(sign)
 	b.mapBytes.add(sign * d.blocks.cost())
-	b.disk.used.Add(sign * d.blocks.written())
+	d.countWritten(sign * d.blocks.written())
 }
 
 // checkDelta returns an error if there is no room for another delta. A removal gets more, because
@@ -163,7 +171,30 @@ func (b *budget) checkDelta(p priority, removes bool) error {
 	if used := b.deltas.used.Load(); used >= limit {
 		return fmt.Errorf("%w: the volume has changed %d files since its last checkpoint; take one", syscall.ENOSPC, used)
 	}
-	return nil
+	if pooled := b.deltas.pooled.Load(); pooled >= b.mostPooledDeltas(p, removes) {
+		return fmt.Errorf("%w: the host's volumes have %d changed files, and the agent has no descriptors for more; take checkpoints", syscall.ENOSPC, pooled)
+	}
+	if p != ordinary || removes {
+		b.disk.Disk().Take(deltaOverhead)
+		return nil
+	}
+	return b.disk.AdmitOverhead(deltaOverhead)
+}
+
+// mostPooledDeltas returns how many deltas all Overlays together may have after a change, however many Overlays there are.
+// The pool is half of the process's descriptors. An eighth is never given out, because checkpoints need files and sockets too.
+func (b *budget) mostPooledDeltas(p priority, removes bool) int64 {
+	const fewDeltas = 2 // a VM's disks, which volumes with many files must not keep it from writing
+	size := b.deltas.poolSize
+	switch {
+	case p == essential:
+		return size + size*3/4
+	case p == duringCapture || removes:
+		return size + size*3/8
+	case b.deltas.used.Load() < fewDeltas:
+		return size + size/4
+	}
+	return size
 }
 
 // checkMap returns an error if the block maps may not grow by so many bytes.

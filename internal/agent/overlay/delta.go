@@ -266,7 +266,7 @@ func (d *delta) applyEdit(e edit, mayExceedBudget bool) error {
 	if err := d.writeMap("mark blocks", e.marks, headerSize+e.offset, sum); err != nil {
 		return err
 	}
-	d.dir.budget.disk.used.Add(d.blocks.writtenGrowth(e.marks, e.offset))
+	d.countWritten(d.blocks.writtenGrowth(e.marks, e.offset))
 	d.mu.Lock()
 	d.blocks.set(number, next)
 	d.mu.Unlock()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"sync/atomic"
 )
 
 // Fold makes one generation of the frozen ones whose numbers lie between two, both
@@ -48,11 +47,11 @@ func (o *Overlay) foldInto(ctx context.Context, below, g *generation) error {
 	if len(g.all()) == 0 {
 		return o.drop(g, o.inventory.remove) // it has no changes that could come back
 	}
-	release, err := o.dir.reserve(growth(below, g))
-	if err != nil {
-		return err
+	end, fits := o.dir.budget.disk.Disk().BeginCopy(growth(below, g))
+	if !fits {
+		return errNoRoomToFold
 	}
-	defer release()
+	defer end()
 	for _, d := range g.all() {
 		if err := o.WriterOf(below.number).replay(ctx, d); err != nil {
 			return err
@@ -103,26 +102,6 @@ func growth(below, g *generation) (bytes int64) {
 }
 
 var errNoRoomToFold = errors.New("the disk has too little room for a fold")
-
-// reserved is how many bytes the folds of this process may yet add to the disk. After an outage of
-// the store, the checkpoints of many volumes fail at the same time.
-var reserved atomic.Int64
-
-// reserve lets all folds together take at most half of the disk's free space. A fold frees nothing
-// until its copy is complete, so one that filled the disk would leave it full.
-func (d *directory) reserve(bytes int64) (release func(), err error) {
-	free, err := d.freeBytes()
-	if err != nil {
-		return nil, err
-	}
-	release = func() { reserved.Add(-bytes) }
-	total := reserved.Add(bytes)
-	if bytes > 0 && total > free/2 {
-		release()
-		return nil, errNoRoomToFold
-	}
-	return release, nil
-}
 
 // replay applies the changes of a delta from the next generation.
 func (w Writer) replay(ctx context.Context, d *delta) error {

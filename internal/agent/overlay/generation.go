@@ -19,11 +19,12 @@ import (
 // A generation is the changes between two freezes. It has a directory, named by
 // its number, from its first change on.
 type generation struct {
-	number uint64
-	dir    string
-	parent *directory
-	views  atomic.Int64 // its files stay open while a View has it
-	frozen atomic.Bool  // the budget refuses no change to it
+	number  uint64
+	dir     string
+	parent  *directory
+	views   atomic.Int64 // its files stay open while a View has it
+	frozen  atomic.Bool  // the budget refuses no change to it
+	written atomic.Int64 // the size of its Written blocks
 
 	creating sync.Mutex
 	nextFile int
@@ -54,6 +55,9 @@ func (g *generation) deltaFor(name string, h header, list *inventory) (*delta, e
 		return d, nil
 	}
 	if err := g.parent.fault("make a generation"); err != nil {
+		return nil, err
+	}
+	if err := list.restore(); err != nil {
 		return nil, err
 	}
 	if err := os.Mkdir(g.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {

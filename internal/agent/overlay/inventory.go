@@ -2,7 +2,9 @@ package overlay
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -82,6 +84,23 @@ func (i *inventory) note(g *generation) {
 	for _, d := range g.all() {
 		i.files[g.number] = append(i.files[g.number], filepath.Base(d.mapFile.Name()))
 	}
+}
+
+// RestoreDirectory makes the Overlay's directory again, if somebody has deleted it. The open files still
+// have all changes, so a checkpoint can save them. Until one has, the next Open finds them missing.
+func (o *Overlay) RestoreDirectory() error { return o.inventory.restore() }
+
+// restore writes the list again if it is gone. It makes no parent of the directory, because a missing one may be a disk that is not mounted.
+func (i *inventory) restore() error {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if _, err := os.Lstat(filepath.Join(i.dir.path, inventoryFile)); !errors.Is(err, fs.ErrNotExist) {
+		return nil // whoever writes there next meets any other error
+	}
+	if err := os.Mkdir(i.dir.path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return i.write(i.files)
 }
 
 // add lists a new map file.

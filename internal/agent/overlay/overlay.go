@@ -70,6 +70,7 @@ type Options struct {
 	// changes leaves no trace in the directory, and its number must not be used again.
 	Frozen uint64
 	// Volatile names a file of which Flush keeps only the size, such as a VM's memory.
+	// Its blocks count as captured; see room.Share.
 	Volatile string
 	// Witness has the checksums against which the directory is checked.
 	Witness witness.Dir
@@ -96,7 +97,7 @@ func Open(path string, base Base, options Options) (*Overlay, error) {
 type loader func(*directory, *inventory) ([]*generation, uint64, error)
 
 func openWith(path string, base Base, options Options, load loader) (*Overlay, error) {
-	dir := &directory{path: path, witness: options.Witness, fault: options.Fault, budget: newBudget(options.MapBytes, options.Pool)}
+	dir := &directory{path: path, witness: options.Witness, fault: options.Fault, budget: newBudget(path, options)}
 	for _, place := range dir.placesOfMark() {
 		if err := checkDamageMark(place); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)

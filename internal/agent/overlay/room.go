@@ -1,64 +1,31 @@
 package overlay
 
-import (
-	"fmt"
-	"math/bits"
-	"sync/atomic"
-	"syscall"
-)
+import "math/bits"
 
-const (
-	// leastDataBytes is what an Overlay may write whatever the others have taken, as long as the disk has room.
-	leastDataBytes = 64 << 20
-	// roomStep is how far an Overlay may grow before it looks at the disk again.
-	roomStep = 4 << 20
-	// A layer is larger than its data by less than one part in indexShare.
-	indexShare = 32
-)
+// This file tells the disk's budget what the deltas take; see package room.
 
-// A diskShare bounds what one Overlay's written blocks take of the disk that all share. It may have half of what
-// the others leave. So one alone never fills the disk, and leaves room to build the layer of its checkpoint.
-type diskShare struct {
-	used atomic.Int64
-	// credit is how much more the last look at the disk has allowed.
-	credit atomic.Int64
-}
+// deltaOverhead is about what a new delta takes of the disk: its header, a page of its map, and the inventory.
+const deltaOverhead = 3 * pageSize
 
-// checkRoom returns an error if the Overlay may not take so many more bytes of the disk.
-func (d *directory) checkRoom(growth int64) error {
-	share := &d.budget.disk
-	wanted := share.used.Load() + growth
-	if growth == 0 || wanted <= leastDataBytes {
-		return nil
-	}
-	if credit := share.credit.Add(-growth); credit >= 0 {
-		return nil
-	}
-	free, err := d.freeBytes()
-	if err != nil {
-		return err
-	}
-	spare := (free - growth - wanted - wanted/indexShare) / 2
-	share.credit.Store(min(spare, roomStep))
-	if spare < 0 {
-		return fmt.Errorf("%w: the volume's %d MiB of unsaved writes are its share of the host's disk; take a checkpoint", syscall.ENOSPC, wanted>>20)
-	}
-	return nil
-}
-
-func (d *directory) freeBytes() (int64, error) {
-	var disk syscall.Statfs_t
-	err := syscall.Statfs(d.path, &disk)
-	return int64(disk.Bavail) * disk.Bsize, err
-}
-
-// checkWrite returns an error if a write to a range would take the Overlay beyond its share of the disk.
+// checkWrite makes room for a write to a range, or returns an error if that is beyond the Overlay's share of the disk.
 // What a checkpoint needs is never refused, and nor is a write that nobody would make again.
 func (d *delta) checkWrite(from, to int64) error {
+	share, growth := d.dir.budget.disk, d.unwrittenIn(from, to)
 	if d.priority != ordinary || d.generation.frozen.Load() {
+		share.Disk().Take(growth)
 		return nil
 	}
-	return d.dir.checkRoom(d.unwrittenIn(from, to))
+	return share.Admit(growth, d.generation.written.Load())
+}
+
+// countWritten notes that the delta's Written blocks have grown by some bytes, which may be negative.
+func (d *delta) countWritten(bytes int64) {
+	d.generation.written.Add(bytes)
+	if b := d.dir.budget; d.name == b.memoryFile {
+		b.disk.CountCaptured(bytes)
+	} else {
+		b.disk.CountWritten(bytes)
+	}
 }
 
 // unwrittenIn returns the size of the blocks that a range touches, and that are not Written.

@@ -23,12 +23,21 @@ func (p *Prefetcher) Warm(ctx context.Context, chain *cache.Chain, memory string
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(2 * fillSteps)
 	var warmed Warmed
+	type request struct {
+		name    string
+		ranges  []layer.Extent
+		missing int64
+	}
+	var requests []request
 	fetch := func(name string, ranges []layer.Extent, priority cache.Priority) {
 		missing := chain.Missing(name, ranges)
 		if warmed.Fetched+missing > p.o.FillLimit {
 			warmed.LeftOut += missing
-		} else if missing > 0 {
-			warmed.Fetched += missing
+			return
+		}
+		warmed.Fetched += missing
+		requests = append(requests, request{name, ranges, missing})
+		if missing > 0 {
 			group.Go(func() error { return chain.Prefetch(ctx, name, ranges, priority) })
 		}
 	}
@@ -51,5 +60,15 @@ func (p *Prefetcher) Warm(ctx context.Context, chain *cache.Chain, memory string
 			fetch(file.Name, []layer.Extent{area}, cache.Background)
 		}
 	}
-	return warmed, group.Wait()
+	if err := group.Wait(); err != nil {
+		return warmed, err
+	}
+	// The cache keeps nothing for which its disk has no room, and later ranges may have pushed earlier ones out.
+	chain.AwaitWrites()
+	for _, r := range requests {
+		notKept := chain.Missing(r.name, r.ranges)
+		warmed.Fetched -= min(notKept, r.missing)
+		warmed.LeftOut += notKept
+	}
+	return warmed, nil
 }

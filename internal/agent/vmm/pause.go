@@ -95,10 +95,11 @@ func whileStopped(monitor *qmp.Monitor, pid int, o QEMUOptions, capture func() e
 	return 0, undisturbed(monitor, capture)
 }
 
-// isRunning reports whether a VM runs or is paused. It refuses any other VM, and one that runs at its last checkpoint.
+// isRunning reports whether a VM runs, or is paused or waits for its disk. It refuses any other VM,
+// and one that runs at its last checkpoint.
 func isRunning(monitor *qmp.Monitor, last bool) (bool, error) {
 	status, err := monitor.Status()
-	if err != nil || status == "paused" {
+	if err != nil || status == "paused" || status == stoppedByDisk {
 		return false, err
 	}
 	if status != "running" {

@@ -107,6 +107,7 @@ func (c *capture) prepare(ctx context.Context) error {
 		return err
 	}
 	const growth = 4 << 20 // what a busy guest may add before it stops
+	c.volume.Room().Take(estimate.bytes() + growth)
 	c.pages, err = newBuffer(c.options.WorkDir, c.mapping.size, estimate.bytes()+growth, c.options.Allowance)
 	return err
 }

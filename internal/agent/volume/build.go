@@ -151,9 +151,11 @@ func (m *Manager) store(ctx context.Context, l newLayer) (*chain, error) {
 	ctx, cancel := context.WithTimeout(ctx, leastTime+time.Duration(l.data/slowestRate)*time.Second)
 	defer cancel()
 	ctx = cache.GivingUpOnWrongBytes(ctx, wrongBytesPatience)
-	scratch := &scratch{disk: m.disk}
+	scratch := &scratch{disk: m.disk, room: m.Room()}
 	defer scratch.close()
-	object, err := l.build(ctx, layer.Builder{NewScratch: scratch.add, Workers: workers, Encrypt: !m.options.NoEncryption})
+	object, err := l.build(ctx, layer.Builder{
+		NewScratch: scratch.add, NewSpareScratch: scratch.addSpare, Workers: workers, Encrypt: !m.options.NoEncryption,
+	})
 	if err != nil {
 		return nil, err
 	}

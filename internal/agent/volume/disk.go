@@ -19,7 +19,6 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/agent/witness"
 	"github.com/tidemark/tidemark/internal/base/dirs"
-	"github.com/tidemark/tidemark/layer"
 )
 
 // A Manager's directory has:
@@ -449,34 +448,4 @@ func removeUnused(dir string) error {
 		return err
 	}
 	return os.RemoveAll(dir)
-}
-
-// scratch is the temporary files of one layer.
-type scratch struct {
-	disk  *disk
-	files []*os.File
-}
-
-// add is a layer.Builder's NewScratch.
-func (s *scratch) add() (layer.Scratch, error) {
-	if err := s.disk.fault("make a scratch file"); err != nil {
-		return nil, err
-	}
-	dir := filepath.Join(s.disk.dir, scratchDir)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	file, err := os.CreateTemp(dir, "")
-	if err != nil {
-		return nil, err
-	}
-	s.files = append(s.files, file)
-	return file, os.Remove(file.Name())
-}
-
-// close closes the files in the background, because freeing a file's pages takes a while.
-func (s *scratch) close() {
-	for _, file := range s.files {
-		go file.Close()
-	}
 }

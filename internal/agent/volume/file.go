@@ -2,8 +2,10 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"syscall"
 
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 )
@@ -146,9 +148,9 @@ func (v *Volume) Sync() error {
 		return v.broken
 	}
 	if err := v.checkWrites(); err != nil {
-		return err
+		return v.noteIfRefusal(err)
 	}
-	return v.overlay.Flush()
+	return v.noteIfRefusal(v.overlay.Flush())
 }
 
 // checkWrites reports whether the local disk has lost any write, or a reboot could hide their loss.
@@ -163,6 +165,20 @@ func (v *Volume) checkWrites() error {
 func (v *Volume) afterChange(err error) error {
 	if err == nil {
 		_ = v.recordUnsaved() // the change has been made; Sync tries this again, and reports its error
+	}
+	return v.noteIfRefusal(err)
+}
+
+// TakeRefusal reports whether a change or a sync may have failed for lack of room since the last call.
+func (v *Volume) TakeRefusal() bool { return v.refused.Swap(false) }
+
+// NoteRefusal makes the next TakeRefusal return true.
+func (v *Volume) NoteRefusal() { v.refused.Store(true) }
+
+// noteIfRefusal returns its argument.
+func (v *Volume) noteIfRefusal(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		v.NoteRefusal()
 	}
 	return err
 }

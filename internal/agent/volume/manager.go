@@ -24,6 +24,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/internal/agent/receipt"
+	"github.com/tidemark/tidemark/internal/agent/room"
 	"github.com/tidemark/tidemark/internal/agent/witness"
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/kvfile"
@@ -140,6 +141,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 		volumes: map[string]*Volume{},
 		images:  map[uint64]*Image{},
 	}
+	m.overlays.Disk = room.NewDisk(o.Dir, o.Cache)
 	m.holds = newHolds(o, m.tasks, m.log)
 	m.holds.isWriting = m.isWriting
 	m.holds.check = m.checkHolds
@@ -290,6 +292,9 @@ func (m *Manager) ChangeHost(host *client.Host) {
 	m.checkInBackground()
 	m.checkPlaces(host)
 }
+
+// Room returns the budget of the directory's disk. Whoever else writes much to that disk must tell it.
+func (m *Manager) Room() *room.Disk { return m.overlays.Disk }
 
 // Volume returns the volume of that name, or nil.
 func (m *Manager) Volume(name string) *Volume {

@@ -15,8 +15,8 @@ const (
 	// buildWorkerMemory and mergeWorkerMemory are what each of a layer.Builder's workers takes.
 	buildWorkerMemory = 4 << 20
 	mergeWorkerMemory = 20 << 20
-	// indexShare is how many bytes of data need one byte of memory for their index and sums.
-	indexShare = 100
+	// indexShare is how many bytes of data need one byte of memory for their index, sums and recipes.
+	indexShare = 80
 	// An upload has a buffer for each part in flight.
 	uploadBuffer  = 1 << 20
 	partsInFlight = 32

@@ -55,15 +55,13 @@ func (m *Manager) merge(ctx context.Context, where placement, extension, base *c
 	if indexes == nil {
 		return nil, err
 	}
-	if !mayNeedMerge(indexes, urgency) {
-		return nil, nil
+	from, worthwhile, err := planMerge(ctx, base, indexes, urgency)
+	if err != nil {
+		return nil, err
 	}
-	shared, err := base.sharedLayers(ctx)
-	if err != nil && urgency != layer.Forced {
-		// Do not guess, because a wrong guess could copy a whole template.
-		return nil, fmt.Errorf("asking which layers are shared: %w", err)
+	if lower, isNeeded := layer.PlanIndexMerge(indexes, m.holds.cache.Indexes()); isNeeded && (!worthwhile || lower < from) {
+		from, worthwhile = lower, true
 	}
-	from, worthwhile := layer.PlanMerge(indexes, shared, urgency)
 	if !worthwhile {
 		return nil, nil
 	}
@@ -104,6 +102,20 @@ func (m *Manager) merge(ctx context.Context, where placement, extension, base *c
 		return nil, err
 	}
 	return merged, nil
+}
+
+// planMerge is layer.PlanMerge, and asks the catalog which layers are shared if that matters.
+func planMerge(ctx context.Context, base *chain, indexes *layer.Chain, urgency layer.Urgency) (from int, worthwhile bool, _ error) {
+	if !mayNeedMerge(indexes, urgency) {
+		return 0, false, nil
+	}
+	shared, err := base.sharedLayers(ctx)
+	if err != nil && urgency != layer.Forced {
+		// Do not guess, because a wrong guess could copy a whole template.
+		return 0, false, fmt.Errorf("asking which layers are shared: %w", err)
+	}
+	from, worthwhile = layer.PlanMerge(indexes, shared, urgency)
+	return from, worthwhile, nil
 }
 
 // mayNeedMerge reports whether it is worth asking which layers are shared. It tries each answer,

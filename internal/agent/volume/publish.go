@@ -43,6 +43,9 @@ type uploaded struct {
 const finishRound = 5 * time.Second
 
 func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOptions) (*api.Snapshot, error) {
+	if err := v.overlay.RestoreDirectory(); err != nil {
+		return nil, err
+	}
 	if err := v.finishEarlier(ctx); err != nil {
 		return nil, fmt.Errorf("the checkpoint before has no outcome yet: %w", err)
 	}

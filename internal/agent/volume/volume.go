@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/internal/agent/receipt"
+	"github.com/tidemark/tidemark/internal/agent/room"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
@@ -33,6 +34,7 @@ type Volume struct {
 	unknown  bool             // it is broken, and nothing says which chains it needs
 	synced   atomic.Uint64    // a generation whose directory is known to outlast a power cut
 	syncing  sync.Mutex       // held while synced is raised
+	refused  atomic.Bool      // see TakeRefusal
 
 	ctx    context.Context // ends when the volume or its Manager is closed
 	cancel context.CancelCauseFunc
@@ -83,6 +85,9 @@ func (v *Volume) Chain() *cache.Chain {
 	}
 	return v.base.opened.Load()
 }
+
+// Room returns the budget of the disk that has the volume's writes.
+func (v *Volume) Room() *room.Disk { return v.m.Room() }
 
 // Made returns when the volume was made, with a monotonic reading.
 func (v *Volume) Made() time.Time { return v.made }

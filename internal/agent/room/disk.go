@@ -1,0 +1,171 @@
+// Package room is the one budget of an agent's state disk. It ranks what the disk holds, and each kind
+// takes the room of those after it:
+//
+//  1. What a checkpoint must write, such as a VM's memory. It is never refused; see Disk.Take.
+//  2. Guests' writes. Each volume has a Share, and all together leave a reserve for the first kind.
+//  3. The chunks of layers that are being built, which can be made again; see Scratch.
+//  4. The cache, if it is on the same disk.
+//
+// Others may use the disk too, so the free room is always the kernel's figure.
+package room
+
+import (
+	"fmt"
+	"io/fs"
+	"math"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+const (
+	// lookEvery is the most that is written between two looks at the disk.
+	lookEvery = 4 << 20
+	// recordBytes is the reserve for records and VMs' states.
+	recordBytes = 64 << 20
+	// The sums of a layer are less than one part in sumsShare of its data.
+	sumsShare = 128
+	// cushionBytes is how early the cache gives way, because some file systems free deleted files late.
+	cushionBytes = 1 << 30
+)
+
+var errFull = fmt.Errorf("%w: the rest of the host's disk is kept for checkpoints; take one", syscall.ENOSPC)
+
+// A Cache has files that can be fetched again.
+type Cache interface {
+	// BytesOn returns how much it has on the file system of a path.
+	BytesOn(path string) int64
+	// Shed deletes so many bytes, or all that it has.
+	Shed(bytes int64)
+}
+
+// A Disk is safe for concurrent use.
+type Disk struct {
+	path  string
+	cache Cache // may be nil
+
+	// These are the totals of all Shares and all Scratches.
+	written, captured, scratchBytes atomic.Int64
+	// credit is how much the last look allows until the next.
+	credit atomic.Int64
+	// These are how much the copies and the writes to Scratches that are under way may yet add.
+	copying, spareWrites atomic.Int64
+
+	looking   sync.Mutex // held while room is made
+	scratches sync.Map   // has each *Scratch that is open
+}
+
+// NewDisk returns the budget of the file system that has a directory. The cache may be nil, or on another disk.
+func NewDisk(dir string, cache Cache) *Disk { return &Disk{path: dir, cache: cache} }
+
+// A look is the disk's state at one moment.
+type look struct {
+	free int64
+	// reserve is what guests' writes leave free, and cushion is what scratch files and the cache do.
+	reserve, cushion int64
+}
+
+func (d *Disk) look() (look, error) {
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(d.path, &stat); err != nil {
+		return look{}, &fs.PathError{Op: "statfs", Path: d.path, Err: err}
+	}
+	if stat.Blocks == 0 { // the file system has no set size
+		return look{free: math.MaxInt64 / 4, reserve: recordBytes, cushion: cushionBytes}, nil
+	}
+	size := int64(stat.Blocks) * stat.Bsize
+	sums := (d.written.Load() + d.captured.Load()) / sumsShare
+	return look{free: int64(stat.Bavail) * stat.Bsize, reserve: min(size/32, recordBytes+sums), cushion: min(size/24, cushionBytes+sums)}, nil
+}
+
+// step is how much may be written on the word of this look.
+func (l look) step() int64 { return min(lookEvery, l.reserve/4) }
+
+func (d *Disk) cached() int64 {
+	if d.cache == nil {
+		return 0
+	}
+	return d.cache.BytesOn(d.path)
+}
+
+// Available returns the free room, with all that would be given up to make more.
+func (d *Disk) Available() (int64, error) { return d.availableUpTo(math.MaxInt64) }
+
+// availableUpTo is Available, but does not count the cache if there is enough without it.
+func (d *Disk) availableUpTo(enough int64) (int64, error) {
+	l, err := d.look()
+	available := l.free + d.scratchBytes.Load()
+	if err == nil && available < enough {
+		available += d.cached()
+	}
+	return available, err
+}
+
+// Take makes what room it can for bytes that are about to be written, and that nothing may refuse.
+func (d *Disk) Take(bytes int64) {
+	_ = d.admit(bytes) // they may use the reserve, and the write itself tells of a full disk
+}
+
+// admit makes room for bytes that are about to be written. It returns an error if they would use the reserve.
+func (d *Disk) admit(bytes int64) error {
+	if bytes == 0 || d.credit.Add(-bytes) >= 0 {
+		return nil
+	}
+	d.looking.Lock()
+	defer d.looking.Unlock()
+	l, err := d.shedCache(bytes)
+	if lack := l.reserve + l.step() + bytes - l.free; err == nil && lack > 0 {
+		d.shedScratch(lack)
+		l, err = d.look()
+	}
+	if err != nil {
+		return err
+	}
+	spare := l.free - bytes - l.reserve
+	d.credit.Store(min(spare, l.step()))
+	if spare < 0 {
+		return errFull
+	}
+	return nil
+}
+
+// beginSpareWrite reports whether a scratch file may take so many bytes. Either way the caller must call end.
+func (d *Disk) beginSpareWrite(bytes int64) (end func(), fits bool) {
+	d.looking.Lock()
+	defer d.looking.Unlock()
+	unwritten := d.spareWrites.Add(bytes)
+	l, err := d.shedCache(unwritten)
+	return func() { d.spareWrites.Add(-bytes) }, err == nil && l.free-unwritten >= l.cushion
+}
+
+// shedCache has the cache restore the cushion beside some new bytes, and returns the state after that.
+func (d *Disk) shedCache(bytes int64) (look, error) {
+	l, err := d.look()
+	lack := l.cushion + bytes - l.free
+	if err != nil || lack <= 0 || d.cached() == 0 {
+		return l, err
+	}
+	d.cache.Shed(lack + l.cushion/4) // or the next write would have it list its files again
+	return d.look()
+}
+
+func (d *Disk) shedScratch(bytes int64) {
+	for s := range d.scratches.Range {
+		if bytes <= 0 {
+			return
+		}
+		bytes -= s.(*Scratch).giveUp()
+	}
+}
+
+// BeginCopy lets all copies together take at most half of the available room, and reports whether this one fits.
+// A copy frees nothing until it is complete, so one that filled the disk would leave it full.
+func (d *Disk) BeginCopy(bytes int64) (end func(), fits bool) {
+	end = func() { d.copying.Add(-bytes) }
+	needed := 2 * d.copying.Add(bytes)
+	if available, _ := d.availableUpTo(needed); bytes > 0 && available < needed { // a disk that cannot be asked has none
+		end()
+		return nil, false
+	}
+	return end, true
+}

@@ -1,0 +1,67 @@
+package room
+
+import (
+	"fmt"
+	"sync/atomic"
+	"syscall"
+)
+
+// leastShare is what a volume may write whatever the others have taken, as long as the disk has room.
+const leastShare = 64 << 20
+
+// A Share bounds one volume's unsaved writes at half of the room that the others leave.
+//
+// Captured memory counts as free, so that a checkpoint lowers nobody's share. It does take room, and so will the
+// next capture. So the writes since the last checkpoint began may also take only half of what really is free.
+type Share struct {
+	disk    *Disk
+	written atomic.Int64
+	// credit is how much more the last look at the disk has allowed.
+	credit atomic.Int64
+}
+
+// NewShare returns the Share of a volume that has no writes.
+func (d *Disk) NewShare() *Share { return &Share{disk: d} }
+
+// Disk returns the disk of which this is a share.
+func (s *Share) Disk() *Disk { return s.disk }
+
+// CountWritten notes that the guest's writes have grown by some bytes, which may be negative.
+func (s *Share) CountWritten(bytes int64) {
+	s.written.Add(bytes)
+	s.disk.written.Add(bytes)
+}
+
+// CountCaptured is CountWritten for the VM's memory.
+func (s *Share) CountCaptured(bytes int64) { s.disk.captured.Add(bytes) }
+
+// Admit makes room for a guest's write that adds some bytes, or returns ENOSPC. recent is how much the volume
+// has added since its last checkpoint began.
+func (s *Share) Admit(bytes, recent int64) error {
+	if err := s.check(bytes, recent+bytes); err != nil {
+		return err
+	}
+	return s.disk.admit(bytes)
+}
+
+// AdmitOverhead is Admit for bytes that are not data, and so count against no share.
+func (s *Share) AdmitOverhead(bytes int64) error { return s.disk.admit(bytes) }
+
+func (s *Share) check(bytes, recent int64) error {
+	written := s.written.Load() + bytes
+	if bytes == 0 || max(written, recent) <= leastShare || s.credit.Add(-bytes) >= 0 {
+		return nil
+	}
+	mustLeave := max(written-s.disk.captured.Load(), recent)
+	available, err := s.disk.availableUpTo(mustLeave + bytes + 2*lookEvery)
+	if err != nil {
+		return err
+	}
+	spare := (available - bytes - mustLeave) / 2
+	s.credit.Store(min(spare, lookEvery))
+	if spare < 0 {
+		return fmt.Errorf("%w: the volume's %d MiB of unsaved writes are its share of the host's disk; take a checkpoint",
+			syscall.ENOSPC, max(written, recent)>>20)
+	}
+	return nil
+}
