@@ -172,3 +172,34 @@ func TestCapturedMemoryDoesNotSpendTheGuestsBudget(t *testing.T) {
 		t.Errorf("the guest's first write got %v", err)
 	}
 }
+
+// No volume has room for a copy of its writes, and all are saved at once.
+func TestVolumesThatHaveFilledTheDiskTogetherAreAllSaved(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost()
+	w.diskOfSize(h.State, 32*mib)
+	h.start()
+	content := map[string][]byte{"a": noise(12 * mib), "b": noise(12 * mib), "c": noise(12 * mib)}
+	for name := range content {
+		h.create(name, nil)
+	}
+	var refusal error
+	for name := range content {
+		refusal = os.WriteFile(h.Path(name, "disk"), content[name], 0o600)
+		info, err := os.Stat(h.Path(name, "disk"))
+		w.check(err)
+		content[name] = content[name][:info.Size()]
+	}
+	w.wantError("the last write", refusal, syscall.ENOSPC)
+	var checks []func()
+	for name, disk := range content {
+		checkpoint := h.beginCheckpoint(name)
+		checks = append(checks, func() {
+			w.check(checkpoint.await())
+			w.wantSnapshot(string(checkpoint.data), files{"disk": disk})
+		})
+	}
+	for _, check := range checks {
+		check()
+	}
+}

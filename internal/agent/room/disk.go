@@ -53,6 +53,7 @@ type Disk struct {
 
 	looking   sync.Mutex // held while room is made
 	scratches sync.Map   // has each *Scratch that is open
+	memories  sync.Map   // has a *int64 for each call of ExpectCaptures that has not ended
 }
 
 // NewDisk returns the budget of the file system that has a directory. The cache may be nil, or on another disk.
@@ -60,7 +61,7 @@ func NewDisk(dir string, cache Cache) *Disk { return &Disk{path: dir, cache: cac
 
 // A look is the disk's state at one moment.
 type look struct {
-	free int64
+	size, free int64
 	// reserve is what guests' writes leave free, and cushion is what scratch files and the cache do.
 	reserve, cushion int64
 }
@@ -75,7 +76,7 @@ func (d *Disk) look() (look, error) {
 	}
 	size := int64(stat.Blocks) * stat.Bsize
 	sums := (d.written.Load() + d.captured.Load()) / sumsShare
-	return look{free: int64(stat.Bavail) * stat.Bsize, reserve: min(size/32, recordBytes+sums), cushion: min(size/24, cushionBytes+sums)}, nil
+	return look{size: size, free: int64(stat.Bavail) * stat.Bsize, reserve: min(size/32, recordBytes+sums), cushion: min(size/24, cushionBytes+sums)}, nil
 }
 
 // step is how much may be written on the word of this look.
@@ -88,17 +89,14 @@ func (d *Disk) cached() int64 {
 	return d.cache.BytesOn(d.path)
 }
 
-// Available returns the free room, with all that would be given up to make more.
-func (d *Disk) Available() (int64, error) { return d.availableUpTo(math.MaxInt64) }
-
-// availableUpTo is Available, but does not count the cache if there is enough without it.
-func (d *Disk) availableUpTo(enough int64) (int64, error) {
-	l, err := d.look()
+// available returns the free room, with all that would be given up to make more. It does not
+// count the cache if there is enough without it.
+func (d *Disk) available(l look, enough int64) int64 {
 	available := l.free + d.scratchBytes.Load()
-	if err == nil && available < enough {
+	if available < enough {
 		available += d.cached()
 	}
-	return available, err
+	return available
 }
 
 // Take makes what room it can for bytes that are about to be written, and that nothing may refuse.
@@ -163,7 +161,8 @@ func (d *Disk) shedScratch(bytes int64) {
 func (d *Disk) BeginCopy(bytes int64) (end func(), fits bool) {
 	end = func() { d.copying.Add(-bytes) }
 	needed := 2 * d.copying.Add(bytes)
-	if available, _ := d.availableUpTo(needed); bytes > 0 && available < needed { // a disk that cannot be asked has none
+	l, _ := d.look() // a disk that cannot be asked has no free room
+	if bytes > 0 && d.available(l, needed) < needed {
 		end()
 		return nil, false
 	}

@@ -9,7 +9,8 @@ import (
 // leastShare is what a volume may write whatever the others have taken, as long as the disk has room.
 const leastShare = 64 << 20
 
-// A Share bounds one volume's unsaved writes at half of the room that the others leave.
+// A Share bounds one volume's unsaved writes at half of the room that the others leave. It also leaves
+// room to capture the largest VM, up to half of the disk, since no VM can be saved without that.
 //
 // Captured memory counts as free, so that a checkpoint lowers nobody's share. It does take room, and so will the
 // next capture. So the writes since the last checkpoint began may also take only half of what really is free.
@@ -22,6 +23,20 @@ type Share struct {
 
 // NewShare returns the Share of a volume that has no writes.
 func (d *Disk) NewShare() *Share { return &Share{disk: d} }
+
+// ExpectCaptures has all Shares leave room for a VM with so much memory, until end is called.
+func (d *Disk) ExpectCaptures(memory int64) (end func()) {
+	d.memories.Store(&memory, nil)
+	return func() { d.memories.Delete(&memory) }
+}
+
+// largestCapture allows for two copies, as of a QEMU whose writes are not tracked.
+func (d *Disk) largestCapture() (bytes int64) {
+	for memory := range d.memories.Range {
+		bytes = max(bytes, *memory.(*int64))
+	}
+	return 2 * bytes
+}
 
 // Disk returns the disk of which this is a share.
 func (s *Share) Disk() *Disk { return s.disk }
@@ -52,11 +67,13 @@ func (s *Share) check(bytes, recent int64) error {
 	if bytes == 0 || max(written, recent) <= leastShare || s.credit.Add(-bytes) >= 0 {
 		return nil
 	}
-	mustLeave := max(written-s.disk.captured.Load(), recent)
-	available, err := s.disk.availableUpTo(mustLeave + bytes + 2*lookEvery)
+	l, err := s.disk.look()
 	if err != nil {
 		return err
 	}
+	forCaptures := min(s.disk.largestCapture(), l.size/2)
+	mustLeave := max(max(written, forCaptures)-s.disk.captured.Load(), recent)
+	available := s.disk.available(l, mustLeave+bytes+2*lookEvery)
 	spare := (available - bytes - mustLeave) / 2
 	s.credit.Store(min(spare, lookEvery))
 	if spare < 0 {

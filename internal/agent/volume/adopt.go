@@ -146,7 +146,7 @@ func (a *adoption) image(id uint64) error {
 	}
 	c := a.chain(record.Chain)
 	c.Retain()
-	a.m.images[id] = &Image{m: a.m, id: id, file: record.File, size: record.Size, chain: c, users: 1}
+	a.m.addImage(&Image{m: a.m, id: id, file: record.File, size: record.Size, chain: c, users: 1})
 	return nil
 }
 

@@ -27,6 +27,8 @@ type Image struct {
 	chain *chain
 
 	users int // guarded by the Manager's mu
+
+	endCaptures func() // frees the room that is kept for captures of its VMs
 }
 
 // ID identifies the Image across restarts. No other Image or Volume ever has it.
@@ -96,6 +98,7 @@ func (i *Image) Release() {
 	last := i.users == 0
 	if last {
 		delete(m.images, i.id)
+		i.endCaptures()
 	}
 	m.mu.Unlock()
 	if !last {
@@ -177,8 +180,14 @@ func (m *Manager) retainImage(c *chain, file string, size int64) (*Image, error)
 	c.Retain()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.images[id] = image
+	m.addImage(image)
 	return image, nil
+}
+
+// addImage needs the Manager's lock, once that is in use.
+func (m *Manager) addImage(i *Image) {
+	m.images[i.id] = i
+	i.endCaptures = m.Room().ExpectCaptures(i.size)
 }
 
 func (m *Manager) retainSharedImage(head, file string) *Image {
