@@ -78,3 +78,36 @@ func TestACheckpointKeepsToTheReadersIndexBudget(t *testing.T) {
 		t.Errorf("the next checkpoint has %d of %d files", len(fork.Files()), files)
 	}
 }
+
+// Rewritten files never stop a volume's checkpoints. New files do, but not before the last that can be opened again.
+func TestEveryConfirmedCheckpointOpensOnAnIdleHost(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, startRepository(t, 1, 1))
+	h.indexBytes = 256 << 10
+	h.restart()
+	v := create(t, h, "vm", nil)
+	const rewrites = 20
+	for turn := range 2 * rewrites {
+		for i := range 10 {
+			name := fmt.Sprint(max(turn, rewrites), "-", i)
+			if v.File(name) == nil {
+				_, err := v.CreateFile(name)
+				must(t, err)
+			}
+			_, err := v.File(name).WriteAt(h.ctx(), fmt.Append(nil, turn, i), 0)
+			must(t, err)
+		}
+		checkpoint, err := v.Freeze()
+		must(t, err)
+		saved, err := checkpoint.Publish(h.ctx(), volume.PublishOptions{})
+		if turn > rewrites && errors.Is(err, layer.ErrIndexTooLarge) {
+			return
+		}
+		must(t, err)
+		must(t, v.Close(h.ctx()))
+		h.restart()
+		v, err = h.Open(h.ctx(), "vm", saved.Id, volume.OpenOptions{})
+		must(t, err)
+	}
+	t.Error("indexes of three times the pool were saved")
+}
