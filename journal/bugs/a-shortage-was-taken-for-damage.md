@@ -1,7 +1,7 @@
 # A shortage was taken for damage
 
 - **Status:** fixed
-- **Tests:** `TestALackOfDescriptorsIsNoHole` in `internal/engine/raft/raftlog`, `TestAFileThatIsRecycledWithNoDescriptorLeftIsNotTakenForLost` in `internal/engine/raft/wal`. The other cases have none.
+- **Tests:** `TestALackOfDescriptorsIsNoHole` and `TestALackOfDescriptorsDoesNotShortenTheLog` in `internal/engine/raft/raftlog`, `TestAFileThatIsRecycledWithNoDescriptorLeftIsNotTakenForLost` in `internal/engine/raft/wal`. The other cases have none.
 
 ## How it showed
 
@@ -24,3 +24,15 @@ Layers and the bucket's log are called corrupt only for their bytes too. But rea
 ## How it was fixed
 
 Package `shortage` names those errors once, and such a call now fails and can be repeated. The write-ahead log keeps a file that it still expects, and registers a stream before it writes the files that closing must remove.
+
+## A second search
+
+A model read the write-ahead log and the Raft log again, for a failed open that leaves a gap in a segment, and found none. It then appended to a log, shortened it and reopened it for 90 s, while the
+limit on descriptors fell to 0 for up to 3 ms about every 30 ms. In 154,707 entries, no reopening failed for any other reason, and no confirmed entry was lost. The checkpoint's reader was not tried. **The report is still unexplained.**
+
+That reading found two more places, which now fail and are repeated:
+
+| Where | A shortage was taken for | What followed |
+|---|---|---|
+| Loading an old segment for a follower | A damaged segment | The log forgot it and all before it. The follower was rebuilt, and the shipper could meet a hole. |
+| Looking up an old entry's term after a regroup | An absent entry | A replica was told that it had diverged, and started over on empty files. |

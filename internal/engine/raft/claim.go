@@ -172,7 +172,8 @@ func (s *shard) watchHead() {
 		}
 		if head, err := k.e.readHead(s.ctx, k.shard); err == nil {
 			k.group.hear(head.Head().Group)
-			if end := head.Head().End; s.r.log.TermAt(end.Index) == end.Term {
+			end := head.Head().End
+			if term, err := s.r.log.TermAt(end.Index); err == nil && term == end.Term {
 				s.MarkShipped(end) // A leader that cannot ship may still change one voter (G8).
 			}
 		}

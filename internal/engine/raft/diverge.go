@@ -48,10 +48,13 @@ func (r *replica) comparePast(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
-	last := r.lastCommitted()
+	last, err := r.lastCommitted()
+	if err != nil {
+		return nil // the caller tries again
+	}
 	var has bool
 	query := fmt.Sprintf("%s%s%d?leads=%d&term=%d&index=%d", url, hasEntryPath, r.k.shard, term, last.Term, last.Index)
-	err := r.k.e.self.Call(ctx, http.MethodGet, query, &has)
+	err = r.k.e.self.Call(ctx, http.MethodGet, query, &has)
 	if errors.Is(err, gossip.ErrUnknownCall) { // a leader that is yet to be upgraded
 		has, err = cluster.NoneForced(last.Term, term), nil
 	}
@@ -68,23 +71,25 @@ func (r *replica) comparePast(ctx context.Context) error {
 
 // lastCommitted returns the last entry that the replica has committed or applied. Its term is 0 if
 // neither the rows nor the log knows it. No leader has such an entry.
-func (r *replica) lastCommitted() cluster.Position {
+func (r *replica) lastCommitted() (cluster.Position, error) {
 	applied, commit := r.rows.AppliedAt(), r.log.Status().Commit
 	if applied.Index >= commit && applied.Term != 0 {
-		return applied
+		return applied, nil
 	}
 	index := max(applied.Index, commit)
-	return cluster.Position{Term: r.log.TermAt(index), Index: index}
+	term, err := r.log.TermAt(index)
+	return cluster.Position{Term: term, Index: index}, err
 }
 
 func (r *replica) serveHasEntry(w http.ResponseWriter, req *http.Request) {
 	leads, _ := strconv.ParseUint(req.FormValue("leads"), 10, 64) // an error gives 0, which is not a valid term
 	term, _ := strconv.ParseUint(req.FormValue("term"), 10, 64)
 	index, _ := strconv.ParseUint(req.FormValue("index"), 10, 64)
-	has := term != 0 && r.log.TermAt(index) == term
+	logged, err := r.log.TermAt(index)
+	has := term != 0 && logged == term
 	if *r.leader.Load() != (leadership{r.id, leads}) {
 		gossip.Answer(w, nil, errNotLeading)
 		return
 	}
-	gossip.Answer(w, has, nil)
+	gossip.Answer(w, has, err)
 }

@@ -214,7 +214,7 @@ func TestANodeTakesOnlySomeRebuildsAtATime(t *testing.T) {
 	c.eventually(func() error {
 		for _, other := range c.up() {
 			for id, index := range missed {
-				if r := other.engine.Load().running(ids.Shard(id)); r == nil || r.log.TermAt(index) != 0 {
+				if r := other.engine.Load().running(ids.Shard(id)); r == nil || mayHaveEntry(r, index) {
 					return fmt.Errorf("%s has not cut the log of shard %d", other.url, id)
 				}
 			}
@@ -286,4 +286,9 @@ func TestASecondRebuildOfOneReplicaWaitsForTheFirst(t *testing.T) {
 	if offers.Load() > 1 {
 		t.Errorf("the rebuild was offered %d times at once", offers.Load())
 	}
+}
+
+func mayHaveEntry(r *replica, index uint64) bool {
+	term, err := r.log.TermAt(index)
+	return term != 0 || err != nil
 }

@@ -41,16 +41,20 @@ func (l *Log) recentFrom(after cluster.Position) *span {
 }
 
 // TermAt returns the term of an entry, or 0 if the log does not have it. It may wait for the disk.
-func (l *Log) TermAt(index uint64) uint64 {
+// Its only error is a shortage, which says nothing about the log.
+func (l *Log) TermAt(index uint64) (uint64, error) {
 	l.mu.Lock()
 	term, found := l.recent.term(index)
 	l.mu.Unlock()
 	if found {
-		return term
+		return term, nil
 	}
-	old, _ := l.oldSpanAfter(index) // after an error it is empty
+	old, err := l.oldSpanAfter(index) // after an error it is empty
+	if shortage.Caused(err) {
+		return 0, err
+	}
 	term, _ = old.term(index)
-	return term
+	return term, nil
 }
 
 // oldSpanAfter reads the segment that has the entries after an index, unless that is the last one.

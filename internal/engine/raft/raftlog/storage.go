@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidemark/tidemark/internal/base/shortage"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
@@ -24,6 +25,8 @@ const (
 	// A leader keeps this many old segments in memory, for this long.
 	keptSpans   = 4
 	keptSpanFor = 5 * time.Second
+
+	pauseAfterShortage = 100 * time.Millisecond
 )
 
 // A loader has the old entries that followers need. The log's mu guards it.
@@ -115,14 +118,18 @@ func (l *Log) spanAfter(index uint64) *span {
 }
 
 // load reads a segment's entries up to the base of the next. If that fails, the log
-// is taken to begin at that base, and a follower that needs more is rebuilt.
+// is taken to begin at that base, and a follower that needs more is rebuilt. After a
+// shortage the log stays whole, and Raft asks again.
 func (l *Log) load(from segment, until cluster.Position) {
 	s, err := l.readSpan(from, until)
+	if shortage.Caused(err) {
+		time.Sleep(pauseAfterShortage)
+	}
 	l.mu.Lock()
 	if err == nil {
 		l.old.spans = append(l.old.spans[max(0, len(l.old.spans)+1-keptSpans):], s)
 		l.old.loadedAt = time.Now()
-	} else {
+	} else if !shortage.Caused(err) {
 		l.segments = slices.DeleteFunc(l.segments, func(s segment) bool { return s.base.Index < until.Index })
 	}
 	l.old.busy = false
