@@ -22,7 +22,7 @@ func TestOnlyLongListingsArePaused(t *testing.T) {
 	const listings, each = 160, 50 * time.Millisecond
 	timeFor := func(snapshots int) (took time.Duration) {
 		synctest.Test(t, func(t *testing.T) {
-			g := &Guard{userQueue: fair.NewQueue(userLimits, nil), listingQueue: fair.NewQueue(listingLimits, nil)}
+			g := start(t, &outside{}, t.TempDir())
 			scheduler := &certs.Identity{Role: certs.User, ID: "scheduler"}
 			began := time.Now()
 			var group sync.WaitGroup
