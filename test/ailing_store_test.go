@@ -126,7 +126,6 @@ func TestLayersAreAddedAfterAChangeOfLeaderWhileTheBucketIsDown(t *testing.T) {
 
 func TestAKeyThatFailsItsWholeDeleteRequestKeepsNoOtherLayer(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "bad-key-keeps-its-batch")
 	w, ways := startWithAilingStores(t, 1)
 	var roots []*api.Layer
 	for range 10 {
@@ -147,13 +146,12 @@ func TestAKeyThatFailsItsWholeDeleteRequestKeepsNoOtherLayer(t *testing.T) {
 	defer ways[0].heal()
 	w.check(w.sdk.Fence(w.ctx, w.host.ID(), "it is off"))
 	if !comesTrueWithin(15*time.Second, func() bool { return !slices.ContainsFunc(others, w.stored) }) {
-		bug.Errorf("layers that have nothing to do with the bad key stay")
+		t.Errorf("layers that have nothing to do with the bad key stay")
 	}
 }
 
 func TestAStrayObjectThatCannotBeReadDoesNotStopTheScan(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "stray-object-stops-the-scan")
 	w, ways := startWithAilingStores(t, 1)
 	s := w.publish("", 2)
 	w.delete(s)
@@ -168,7 +166,7 @@ func TestAStrayObjectThatCannotBeReadDoesNotStopTheScan(t *testing.T) {
 		w.check(bucket.Create(w.ctx, late.Key, []byte("a late upload")))
 	}
 	if !comesTrueWithin(15*time.Second, func() bool { return !w.stored(other) }) {
-		bug.Errorf("a stray object stays, because the store fails to answer for another")
+		t.Errorf("a stray object stays, because the store fails to answer for another")
 	}
 }
 

@@ -102,7 +102,7 @@ func (u *unlink) release(ctx context.Context, pin catalog.DyingLink) error {
 		age := u.Clock.Wall().UnixMilli() - pin.Since()
 		_, err = u.Peers.ReleaseLink(ctx, &api.ReleaseLinkRequest{Hold: pinned.Hold.Id, GarbageMs: age})
 	case api.LayerCondemned, api.NotFound, api.TokenExpired, api.LayerNotSealed:
-		// The link has no hold. LayerNotSealed is possible only after a salvage.
+		// The link has no hold.
 		return nil
 	}
 	return err

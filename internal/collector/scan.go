@@ -9,9 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -279,44 +277,4 @@ func (b *bucketScan) confirmedVerdicts(ctx context.Context, layers []schema.Laye
 	}
 	maps.Copy(verdicts, confirmed)
 	return verdicts, cmp.Or(err, unclear)
-}
-
-// noteRowless reports to the arbiter the objects that had no row. The arbiter decides whether each
-// is an orphan or is unaccounted for.
-func (b *bucketScan) noteRowless(ctx context.Context, objects map[uint64]store.Listed, found *findings) error {
-	var rowless []store.Listed
-	view := b.Arbiter.Committed()
-	for _, serial := range slices.Sorted(maps.Keys(objects)) {
-		o := objects[serial]
-		if recovery.Unaccounted(view.View, o.ID) {
-			found.unaccounted++
-			continue
-		}
-		// Most of these were simply deleted after they were listed.
-		exists, err := b.Store.Exists(ctx, o)
-		if err != nil {
-			return err
-		}
-		if exists {
-			rowless = append(rowless, o)
-		}
-	}
-	for some := range slices.Chunk(rowless, b.Sizes.Batch) {
-		unaccounted, err := arbiter.Decide(ctx, b.Arbiter, arbiter.Background, func(tx *catalog.Tx) (count int, _ error) {
-			b.heed(tx)
-			for _, o := range some {
-				isUnaccounted := recovery.NoteObject(tx, o.ID, o.Size)
-				if isUnaccounted {
-					count++
-				}
-			}
-			return count, nil
-		})
-		if err != nil {
-			return err
-		}
-		found.unaccounted += unaccounted
-		found.orphans += len(some) - unaccounted
-	}
-	return view.Err()
 }

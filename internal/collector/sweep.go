@@ -33,6 +33,8 @@ type sweep struct {
 
 	again schema.Span // the part of the delete queue that deleteAgain has yet to visit in this pass
 	aged  uint64      // the value of taken when that pass began
+	// halves are the parts of a batch that has failed as a whole. They come before the rest of the pass, the last one first.
+	halves []schema.Span
 }
 
 // condemn passes the next batch of proposals to the arbiter.
@@ -118,6 +120,11 @@ func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPa
 func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
 	ctx = s.Store.Backdate(ctx, s.Shard)
 	view := s.Arbiter.Committed()
+	if n := len(s.halves); n > 0 {
+		half := view.Doomed(s.recount.proofs(), s.halves[n-1], s.Sizes.Batch)
+		s.halves = s.halves[:n-1]
+		return 0, s.deleteOrHalve(ctx, half.Doomed)
+	}
 	page := view.Doomed(s.recount.proofs(), s.again, s.Sizes.Batch)
 	if page.Last == 0 {
 		s.mu.Lock()
@@ -132,13 +139,26 @@ func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
 		return slowInterval, view.Err()
 	}
 	s.again.After = page.Last
-	if len(page.Doomed) == 0 {
-		return 0, nil
+	return 0, s.deleteOrHalve(ctx, page.Doomed)
+}
+
+// deleteOrHalve retries some entries, which are in the order of the queue. A store may refuse
+// a whole request because of one key, so a batch that fails is tried in halves.
+func (s *sweep) deleteOrHalve(ctx context.Context, doomed []catalog.Doomed) error {
+	if len(doomed) == 0 {
+		return nil
 	}
 	// The DELETEs are dated from before the last record, and the store refuses them once that is too long ago.
 	s.Owner.Ask()
 	defer s.condemned.Notify() // Their parents may be ready now.
-	return 0, s.delete(ctx, page.Doomed)
+	err := s.delete(ctx, doomed)
+	if n := len(doomed); err != nil && n > 1 {
+		middle := doomed[n/2-1].Place()
+		s.halves = append(s.halves,
+			schema.Span{After: middle, Through: doomed[n-1].Place()},
+			schema.Span{After: doomed[0].Place() - 1, Through: middle})
+	}
+	return err
 }
 
 // delete deletes the layers' objects, and confirms the layers that are gone. It fails only if the

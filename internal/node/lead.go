@@ -123,12 +123,12 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		defer n.question.lead(id, owner)()
 		defer n.router.Lead(local)()
 		defer n.sleepers.lead(local)()
-		local.Rest.Run(ctx, log, slices.Concat(
+		local.Rest.Run(ctx, log, local.Stalls.Watch(slices.Concat(
 			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.DoubtTasks(collector.DefaultSizes.Batch), []task.Task{local.Dropping(collector.DefaultSizes.Batch, log)},
 			local.SandboxTasks(n.router.Clocks().Now, n.config.Collector.TokenWindow),
 			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.Migration(), local.KeyScan(), local.LossReports()},
 			[]task.Task{local.FinishUpgrade(heads{n}, log), shipper.ReadBack()}, n.sleepTasks(local),
-		))
+		)))
 		return nil
 	})
 	err = group.Wait()

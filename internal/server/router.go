@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
@@ -51,6 +52,7 @@ type Local struct {
 	Accountant *quota.Accountant
 	Retention  *retention.Worker
 	Detector   *hosts.Detector // only on shard 0
+	Stalls     task.Stalls     // of the shard's tasks
 
 	shipping   batch.Waits[*ownership.Attempt]
 	knownRoute atomic.Pointer[groupRoute]

@@ -273,6 +273,7 @@ func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*
 	status.Problems = append(status.Problems, l.KeyProblems()...)
 	status.Problems = append(status.Problems, l.Accountant.Problems()...)
 	status.Problems = append(status.Problems, l.Retention.Problems()...)
+	status.Problems = append(status.Problems, l.stallProblems()...)
 	status.Problems = append(status.Problems, l.HorizonProblems(l.Collector.Clock.Wall())...)
 	status.Problems = append(status.Problems, l.DoubtProblems(&state)...)
 	if l.Detector != nil {

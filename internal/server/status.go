@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"fmt"
+	"strings"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -52,3 +54,19 @@ func (r *Router) describe(ctx context.Context, url string) (*api.NodeStatus, err
 }
 
 func (r *Router) leads(shard ids.Shard) bool { return r.local[shard].Load() != nil }
+
+// stallProblems says which of the shard's tasks keep failing.
+func (l *Local) stallProblems() []*api.Problem {
+	var jobs []string
+	for _, stall := range l.Stalls.List() {
+		jobs = append(jobs, fmt.Sprintf("the job %q has kept failing for %v: %v", stall.Job, stall.For, stall.Err))
+	}
+	if len(jobs) == 0 {
+		return nil
+	}
+	return []*api.Problem{{
+		Kind:   "job_stalled",
+		What:   strings.Join(jobs, "; "),
+		Advice: "mend what the error names; the job is repeated by itself, and meanwhile storage may not be reclaimed",
+	}}
+}

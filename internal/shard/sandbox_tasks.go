@@ -68,7 +68,7 @@ func (s *Shard) tidySandboxes(ctx context.Context, after sandbox.Due, clocks fun
 			})
 		}
 		if err != nil {
-			return after, err
+			return due, err // The next pass comes back to it.
 		}
 	}
 	return page[len(page)-1], nil

@@ -23,8 +23,6 @@ const (
 	// After a pass over the rules, the worker pauses for pauseFactor times as long as it has listed, up to
 	// longestInterval. So listing a large namespace takes a bounded share of the cluster's time.
 	pauseFactor, longestInterval = 4, time.Hour
-	// problemAfter is how long retention fails before status says so.
-	problemAfter = 10 * time.Minute
 )
 
 // A Worker runs retention for one epoch of a shard. It deletes the shard's own expired snapshots.
@@ -46,13 +44,7 @@ type Worker struct {
 
 	watches map[string]*watch // by namespace; only the passes over the rules use it
 
-	mu       sync.Mutex
-	failures [2]failure // of expiry, and of the rules
-}
-
-type failure struct {
-	first, last time.Time
-	err         error
+	stalls task.Stalls
 }
 
 // Run works until ctx ends.
@@ -75,7 +67,7 @@ func (w *Worker) keepExpiring(ctx context.Context) {
 		}
 		var err error
 		after, err = w.Expire(ctx, after)
-		w.note(ctx, &w.failures[0], err)
+		w.note(ctx, "expiry", err)
 	}
 }
 
@@ -116,7 +108,7 @@ func (w *Worker) keepApplyingRules(ctx context.Context) {
 	// The first pass comes early, or a shard that often changes its leader would never have one.
 	for interval := w.Interval / 10; clock.Sleep(ctx, interval); {
 		listed, err := w.applyRules(ctx, newPatientCluster(w.Cluster))
-		w.note(ctx, &w.failures[1], err)
+		w.note(ctx, "retention", err)
 		interval = max(w.Interval, min(pauseFactor*listed, longestInterval))
 	}
 }
@@ -176,31 +168,21 @@ func (w *Worker) ownNamespaces() (own []string, _ error) {
 	}
 }
 
-func (w *Worker) note(ctx context.Context, f *failure, err error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if err != nil && f.err == nil {
-		f.first = time.Now()
-		if ctx.Err() == nil {
-			w.Log.Warn("retention is waiting, and will try again", "error", err)
-		}
+func (w *Worker) note(ctx context.Context, job string, err error) {
+	if first := w.stalls.Note(job, err); first && ctx.Err() == nil {
+		w.Log.Warn("retention is waiting, and will try again", "error", err)
 	}
-	f.last = time.Now()
-	f.err = err
 }
 
 // Problems says whether retention has been failing for long.
 func (w *Worker) Problems() []*api.Problem {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, f := range w.failures {
-		if f.err != nil && f.last.Sub(f.first) > problemAfter {
-			return []*api.Problem{{
-				Kind:   "retention_waiting",
-				What:   fmt.Sprintf("retention has not been able to finish for %v: %v", f.last.Sub(f.first).Round(time.Minute), f.err),
-				Advice: "snapshots that are due stay until every shard that they depend on is up, and its collector runs",
-			}}
-		}
+	stalls := w.stalls.List()
+	if len(stalls) == 0 {
+		return nil
 	}
-	return nil
+	return []*api.Problem{{
+		Kind:   "retention_waiting",
+		What:   fmt.Sprintf("%s has not been able to finish for %v: %v", stalls[0].Job, stalls[0].For, stalls[0].Err),
+		Advice: "snapshots that are due stay until every shard that they depend on is up, and its collector runs",
+	}}
 }
