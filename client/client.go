@@ -221,7 +221,8 @@ func (c *Client) Find(ctx context.Context, q Query) iter.Seq2[*api.Snapshot, err
 
 // DeleteSnapshot deletes a snapshot by its ID, unless it has a name. Holds on
 // its chain stay in force. If a squash has replaced the snapshot, its data lives on
-// under another ID, and the error is a *ReplacedError that has that ID.
+// under another ID, and the error is a *ReplacedError that has that ID. An ID that
+// is forgotten, unknown or not the caller's to read is no error, and nothing changes.
 func (c *Client) DeleteSnapshot(ctx context.Context, id string) error {
 	_, err := c.Delete(ctx, id, Deletion{})
 	return err

@@ -31,7 +31,7 @@ A squash's original goes to the trash too if the namespace has a least time. Tha
 | **Each request states the count of undeletions that it expects** | Built. The count is nearly always 0, so the SDKs guess that, and read it only after a refusal. |
 
 An SDK must not read the count and try again if its own earlier try is what was undone. My first rule was to try again only if the refusal answered the first try. That refuses an honest deletion whenever the first node in the list is down.
-So the node also says how long ago the undeletion was at least, by its horizon, and the SDK compares that with how long its call has run. No two clocks are compared.
+So the node also says how long ago the undeletion was at least, by [three measures](bugs/an-undeletion-did-not-age.md), and the SDK compares that with how long its call has run. The caller's clock is compared with no other.
 
 A program that states no count must still be able to delete. It is refused for an hour after an undeletion, or the token window if that is longer. Retention spares the snapshot for the same time,
 or a rule would delete it again within a minute. A request with no count that is delayed for longer than that does undo the undeletion.

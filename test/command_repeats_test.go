@@ -102,13 +102,12 @@ func TestAnImportOfFormat4GoesOnAfterASquash(t *testing.T) {
 }
 
 func TestASandboxesCreationIsRepeatedAfterItsSourceHasGone(t *testing.T) {
-	bug := knownbug.Open(t, "repeated-create-needs-its-source")
 	t.Parallel()
 	w := enter(t, startCluster(t, 1, 1, time.Hour))
 	from := client.SandboxOptions{Source: w.cli(0, "push", "--namespace", "acme", "disk="+w.file([]byte("template")))}
 	w.check(failure(w.sdk.CreateSandbox(w.ctx, "acme/box", from)))
 	w.cli(0, "rm", from.Source, "--yes")
 	if _, err := w.sdk.CreateSandbox(w.ctx, "acme/box", from); err != nil {
-		bug.Errorf("the sandbox is what the repeat would make, and that got %v", err)
+		t.Errorf("the sandbox is what the repeat would make, and that got %v", err)
 	}
 }

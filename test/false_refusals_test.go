@@ -9,12 +9,10 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestAParentThatWasNotYetSealedIsNotCalledCondemned(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "open-parent-called-condemned")
 	w := enter(t, startCluster(t, 1, 2, time.Hour))
 	source := w.publish("", 1)
 	parent := w.add("", randomLayers(1)...)
@@ -31,13 +29,13 @@ func TestAParentThatWasNotYetSealedIsNotCalledCondemned(t *testing.T) {
 	}
 
 	w.cli(0, "gc", "pause", "--reason", "maintenance")
-	if err := addChild(); errors.Is(err, api.LayerCondemned) {
-		bug.Errorf("while the parent is open and held: %v", err)
+	if err := addChild(); !errors.Is(err, api.LayerNotSealed) {
+		t.Errorf("while the parent is open and held: %v", err)
 	}
 	w.check(failure(parent.Publish(w.ctx, w.namespace(), nil)))
 	err := addChild()
 	if errors.Is(err, api.LayerCondemned) {
-		bug.Fatalf("after the parent is published: %v", err)
+		t.Fatalf("after the parent is published: %v", err)
 	}
 	w.check(err)
 }
@@ -45,7 +43,6 @@ func TestAParentThatWasNotYetSealedIsNotCalledCondemned(t *testing.T) {
 // A client that has had to repeat a deletion goes by that age to tell whether the undeletion came first.
 func TestAnUndeletionAgesAfterAnEarlierOutage(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "undeletion-does-not-age")
 	const outage, age = 10 * time.Second, 5 * time.Second
 	w := enter(t, startCluster(t, 1, 1, time.Hour))
 	s := w.publish("", 1)
@@ -58,13 +55,12 @@ func TestAnUndeletionAgesAfterAnEarlierOutage(t *testing.T) {
 	w.check(failure(w.sdk.Undelete(w.ctx, s.Id)))
 	time.Sleep(age)
 	if ask(w, w.sdk.Raw().GetSnapshot, &api.GetSnapshotRequest{Snapshot: s.Id, OrTrashed: true}).UndeletedAgoMs == 0 {
-		bug.Errorf("%v after an undeletion, its age is 0", age)
+		t.Errorf("%v after an undeletion, its age is 0", age)
 	}
 }
 
 func TestATenantMayRepeatADeletionThatIsForgotten(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "late-repeat-of-a-deletion")
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true, Configure: func(_ int, c *config.Node) {
 		c.Collector.TokenWindow, c.Collector.KeepDeletions = 15*time.Second, time.Second
 	}}))
@@ -77,7 +73,7 @@ func TestATenantMayRepeatADeletionThatIsForgotten(t *testing.T) {
 	})
 	err := owner.sdk.DeleteSnapshot(w.ctx, s.Id)
 	if errors.Is(err, api.NotFound) {
-		bug.Fatalf("the repeat of a deletion that succeeded: %v", err)
+		t.Fatalf("the repeat of a deletion that succeeded: %v", err)
 	}
 	w.check(err)
 }

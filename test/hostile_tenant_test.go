@@ -216,6 +216,7 @@ func TestATenantCannotTellWhichSnapshotsExist(t *testing.T) {
 			}
 		}
 	}
+	ask(w, victim.sdk.Raw().GetSnapshot, &api.GetSnapshotRequest{Snapshot: live.Id})
 }
 
 // callsThatTakeAnID returns all the ways in which a tenant and its host can name a snapshot or a layer.
@@ -226,7 +227,8 @@ func (w *world) callsThatTakeAnID(t *tenant, m machine) map[string]func(id strin
 	user := t.sdk.Raw()
 	calls := map[string]func(id string) error{
 		"DeleteSnapshot": func(id string) error {
-			return failure(user.DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: id}))
+			reply, err := user.DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: id})
+			return fmt.Errorf("reply: %v, error: %w", reply, err)
 		},
 		"replaced_by": func(id string) error {
 			return failure(user.DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: own.Id, ReplacedBy: id}))

@@ -50,7 +50,6 @@ func TestATenantThatFillsTheRowsIsStoppedAlone(t *testing.T) {
 
 func TestKeepLastDeletesOverAThousandThatOneSnapshotDisplaces(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "keep-last-stops-at-1000")
 	const due = 1001
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) { c.Collector.RetentionRest = time.Second }}))
 	head := w.publish("", 1).Head
@@ -68,6 +67,6 @@ func TestKeepLastDeletesOverAThousandThatOneSnapshotDisplaces(t *testing.T) {
 	w.check(checkpoint(due + 1))
 	w.cli(0, "retention", "set", "team", "--keep-last", "1", "--now", "--yes")
 	if !comesTrueWithin(15*time.Second, func() bool { return w.usageOf("team").Snapshots <= due }) {
-		bug.Errorf("none of %d due snapshots is deleted", due)
+		t.Errorf("none of %d due snapshots is deleted", due)
 	}
 }

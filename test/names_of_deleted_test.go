@@ -12,12 +12,10 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 func TestANameThatCameBackCanBeSwappedAtOnce(t *testing.T) {
-	bug := knownbug.Open(t, "undelete-blocks-the-name")
 	t.Parallel()
 	w := enter(t, startCluster(t, 1, 1, time.Hour))
 	one, two, name := w.publish("", 1).Id, w.publish("", 1).Id, w.namespace()+"/app:1"
@@ -27,12 +25,11 @@ func TestANameThatCameBackCanBeSwappedAtOnce(t *testing.T) {
 	w.check(failure(w.sdk.Undelete(w.ctx, one)))
 	time.Sleep(2 * time.Second) // so that the token is plainly later
 	if _, err := raw.SetName(w.ctx, &api.SetNameRequest{Token: token(), Name: name, Snapshot: two, Expected: &one}); err != nil {
-		bug.Errorf("a fresh compare-and-swap got %v", err)
+		t.Errorf("a fresh compare-and-swap got %v", err)
 	}
 }
 
 func TestDeletingANamespaceTakesASnapshotWithPagesOfNames(t *testing.T) {
-	bug := knownbug.Open(t, "1001-names-keep-a-snapshot")
 	t.Parallel()
 	w := enter(t, startCluster(t, 1, 1, time.Hour))
 	snapshot := w.publish("", 1).Id
@@ -46,12 +43,11 @@ func TestDeletingANamespaceTakesASnapshotWithPagesOfNames(t *testing.T) {
 	w.check(group.Wait())
 	output, err := w.command(localtest.Binary(t), "namespace", "delete", w.namespace(), "--yes").CombinedOutput()
 	if len(listed(w, w.sdk.Snapshots(w.ctx, w.namespace()))) > 0 {
-		bug.Errorf("the snapshot stays: %v: %.300s", err, output)
+		t.Errorf("the snapshot stays: %v: %.300s", err, output)
 	}
 }
 
 func TestAFreshUsageCountsNoNameOfARetriedDeletion(t *testing.T) {
-	bug := knownbug.Open(t, "usage-counts-a-removed-name")
 	t.Parallel()
 	var delay atomic.Int64
 	tap := &storetap.Tap{Request: func(out http.ResponseWriter, r *http.Request, store http.Handler) {
@@ -72,7 +68,7 @@ func TestAFreshUsageCountsNoNameOfARetriedDeletion(t *testing.T) {
 		reading, err := w.sdk.Raw().GetNamespace(w.ctx, &api.GetNamespaceRequest{Namespace: w.namespace(), Fresh: true})
 		w.check(err)
 		if names := reading.Namespace.GetUsage().GetNames(); names != 0 {
-			bug.Fatalf("no name is left, and a fresh reading counts %d", names)
+			t.Fatalf("no name is left, and a fresh reading counts %d", names)
 		}
 		delay.Store(0)
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -35,13 +36,14 @@ type NeedLink struct {
 
 func (n NeedLink) Error() string { return fmt.Sprintf("the link to %v waits for its pin", n.Parent) }
 
-// A LinkAnswer is the final answer to a LinkPin. The zero value is no answer.
+// A LinkAnswer is the answer to a LinkPin. The zero value is no answer.
 type LinkAnswer struct {
 	Token      ids.Token
 	Chain      []schema.Entry // if the hold is in force
 	EarlyHold  uint64         // its serial, unless it is shipped
 	Group      uint64         // of the parent's shard
 	ParentGone bool
+	ParentOpen bool // this alone is not final, for the parent may be sealed later
 	Expired    bool // the parent's shard finds the token too old
 }
 
@@ -109,6 +111,9 @@ func (tx *Tx) AttachLink(request ids.Token, parent ids.Layer, answer LinkAnswer)
 	if answer.ParentGone {
 		return schema.Layer{}, schema.LayerCondemned
 	}
+	if answer.ParentOpen {
+		return schema.Layer{}, schema.LayerNotSealed
+	}
 	link, found := tx.LinkTo(parent)
 	switch {
 	case !found:
@@ -173,6 +178,10 @@ func (tx *Tx) AnswerLink(req LinkRequest) (schema.Hold, error) {
 		}
 		if _, err := tx.UsableLayer(req.Parent); err == nil && !tx.Whole(tx.State, req.Parent) {
 			return schema.Hold{}, schema.ErrMissing
+		}
+		// All requests for a child share the pending link's token. If this refusal were recorded, they would get it after the seal too.
+		if _, err := tx.SealedLayer(req.Parent); errors.Is(err, schema.LayerNotSealed) {
+			return schema.Hold{}, cmp.Or(tx.State.Serving(), err)
 		}
 	}
 	if req.Dying && tx.State.InDoubt() {

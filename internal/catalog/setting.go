@@ -57,7 +57,7 @@ func (tx *Tx) BeginChange(token ids.Token, ignoreDate, toCopy bool) error {
 // ChangeOnce is DecideOnce for a request that changes a setting and creates nothing.
 func (tx *Tx) ChangeOnce(req Request, setting Setting, change func() error) error {
 	rec, err := tx.DecideOnce(req, func() (schema.TokenRecord, error) {
-		return schema.TokenRecord{Outcome: schema.OutcomeChanged}, tx.ChangeInOrder(req.Token, setting, true, change)
+		return schema.TokenRecord{Outcome: schema.OutcomeChanged}, tx.ChangeInOrder(req, setting, true, change)
 	})
 	if err == nil && rec.Outcome != schema.OutcomeChanged {
 		return schema.TokenMismatch
@@ -71,7 +71,8 @@ var ErrSquashInUpgrade = errors.New("a squash moves no name until every shard ha
 
 // ChangeInOrder runs change, unless a later request has changed the setting.
 // A change is blind if it overwrites a value that its request does not state.
-func (tx *Tx) ChangeInOrder(token ids.Token, setting Setting, blind bool, change func() error) error {
+func (tx *Tx) ChangeInOrder(req Request, setting Setting, blind bool, change func() error) error {
+	token := req.Token
 	// A token that was not begun comes after all that have been begun so far.
 	own := schema.Order{Serial: tx.State.NextSerial()}
 	begun := tx.Get(begunRow(token).key(), &own)
@@ -99,7 +100,11 @@ func (tx *Tx) ChangeInOrder(token ids.Token, setting Setting, blind bool, change
 	if begun && !own.ToCopy {
 		// Neither the caller's clock nor the node's can make this too late by itself.
 		now := max(tx.State.Reached(tx.Env.Window), min(token.UnixMilli(), tx.Env.Now))
-		tx.putOrder(setting.doubtRow(), schema.Order{Until: uint64(now + futureSlack)})
+		until := now + futureSlack
+		if req.Restores { // No caller has begun a change, so their dates still decide.
+			until = min(until, tx.LatestTime())
+		}
+		tx.putOrder(setting.doubtRow(), schema.Order{Until: uint64(until)})
 	}
 	var latest schema.Order
 	anyBegun := tx.Get(lastBegun.key(), &latest)

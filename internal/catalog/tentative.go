@@ -20,7 +20,7 @@ func (tx *Tx) confirmLink(link *schema.Layer, request ids.Token, answer LinkAnsw
 	}
 	switch {
 	case !link.Tentative():
-	case answer.Token != link.Token:
+	case answer.Token != link.Token, answer.ParentOpen: // The answer is for another link, or from before this one was live.
 		return repeatPin(*link)
 	case answer.ParentGone:
 		return schema.LayerCondemned

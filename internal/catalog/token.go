@@ -30,6 +30,9 @@ type Request struct {
 
 	Key policy.OfferedKey
 
+	// Restores says that the cluster itself sends the request, to put back what a deletion has removed.
+	Restores bool
+
 	Caller
 
 	// SameMachine is set if the request comes with a grant. It reports whether another holder is of the

@@ -87,6 +87,7 @@ func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64, names []string) (sch
 	}
 	s.Undeletions++
 	s.Undeleted = tx.latestNow()
+	tx.State.Cache.Undeleted(id.Serial, tx.Env.Uptime)
 	s.Deleter = 0
 	s.ReplacedBy = ids.Snapshot{}
 	if s.Origin.Uploaded != 0 { // Its hold may have ended while it was in the trash.
@@ -111,23 +112,52 @@ func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64, names []string) (sch
 	return tx.Snapshot(id)
 }
 
+// UndeletedAgo returns a number of milliseconds that have certainly passed since a snapshot's last undeletion.
+// The uptime goes back only to the start of the epoch, the two clocks may disagree, and the
+// horizon lags by all the time without a leader. But none of them is ever too long, so the longest counts.
+func (tx *Tx) UndeletedAgo(s schema.Snapshot) int64 {
+	byUptime := tx.Env.Uptime - tx.State.Cache.UndeletedBy(s.ID.Serial) - 1 // Both times are rounded down.
+	byClocks := min(tx.Env.Now, tx.Env.StoreTime) - tx.Env.StoreLag - s.Undeleted
+	byHorizon := tx.State.Reached(tx.Env.Window) - s.Undeleted
+	return max(byUptime, byClocks, byHorizon, 0)
+}
+
 // OweNames records, with new tokens, the names that a snapshot has yet to get back.
 func (tx *Tx) OweNames(snapshot uint64, names []string) {
-	if len(names) == 0 {
+	var owed []schema.OwedName
+	for _, name := range names {
+		owed = append(owed, tx.withNewToken(name))
+	}
+	tx.putOwedNames(snapshot, owed)
+}
+
+// SettleNames takes the names that are done off a snapshot's record, and gives new tokens to those
+// whose tokens are spent. It leaves a name alone if that has got another token meanwhile.
+func (tx *Tx) SettleNames(snapshot uint64, done, spent []schema.OwedName) {
+	owed := slices.DeleteFunc(tx.OwedNames(snapshot), func(n schema.OwedName) bool { return slices.Contains(done, n) })
+	for i, n := range owed {
+		if slices.Contains(spent, n) {
+			owed[i] = tx.withNewToken(n.Name)
+		}
+	}
+	tx.putOwedNames(snapshot, owed)
+}
+
+func (tx *Tx) withNewToken(name string) schema.OwedName {
+	return schema.OwedName{Name: name, Token: ids.TokenAt(tx.LatestTime(), tx.Shard, tx.NewSerial())}
+}
+
+func (tx *Tx) putOwedNames(snapshot uint64, owed []schema.OwedName) {
+	if len(owed) == 0 {
 		tx.DeleteRow(schema.RenamingKey(snapshot))
 		return
 	}
-	var r schema.Renaming
-	for _, name := range names {
-		r.Names = append(r.Names, schema.OwedName{Name: name, Token: ids.TokenAt(tx.LatestTime(), tx.Shard, tx.NewSerial())})
-	}
-	tx.PutRow(schema.RenamingKey(snapshot), &r)
+	tx.PutRow(schema.RenamingKey(snapshot), &schema.Renaming{Names: owed})
 }
 
-// AwaitingNames lists up to limit snapshots that have yet to get names back.
-func AwaitingNames(v *schema.View, limit int) []uint64 {
-	table := schema.Table(schema.TableRenaming)
-	return lastSerials(v.Keys(table, table.End(), limit))
+// AwaitingNames lists up to limit snapshots that have yet to get names back, beginning after one.
+func AwaitingNames(v *schema.View, after uint64, limit int) []uint64 {
+	return lastSerials(v.Keys(schema.RenamingKey(after+1), schema.Table(schema.TableRenaming).End(), limit))
 }
 
 // CheckUndeletions refuses a request to delete or purge a snapshot that may be from before its last undeletion.

@@ -146,6 +146,19 @@ func (l *Local) SyncUsage(ctx context.Context, _ *api.SyncUsageRequest) (*api.Sy
 	return &api.SyncUsageResponse{}, l.AwaitRecord(ctx)
 }
 
+// GetNamespace reads a namespace. A fresh reading counts no name that has gone with its snapshot.
+func (l *Local) GetNamespace(ctx context.Context, req *api.GetNamespaceRequest) (*api.GetNamespaceResponse, error) {
+	if req.Fresh {
+		if err := l.UnchargeGoneNames(ctx, req.Namespace); err != nil {
+			return nil, err
+		}
+		if err := l.Accountant.Sync(ctx); err != nil { // Somebody else may have finished such a deletion since the last report.
+			return nil, err
+		}
+	}
+	return l.Shard.GetNamespace(ctx, req)
+}
+
 // CheckKept fails while the store fails to send one of the shard's layers, for the same reason as
 // ListShardSnapshots.
 func (l *Local) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
 )
 
 // DeleteSnapshot deletes a snapshot. It needs shard 0 only if the snapshot has ever been named.
@@ -47,6 +48,8 @@ type deleteCall struct {
 
 	deletion
 	stay catalog.Stay
+	// unknownToCaller says that the snapshot is forgotten or is another tenant's. The answer must not tell which.
+	unknownToCaller bool
 	// These are from prepareDeletion, for the present attempt.
 	checkSuccessors func(*catalog.Tx) error
 	attempted       func()
@@ -76,6 +79,10 @@ func (c *deleteCall) Prepare(ctx context.Context) error {
 		return f.err
 	}
 	denied := s.Grants.DeleteSnapshot(ctx, lookUps{s, neededLookUpTimeout}, req)
+	if errors.Is(denied, grants.ErrNothingToDelete) {
+		c.unknownToCaller = true
+		return nil
+	}
 	hasSuccessors := req.ReplacedBy != "" || len(c.kept) > 0
 	if denied != nil || hasSuccessors {
 		if batch.WouldWait(ctx) {
@@ -90,6 +97,10 @@ func (c *deleteCall) Prepare(ctx context.Context) error {
 }
 
 func (c *deleteCall) Decide(tx *catalog.Tx) error {
+	if c.unknownToCaller {
+		tx.RestsOnItself() // A deposed group lacks the later snapshots.
+		return grants.ErrNothingToDelete
+	}
 	req, id := c.req, c.id
 	late := c.checkRefusals(tx)
 	if err := sandbox.MayDelete(&tx.View, id, req.ReplacedBy != ""); err != nil {
@@ -135,6 +146,8 @@ func (c *deleteCall) finish(ctx context.Context, decided error) (*api.DeleteSnap
 	for attempt := 1; ; attempt++ {
 		c.End()
 		switch {
+		case errors.Is(decided, grants.ErrNothingToDelete):
+			return &api.DeleteSnapshotResponse{Unknown: true}, nil
 		case errors.Is(decided, errSpared):
 			return &api.DeleteSnapshotResponse{Spared: true}, nil
 		case uncitedRefusal(decided) != nil:

@@ -108,7 +108,11 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.NeedLink, caller cat
 	})
 	switch api.ReasonOf(err) {
 	case "":
-	case api.LayerCondemned, api.NotFound, api.LayerNotSealed: // the last only after a salvage
+	case api.LayerNotSealed:
+		answer.ParentOpen = pin.EarlyHold == 0
+		answer.ParentGone = !answer.ParentOpen // A live link's parent was sealed, and only a salvage undoes that.
+		return answer, nil
+	case api.LayerCondemned, api.NotFound:
 		answer.ParentGone = true
 		return answer, nil
 	case api.TokenExpired:

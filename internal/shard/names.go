@@ -24,6 +24,11 @@ const raceAttempts = 4
 
 // SetName points a name at a snapshot, or removes it. It runs on shard 0.
 func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetNameResponse, error) {
+	return s.setName(ctx, req, false)
+}
+
+// setName is SetName, with catalog.Request.Restores.
+func (s *Shard) setName(ctx context.Context, req *api.SetNameRequest, restores bool) (*api.SetNameResponse, error) {
 	f := newForm("name")
 	naming := names.Request{
 		Name: field(f, "name", req.Name, ids.ParseName),
@@ -33,6 +38,7 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 		naming.From = new(optional(f, "expected", *req.Expected, ids.ParseSnapshot))
 	}
 	naming.Request = f.fingerprintOrRetry(req.Token, req.RetriedToken)
+	naming.Restores = restores
 	if f.err != nil {
 		return nil, f.err
 	}

@@ -18,7 +18,10 @@ import (
 //
 //  1. The undeletion records each name with a token. Retention spares the snapshot while that record lasts.
 //  2. Shard 0 sets each name that is free. The token keeps a duplicate from setting one that has been removed since (I8).
-//  3. The record ends.
+//  3. The names that are done leave the record, a batch at a time, so a try that is cut short keeps its progress.
+
+// renamingBatch is how many names are given back at once.
+const renamingBatch = 32
 
 // finalForAName are the outcomes after which a name is no longer owed.
 var finalForAName = []api.Reason{"", api.NameMoved, api.QuotaExceeded, api.SnapshotDeleted, api.NotFound}
@@ -28,7 +31,7 @@ func (s *Shard) GiveNameBack(ctx context.Context, req *api.SetNameRequest) (*api
 	if _, err := s.BeginChange(ctx, &api.BeginChangeRequest{Token: req.Token, IgnoreDate: true}); err != nil {
 		return nil, err
 	}
-	return s.SetName(ctx, req)
+	return s.setName(ctx, req, true)
 }
 
 // finishRenaming takes the steps after the first. It may run several times at once.
@@ -39,37 +42,62 @@ func (s *Shard) finishRenaming(ctx context.Context, id ids.Snapshot) error {
 	if err != nil || len(owed) == 0 {
 		return err
 	}
-	var needNewTokens []string
-	var refusal error
-	for _, n := range owed {
-		_, err := s.Peers.GiveNameBack(ctx, &api.SetNameRequest{Token: n.Token.String(), Name: n.Name, Snapshot: id.String(), Expected: new("")})
+	var failure error
+	for batch := range slices.Chunk(owed, renamingBatch) {
+		answered, err := s.giveNamesBack(ctx, id, batch)
+		if !answered {
+			return err
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return failure
+}
+
+// giveNamesBack takes steps 2 and 3 for a batch. It reports whether shard 0 has answered for any of the names.
+func (s *Shard) giveNamesBack(ctx context.Context, id ids.Snapshot, batch []schema.OwedName) (answered bool, failure error) {
+	outcomes := make([]error, len(batch))
+	var calls []func()
+	for i, n := range batch {
+		calls = append(calls, func() {
+			ctx, cancel := context.WithTimeout(ctx, 2*verifyTimeout)
+			defer cancel()
+			_, outcomes[i] = s.Peers.GiveNameBack(ctx, &api.SetNameRequest{Token: n.Token.String(), Name: n.Name, Snapshot: id.String(), Expected: new("")})
+		})
+	}
+	s.SideBySide.Run(calls)
+	var done, spent []schema.OwedName
+	for i, err := range outcomes {
 		if slices.Contains(finalForAName, api.ReasonOf(err)) || api.Overtaken.In(err) {
+			done = append(done, batch[i])
 			continue
 		}
-		refusal = fmt.Errorf("the snapshot is back, and will be called %s once shard 0 agrees: %v", n.Name, err)
-		if api.ReasonOf(err).Retryable() {
-			return refusal
+		failure = fmt.Errorf("%v is back, and will be called %s once shard 0 agrees: %v", id, batch[i].Name, err)
+		if !api.ReasonOf(err).Retryable() {
+			spent = append(spent, batch[i])
 		}
-		needNewTokens = append(needNewTokens, n.Name)
 	}
-	err = s.do(ctx, func(tx *catalog.Tx) {
-		if slices.Equal(tx.OwedNames(id.Serial), owed) {
-			tx.OweNames(id.Serial, needNewTokens)
-		}
-	})
-	return cmp.Or(err, refusal)
+	if len(done)+len(spent) == 0 {
+		return false, failure
+	}
+	return true, cmp.Or(s.do(ctx, func(tx *catalog.Tx) { tx.SettleNames(id.Serial, done, spent) }), failure)
 }
 
 // DriveRenamings is the step of a task that finishes the undeletions whose requests have stopped half way.
+// The snapshots take turns, so one that keeps failing holds up no other.
 func (s *Shard) DriveRenamings(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
-	for _, serial := range catalog.AwaitingNames(view.View, maxPage) {
-		asking, cancel := context.WithTimeout(ctx, 2*verifyTimeout)
-		err := s.finishRenaming(asking, ids.Snapshot{Shard: s.ID, Serial: serial})
-		cancel()
-		if err != nil {
+	waiting := catalog.AwaitingNames(view.View, s.lastRenamed, maxPage)
+	if len(waiting) == 0 {
+		waiting = catalog.AwaitingNames(view.View, 0, maxPage)
+	}
+	for _, serial := range waiting {
+		s.lastRenamed = serial
+		if err := s.finishRenaming(ctx, ids.Snapshot{Shard: s.ID, Serial: serial}); err != nil {
 			return time.Second, err
 		}
+	}
+	if len(waiting) > 0 {
+		return 0, view.Err()
 	}
 	return task.Idle(ctx, time.Second), view.Err()
 }

@@ -300,7 +300,10 @@ func parseDisplaced(successions []*api.Succession) (displaced, error) {
 	f := newForm("successions")
 	doomed := displaced{}
 	for _, succession := range successions {
-		older := f.successors("snapshots", succession.Snapshots)
+		var older []ids.Snapshot // One snapshot can displace any number, so only the size of a request limits them.
+		for _, text := range succession.Snapshots {
+			older = append(older, field(f, "snapshots", text, ids.ParseSnapshot))
+		}
 		for _, id := range f.successors("successors", succession.Successors) {
 			doomed[id] = append(doomed[id], older...)
 		}

@@ -59,9 +59,11 @@ func (s *Shard) FindSandbox(ctx context.Context, req *api.FindSandboxRequest) (*
 func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxRequest) (*api.SandboxResponse, error) {
 	f := newForm("create sandbox")
 	req := placed.Request
+	name := field(f, "name", req.GetName(), ids.ParseSandboxName)
+	source := optional(f, "source", req.GetSource(), parseSource)
 	creation := sandbox.Creation{
-		Name:    field(f, "name", req.GetName(), ids.ParseSandboxName),
-		IsFork:  optional(f, "source", req.GetSource(), parseSource).sandbox.Serial != 0,
+		Name:    name,
+		IsFork:  source.sandbox.Serial != 0,
 		TTL:     f.lifetime("ttl_ms", req.GetTtlMs()),
 		Anchors: int(placed.Anchors),
 	}
@@ -76,6 +78,10 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 		creation.Denied = schema.TokenExpired
 	} else if req.Source != "" { // A retry gets its first answer, whatever has become of the source (I8).
 		creation.Source, creation.Denied = s.askForSource(ctx, req, creation.IsFork)
+	}
+	if gone := creation.Denied == schema.SnapshotDeleted || creation.Denied == schema.UnknownSnapshot; gone {
+		creation.Source = sandbox.Source{Snapshot: source.snapshot, Gone: creation.Denied}
+		creation.Denied = nil
 	}
 	created, err := linking(ctx, s, firm, func(tx *catalog.Tx) (*api.Sandbox, error) {
 		box, err := sandbox.Create(tx, creation, tx.LinkAnswer)

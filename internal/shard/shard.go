@@ -107,6 +107,7 @@ type Shard struct {
 	hasForeignLosses atomic.Bool
 	keptNumbers      sync.Map // the holders of which keepNumber has reminded shard 0
 	untaggedHolders  sync.Map // those whose numbers shard 0 has confirmed
+	lastRenamed      uint64   // the snapshot that DriveRenamings has last tried
 }
 
 // decide runs f as a decision of the arbiter, and returns its result once that may leave the shard

@@ -84,7 +84,7 @@ func (s *Shard) getEvenIfTrashed(ctx context.Context, id ids.Snapshot) (*api.Get
 		_, found.Missing = s.findingIn(&tx.View, tx.State, snapshot.Head)
 		reply := &api.GetSnapshotResponse{Snapshot: found, Chain: s.layersReply(sealedLayers(tx.Chain(snapshot.Head)))}
 		if snapshot.Undeletions > 0 {
-			reply.UndeletedAgoMs = max(tx.State.Reached(tx.Env.Window)-snapshot.Undeleted, 0)
+			reply.UndeletedAgoMs = tx.UndeletedAgo(snapshot)
 			owesNames = len(tx.OwedNames(id.Serial)) > 0
 		}
 		return reply, nil

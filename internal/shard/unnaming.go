@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -111,16 +114,43 @@ func (s *Shard) standingNames(ctx context.Context, pending []schema.Name) (stand
 	return standing, nil
 }
 
+// UnchargeGoneNames finishes the deletions that have removed names of a namespace together with their snapshots.
+// Those names stay charged until the record ends, and a retry may have confirmed the deletion before that. It runs on shard 0.
+func (s *Shard) UnchargeGoneNames(ctx context.Context, namespace string) error {
+	owner := tenants.Namespace(cmp.Or(namespace, defaultNamespace))
+	records, err := decide(ctx, s, func(tx *catalog.Tx) ([]schema.Unnaming, error) { return names.ChargedTo(&tx.View, owner), nil })
+	if err != nil {
+		return err
+	}
+	for _, u := range records {
+		standing, err := s.standingNames(ctx, []schema.Name{{Name: u.Names[0], Snapshot: u.Snapshot}})
+		if err == nil && len(standing) == 0 {
+			_, err = s.finishUnnaming(ctx, u)
+		}
+		if api.ReasonOf(err).Retryable() { // Any other outcome has ended the record.
+			return err
+		}
+	}
+	return nil
+}
+
 var errFinishedElsewhere = errors.New("another attempt has finished this deletion; ask again for its outcome")
 
 // driveUnnamings returns the step of a task that finishes the deletions whose requests have stopped half way.
 func (s *Shard) driveUnnamings() func(context.Context) (time.Duration, error) {
 	var seenBelow uint64 // A newer record is left to its own request for one more step.
+	// A step tries a shard only until it fails. The records that have failed least come first, in case the fault is with one of them.
+	failures := map[uint64]int{}
 	return func(ctx context.Context) (time.Duration, error) {
 		view := s.Arbiter.Committed()
 		var failure error
 		failed := map[ids.Shard]bool{}
-		for _, u := range view.Unnamings(maxPage) {
+		records := view.Unnamings(maxPage)
+		maps.DeleteFunc(failures, func(serial uint64, _ int) bool {
+			return !slices.ContainsFunc(records, func(u schema.Unnaming) bool { return u.Serial == serial })
+		})
+		slices.SortStableFunc(records, func(a, b schema.Unnaming) int { return failures[a.Serial] - failures[b.Serial] })
+		for _, u := range records {
 			if u.Serial >= seenBelow || failed[u.Snapshot.Shard] {
 				continue
 			}
@@ -132,6 +162,7 @@ func (s *Shard) driveUnnamings() func(context.Context) (time.Duration, error) {
 			cancel()
 			if api.ReasonOf(err).Retryable() && !errors.Is(err, errFinishedElsewhere) {
 				failed[u.Snapshot.Shard] = true
+				failures[u.Serial]++
 				failure = err
 			}
 		}

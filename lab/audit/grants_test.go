@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"strings"
@@ -185,7 +186,10 @@ func (f *fleet) tryGrants(ours, theirs, host, thief *caller) {
 	host.expect(refused, "a grant beyond its key", "Pin", pinning(host, scheduler.secret, foreign, reading(foreign)), nil)
 	thief.expect(refused, "another host's grant", "Pin", pinning(thief, scheduler.secret, own, reading(own)), nil)
 	theirs.expect(refused, "a pin of another tenant's", "Pin", theirs.with(fields{"snapshot": own}), nil)
-	theirs.expect(refused, "a deletion of another tenant's", "DeleteSnapshot", fields{"snapshot": own}, nil)
+	var deletion struct{ Unknown bool }
+	theirs.expect("ok", "a deletion of another tenant's", "DeleteSnapshot", fields{"snapshot": own}, &deletion)
+	f.note(event{Op: "granting", Name: "another tenant's snapshot is unknown to a deletion", Got: fmt.Sprint(deletion.Unknown), Want: "true"})
+	ours.expect("ok", "a snapshot outlasts another tenant's deletion", "GetSnapshot", fields{"snapshot": own}, nil)
 	theirs.expect(refused, "an expiry of another tenant's", "TenantService/SetExpiry", fields{"token": token(), "snapshot": own, "ttlMs": 1}, nil)
 	theirs.expect(refused, "a rule for another tenant", "TenantService/SetRetention", fields{"token": token(), "namespace": "ours", "rule": fields{"olderThanMs": 1}}, nil)
 	var visible struct{ Namespaces []struct{ Name string } }

@@ -171,6 +171,10 @@ func (a *audit) tryRoles(t *testing.T, hostsNeedGrants bool) {
 			if who == "bob" && row.req["snapshot"] != nil && lacksOnlyTheSnapshot(row.method, row.req) {
 				want = "not_found" // as for an ID that names nothing
 			}
+			if who == "bob" && row.method == "DeleteSnapshot" {
+				a.tryForeignDeletion(bearers[who], row.req)
+				continue
+			}
 			switch row.method { // that refusal is final for its token
 			case "SetName":
 				row.req["token"] = a.begun("")
@@ -203,6 +207,20 @@ func (a *audit) tryRoles(t *testing.T, hostsNeedGrants bool) {
 	if _, refused := a.command(nil, "certs", "issue", "user", "eve", "--namespace=ml/eve", "--dir", a.cluster.Authority()); refused == "" {
 		a.point("ml/eve/app:1", a.publish(holder, "ml/eve", nil))
 		a.expect("trespass", "a user of ml removes a name of ml/eve", a.answer(bearers["ada"].https, a.nodes[0], "SetName", fields{"token": token(), "name": "ml/eve/app:1"}), denied)
+	}
+}
+
+// tryForeignDeletion expects the answer for an ID that names nothing, and that the snapshot stays.
+func (a *audit) tryForeignDeletion(user bearer, req fields) {
+	const what = "a user deletes another's snapshot"
+	var onMux fields
+	a.expect("trespass", what+" on a trunk", a.onMux(user.sdk, "DeleteSnapshot", req, &onMux), "")
+	a.expect("trespass", what+" on a trunk", onMux, fields{"unknown": true})
+	for _, node := range a.nodes {
+		var reply fields
+		a.until(func() bool { return a.try(user.https, 5*time.Second, node, "DeleteSnapshot", req, &reply) != noAnswer })
+		a.expect("trespass", what, reply, fields{"unknown": true})
+		a.expect("trespass", what+", and an admin reads it", a.answer(a.https, node, "GetSnapshot", req), "")
 	}
 }
 

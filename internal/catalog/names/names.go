@@ -63,7 +63,7 @@ func Set(tx *catalog.Tx, req Request, prepared Prepared) (ids.Snapshot, error) {
 		}
 		overwrites := old.Snapshot.Serial != 0 && old.Snapshot != req.To
 		blind := overwrites && req.From == nil
-		err = tx.ChangeInOrder(req.Token, catalog.Setting("name "+req.Name), blind, func() error { return move(tx, req, old, prepared) })
+		err = tx.ChangeInOrder(req.Request, catalog.Setting("name "+req.Name), blind, func() error { return move(tx, req, old, prepared) })
 		if err != nil {
 			return schema.TokenRecord{}, err
 		}
@@ -79,7 +79,7 @@ func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error
 		return err
 	}
 	if req.To.Serial != 0 && old.Snapshot.Serial == 0 {
-		if err := policy.WithinQuota(&tx.Tx, policy.OneName, tenants.OwnerOfName(req.Name)); err != nil {
+		if err := admitName(tx, req.Name); err != nil {
 			return err
 		}
 	}

@@ -77,6 +77,24 @@ func Pending(v *schema.View) (pending []schema.Name) {
 	return pending
 }
 
+// ChargedTo lists the deletions under way that have a pending name of an account.
+func ChargedTo(v *schema.View, owner tenants.Account) []schema.Unnaming {
+	isOwned := func(name string) bool { return tenants.OwnerOfName(name) == owner }
+	return slices.DeleteFunc(v.Unnamings(math.MaxInt), func(u schema.Unnaming) bool { return !slices.ContainsFunc(u.Names, isOwned) })
+}
+
+// admitName checks the quota for a new name. A refusal has to wait for the pending names, which may be gone already.
+func admitName(tx *catalog.Tx, name string) error {
+	owner := tenants.OwnerOfName(name)
+	err := policy.WithinQuota(&tx.Tx, policy.OneName, owner)
+	if errors.Is(err, schema.QuotaExceeded) && len(ChargedTo(&tx.View, owner)) > 0 {
+		return errRoomIsPending
+	}
+	return err
+}
+
+var errRoomIsPending = errors.New("the quota of names is full, but a deletion that is under way may make room")
+
 // PendingOn returns the snapshot with which a name is being deleted, or zero.
 func PendingOn(v *schema.View, name string) ids.Snapshot {
 	for _, n := range Pending(v) {

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -17,6 +18,8 @@ type Source struct {
 	Layer     ids.Layer
 	Key       string // wrapped
 	Namespace string
+	// Gone is the refusal for a snapshot that is deleted or unknown. Only its ID is known then.
+	Gone error
 }
 
 // SourceOfSnapshot reads a snapshot as a Source.
@@ -84,12 +87,12 @@ func Create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (schema.San
 func create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (ids.Sandbox, error) {
 	if existing, found := named(&tx.View, req.Name); found {
 		if !req.wouldMake(existing) {
-			return ids.Sandbox{}, schema.SandboxExists
+			return ids.Sandbox{}, cmp.Or(req.Source.Gone, error(schema.SandboxExists))
 		}
 		prolong(tx, existing, policy.ExpiryAfter(&tx.Tx, req.Token, req.TTL))
 		return existing.ID, nil
 	}
-	if err := tx.MayIssue(); err != nil {
+	if err := cmp.Or(req.Source.Gone, tx.MayIssue()); err != nil {
 		return ids.Sandbox{}, err
 	}
 	if err := policy.WithinQuota(&tx.Tx, policy.OneSnapshot, tenants.Namespace(req.Name.Namespace)); err != nil {
@@ -129,6 +132,10 @@ func prolong(tx *catalog.Tx, box schema.Sandbox, expires int64) {
 // wouldMake reports whether a sandbox is what the request asks for. A caller
 // that has crashed and lost its token can then simply ask again.
 func (req Creation) wouldMake(box schema.Sandbox) bool {
-	sameLayers := box.Sequence == 0 && box.Base.Layer == req.Source.Layer
-	return sameLayers && (box.Expires == 0) == (req.TTL == 0)
+	sameSource := box.Base.Layer == req.Source.Layer
+	if req.Source.Gone != nil {
+		sameSource = box.Head == req.Source.Snapshot
+	}
+	isUnchanged := box.Sequence == 0 && sameSource
+	return isUnchanged && (box.Expires == 0) == (req.TTL == 0)
 }

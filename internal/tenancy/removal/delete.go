@@ -2,9 +2,8 @@ package removal
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +26,9 @@ type Cluster interface {
 	PlanDeletion(context.Context, *api.PlanDeletionRequest) (*api.PlanDeletionResponse, error)
 	ListSnapshots(context.Context, *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error)
 	ListNames(context.Context, *api.ListNamesRequest) (*api.ListNamesResponse, error)
+	GetSnapshot(context.Context, *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error)
+	BeginChange(context.Context, *api.BeginChangeRequest) (*api.BeginChangeResponse, error)
+	SetName(context.Context, *api.SetNameRequest) (*api.SetNameResponse, error)
 	DeleteSandbox(context.Context, *api.DeleteSandboxRequest) (*api.SandboxResponse, error)
 	DeleteSnapshot(context.Context, *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error)
 }
@@ -52,6 +54,8 @@ type deletion struct {
 	reply *api.DeleteNamespaceResponse
 	// uncited has the serial of each refusal that has stopped a deletion, by snapshot.
 	uncited map[string]uint64
+	// fewerNames has the new checksum of each snapshot that has only lost some of its names so far.
+	fewerNames map[string]uint64
 }
 
 // Delete deletes what the request's page token names, and puts what it finds next into the reply's.
@@ -65,7 +69,7 @@ func Delete(ctx context.Context, cluster Cluster, req *api.DeleteNamespaceReques
 	}
 	d := &deletion{
 		cluster: cluster, req: req, emptiesTrash: page.Stage <= liveSandboxes,
-		reply: &api.DeleteNamespaceResponse{}, uncited: map[string]uint64{},
+		reply: &api.DeleteNamespaceResponse{}, uncited: map[string]uint64{}, fewerNames: map[string]uint64{},
 	}
 	if err := forEach(page.Sandboxes, func(box *api.DeleteSandboxRequest) error { return d.deleteSandbox(ctx, box) }); err != nil {
 		return nil, err
@@ -75,8 +79,9 @@ func Delete(ctx context.Context, cluster Cluster, req *api.DeleteNamespaceReques
 	}
 	// This may be a late try of a call that has listed those snapshots as left. So only the caller's next request cites the refusals.
 	page.AfterRefusals = d.uncited
-	if len(d.uncited) > 0 {
-		page.Snapshots = slices.DeleteFunc(page.Snapshots, func(s *api.Snapshot) bool { return d.uncited[s.Id] == 0 })
+	maps.Copy(page.NameSums, d.fewerNames)
+	if len(d.uncited)+len(d.fewerNames) > 0 {
+		page.Snapshots = slices.DeleteFunc(page.Snapshots, func(s *api.Snapshot) bool { return d.uncited[s.Id] == 0 && d.fewerNames[s.Id] == 0 })
 		return d.replyWith(page)
 	}
 	page.Sandboxes, page.Snapshots, page.NameSums = nil, nil, nil
@@ -226,19 +231,6 @@ func (d *deletion) add(page *api.NamespaceDeletionPage, s *api.Snapshot, names [
 	}
 }
 
-func (d *deletion) namesOf(ctx context.Context, snapshot string) (names []string, _ error) {
-	listed, err := d.cluster.ListNames(ctx, &api.ListNamesRequest{Snapshot: snapshot, PageSize: pageSize})
-	for _, n := range listed.GetNames() {
-		names = append(names, n.Name)
-	}
-	return names, err
-}
-
-func sumOf(names []string) uint64 {
-	sum := sha256.Sum256([]byte(strings.Join(names, "\n")))
-	return binary.BigEndian.Uint64(sum[:])
-}
-
 func (d *deletion) stay() (milliseconds int64, _ api.TrashMode) {
 	if d.req.SkipTrash {
 		return 0, api.TrashMode_TRASH_MODE_PURGE
@@ -266,6 +258,9 @@ func (d *deletion) deleteSnapshot(ctx context.Context, page *api.NamespaceDeleti
 		if sumOf(names) == nameSum && d.ownsAll(names) {
 			req.Names = names
 		}
+	}
+	if len(req.Names) > pageSize {
+		return d.removeFurtherNames(ctx, s, req.Names)
 	}
 	reply, err := d.cluster.DeleteSnapshot(ctx, req)
 	if refusal := reply.GetUncitedRefusal(); refusal != nil {

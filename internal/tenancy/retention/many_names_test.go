@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestNamesComeBackIfEachTryHasTimeForOnlyAFew(t *testing.T) {
-	bug := knownbug.Open(t, "many-names-never-come-back")
 	c := newTestCluster(t, 2)
 	ctx := t.Context()
 	n := c.nodes[1]
@@ -37,6 +35,6 @@ func TestNamesComeBackIfEachTryHasTimeForOnlyAFew(t *testing.T) {
 		_, err = n.DriveRenamings(ctx)
 	}
 	if err != nil {
-		bug.Errorf("the tries get no further: %v", err)
+		t.Errorf("the tries get no further: %v", err)
 	}
 }

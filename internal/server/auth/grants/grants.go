@@ -160,6 +160,9 @@ func (c *Checker) DeleteSnapshot(ctx context.Context, catalog Catalog, req *api.
 	}
 	readable := slices.Concat(req.Caller.Read, req.Caller.Write)
 	snapshot, err := FindForUser(ctx, catalog, readable, req.Snapshot)
+	if errors.Is(err, errNotForUser) {
+		return ErrNothingToDelete
+	}
 	if err != nil {
 		return err
 	}

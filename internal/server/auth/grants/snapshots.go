@@ -2,6 +2,7 @@ package grants
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -19,6 +20,9 @@ var (
 	errNotForHost  = notGranted("the grant neither names that snapshot nor has its namespace, or there is no such snapshot")
 	errNotForGrant = notGranted("the key that signed the grant may not read that snapshot, or there is no such snapshot")
 )
+
+// ErrNothingToDelete says that a deletion must change nothing, and be answered like that of a forgotten snapshot.
+var ErrNothingToDelete = errors.New("no such snapshot is in the namespaces that this credential may read")
 
 // FindForUser returns a snapshot, even a deleted one, if it is in a namespace that a user may read.
 // Otherwise the error is api.NotFound.
