@@ -3995,7 +3995,8 @@ func (x *OpenedSandbox) GetDeposed() bool {
 	return false
 }
 
-// Idempotent, also once the snapshot is forgotten (when a credential that is confined to namespaces gets not_found). It succeeds while the chain is held, and
+// Idempotent, also once the snapshot is forgotten. A snapshot that you may not read stays, and is answered like
+// a forgotten one, with `unknown`. It succeeds while the chain is held, and
 // those holds stay in force. It is refused while the snapshot has a name.
 type DeleteSnapshotRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -4185,7 +4186,7 @@ func (x *DeletionRefusal) GetAgeMs() int64 {
 type DeleteSnapshotResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	ReplacedBy         string                 `protobuf:"bytes,1,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`                               // as given by the request that deleted it, which may be an earlier one
-	Unknown            bool                   `protobuf:"varint,2,opt,name=unknown,proto3" json:"unknown,omitempty"`                                                      // it never existed or is forgotten, so nobody knows what replaced it
+	Unknown            bool                   `protobuf:"varint,2,opt,name=unknown,proto3" json:"unknown,omitempty"`                                                      // it never existed, is forgotten or is not yours to read, so nothing says what replaced it
 	Spared             bool                   `protobuf:"varint,3,opt,name=spared,proto3" json:"spared,omitempty"`                                                        // it was not deleted, because of `in_favour_of`
 	TrashedUntilUnixMs int64                  `protobuf:"varint,63,opt,name=trashed_until_unix_ms,json=trashedUntilUnixMs,proto3" json:"trashed_until_unix_ms,omitempty"` // 0 unless it is in the trash
 	UncitedRefusal     *DeletionRefusal       `protobuf:"bytes,64,opt,name=uncited_refusal,json=uncitedRefusal,proto3" json:"uncited_refusal,omitempty"`                  // nothing was deleted; only if the request has `after_refusal`

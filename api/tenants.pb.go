@@ -1225,10 +1225,10 @@ type PlanRetentionResponse struct {
 	ByRule             int64                  `protobuf:"varint,2,opt,name=by_rule,json=byRule,proto3" json:"by_rule,omitempty"`                                      // how many the rule would delete
 	ByExpiry           int64                  `protobuf:"varint,3,opt,name=by_expiry,json=byExpiry,proto3" json:"by_expiry,omitempty"`                                // how many have expired, and would be deleted
 	Named              int64                  `protobuf:"varint,4,opt,name=named,proto3" json:"named,omitempty"`                                                      // how many more are spared only because they have a name
-	Snapshots          []*Snapshot            `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                                               // the newest 1,000 of those that would be deleted, newest first
-	Incomplete         bool                   `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                                            // it ran out of time, so more would be deleted than it says
+	Snapshots          []*Snapshot            `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                                               // the newest of those that would be deleted, newest first: up to 1,000, or about 1 MiB
+	Incomplete         bool                   `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                                            // it ran out of time or memory, so more may be deleted than it says
 	Abandoned          int64                  `protobuf:"varint,100,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                                            // how many the rule keeps on abandoned branches
-	AbandonedSnapshots []*Snapshot            `protobuf:"bytes,101,rep,name=abandoned_snapshots,json=abandonedSnapshots,proto3" json:"abandoned_snapshots,omitempty"` // the newest 1,000 of those, newest first
+	AbandonedSnapshots []*Snapshot            `protobuf:"bytes,101,rep,name=abandoned_snapshots,json=abandonedSnapshots,proto3" json:"abandoned_snapshots,omitempty"` // the newest of those, with the same order and limits
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1438,7 +1438,7 @@ type PruneResponse struct {
 	Examined      int64                  `protobuf:"varint,3,opt,name=examined,proto3" json:"examined,omitempty"`                      // how many have the rule's labels; with `only`, this and `abandoned` may count just those that matter to it
 	Abandoned     int64                  `protobuf:"varint,4,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                    // how many are kept on abandoned branches
 	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // the time up to which ages counted; see GetNamespaceResponse
-	Incomplete    bool                   `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                  // it could not list them all in 40 s, so more may be due
+	Incomplete    bool                   `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                  // it could not judge them all in 40 s, or in its memory, so more may be due
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -163,7 +163,7 @@ func (p *pruning) totals() string {
 	totals := fmt.Sprintf("%d of the %d snapshots that match, freeing %s. Spared for their names: %d.",
 		p.doomed.count, p.summary.Examined, cmp.Or(p.freed, "only the layers that nothing else uses"), p.spared)
 	if p.summary.Incomplete {
-		totals += " There are too many to list in time, so run prune again afterwards, or narrow it with --label."
+		totals += " There are too many to judge in one run, so run prune again afterwards, or narrow it with --label."
 	}
 	return totals + describeAbandoned(p.summary.Abandoned)
 }

@@ -163,7 +163,7 @@ func planTotals(plan *api.PlanRetentionResponse) string {
 	totals := fmt.Sprintf("Of %d snapshots, the rule would delete %d now, and %d have expired. Spared for their names: %d.",
 		plan.Examined, plan.ByRule, plan.ByExpiry, plan.Named)
 	if plan.Incomplete {
-		totals += " The namespace is too large to list in time, so more would go than that."
+		totals += " The namespace is too large to judge in one run, so more may go than that."
 	}
 	return totals + describeAbandoned(plan.Abandoned)
 }

@@ -19,6 +19,11 @@ const callsPerShard = 4
 // mostRelated is how many snapshots a request names beside those of its batch. That many IDs fill less than half of the 1 MiB that a node accepts.
 const mostRelated = 16_000
 
+// mostPairs bounds a round's due snapshots times the successors of each. A pair takes about 50 bytes.
+const mostPairs = 1 << 20
+
+var errIncomplete = errors.New("the rule keeps too many related snapshots to judge them all in one pass; give them labels that tell them apart, and set per_label")
+
 // errRuleChanged ends a pass. It is no failure, since the next pass has the new rule.
 var errRuleChanged = errors.New("the rule has changed")
 
@@ -40,6 +45,9 @@ type pass struct {
 	due         []*candidate
 	examined    int64
 	missedPages bool
+	// unfinished has the groups in which a due snapshot may have stayed only because a call failed.
+	unfinished  groupSet
+	failedCalls atomic.Int64
 
 	readsLong   atomic.Bool // a check has outlasted a call
 	longReading sync.Mutex
@@ -71,6 +79,9 @@ func (p *pass) apply(ctx context.Context, now int64) error {
 	if err != nil && !errors.Is(err, errRuleChanged) {
 		return err
 	}
+	if p.incomplete {
+		p.goOnAfter(errIncomplete)
+	}
 	return p.failure
 }
 
@@ -90,6 +101,8 @@ func (p *pass) begin() {
 	p.examined = 0
 }
 
+func (p *pass) again() { p.begin() }
+
 func (p *pass) keepsAbandoned([]*candidate) {}
 
 func (p *pass) shardFailed(err error) error {
@@ -97,6 +110,9 @@ func (p *pass) shardFailed(err error) error {
 	p.goOnAfter(err)
 	return nil
 }
+
+// isPartial reports whether the next pass must look at the same snapshots again.
+func (p *pass) isPartial() bool { return p.missedPages || p.incomplete }
 
 func (p *pass) goOnAfter(err error) {
 	p.mu.Lock()
@@ -110,7 +126,7 @@ func (p *pass) visit(ctx context.Context, listed *api.Snapshot, due []*candidate
 		p.planRevisits(listed)
 	}
 	p.due = append(p.due, due...)
-	if len(p.due) < p.sizes.round() {
+	if len(p.due) < min(p.sizes.round(), mostPairs/max(int(p.rule.KeepLast), 1)) {
 		return nil
 	}
 	return p.flush(ctx)
@@ -137,6 +153,8 @@ func (p *pass) flush(ctx context.Context) error {
 			return err
 		}
 	}
+	due = p.withoutUnfinishedBranches(due)
+	failedBefore := p.failedCalls.Load()
 	kept := p.checkNewer(ctx, due)
 	successors := map[string][]string{} // of each snapshot that may go
 	for _, s := range due {
@@ -156,9 +174,25 @@ func (p *pass) flush(ctx context.Context) error {
 	for _, s := range due {
 		if !deleted[s.Id] {
 			p.watch.revisit(p.rule, s.Snapshot, 0)
+			if s.displaced && p.failedCalls.Load() > failedBefore {
+				p.unfinished.add(p.rule, s.Snapshot)
+			}
 		}
 	}
 	return ctx.Err()
+}
+
+// withoutUnfinishedBranches leaves the abandoned snapshots of unfinished groups to the next pass.
+// If one went before a snapshot that it displaces, nothing might make that snapshot due again.
+func (p *pass) withoutUnfinishedBranches(due []*candidate) (rest []*candidate) {
+	for _, s := range due {
+		if !s.displaced && p.unfinished.has(p.rule, s.Snapshot) {
+			p.watch.revisit(p.rule, s.Snapshot, 0)
+		} else {
+			rest = append(rest, s)
+		}
+	}
+	return rest
 }
 
 // withoutNamed leaves out the snapshots that have names. They are due at every pass, and
@@ -274,6 +308,7 @@ func (p *pass) inBatches(related map[string][]string, send func(shard uint32, ba
 		for _, batch := range batches {
 			some, err := send(shard, batch)
 			if err != nil {
+				p.failedCalls.Add(1)
 				p.goOnAfter(fmt.Errorf("shard %d: %v", shard, err))
 				return
 			}

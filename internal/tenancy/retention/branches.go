@@ -5,7 +5,7 @@ import "slices"
 // This file finds the abandoned branches. Any snapshot shows that its branch was alive, even one that displaces
 // nothing because it has an expiry or has lost a layer. Such a snapshot is a sign of life.
 
-// noteSignOfLife remembers each writer's last one. If they do not fit in memory, no branch counts as abandoned.
+// noteSignOfLife remembers each writer's last one. If they do not fit in memory, this selector finds no branch abandoned.
 func (s *selector) noteSignOfLife(c *candidate) {
 	if c.Sandbox != "" || len(c.Marks) == 0 {
 		return
@@ -19,6 +19,7 @@ func (s *selector) noteSignOfLife(c *candidate) {
 		}
 	case s.signsWeight+weight(c) > s.memory/4:
 		s.partial = true
+		s.tooLarge.allValues = true
 	default:
 		s.signsOfLife[writer] = c
 		s.signsWeight += weight(c)
@@ -55,13 +56,13 @@ func addContinuation(known []continuation, c continuation) []continuation {
 }
 
 // dateBranches returns the activity of each kept snapshot and of all that come after it.
-func (s *selector) dateBranches() map[*candidate]activity {
+// It begins with the continuations of any newer snapshots, and adds those of its own.
+func (s *selector) dateBranches(continuations map[line][]continuation) map[*candidate]activity {
 	all := slices.Clone(s.kept)
 	for _, c := range s.signsOfLife {
 		all = append(all, c)
 	}
 	sortNewestFirst(all)
-	continuations := map[line][]continuation{}
 	branches := map[*candidate]activity{}
 	for _, c := range all {
 		branch := activity{c.CreatedUnixMs, published(c.Snapshot)}
@@ -83,8 +84,11 @@ func (s *selector) dateBranches() map[*candidate]activity {
 // abandoned comes last, and finds the kept snapshots that their family's newest does not displace. Those are due in its
 // favour if the rule says so, once the last snapshot of their branch is old enough. A partial listing may lack that one.
 func (s *selector) abandoned() (due, kept []*candidate) {
-	branches := s.dateBranches()
-	newest := map[family]*candidate{}
+	return s.abandonedAmong(s.dateBranches(map[line][]continuation{}), map[family]*candidate{})
+}
+
+// abandonedAmong is abandoned, given the result of dateBranches and the newest snapshots of some families. It adds those of the others.
+func (s *selector) abandonedAmong(branches map[*candidate]activity, newest map[family]*candidate) (due, kept []*candidate) {
 	for _, c := range s.kept {
 		if newest[c.family] == nil && lasts(c) {
 			newest[c.family] = c

@@ -103,7 +103,7 @@ func (p *pass) lookAtAll(ctx context.Context, shards []uint32, now int64) error 
 	p.afterPage = p.watch.see
 	err := p.run(ctx, wholeShards(shards), p)
 	p.watch.until = min(p.watch.until, now+p.restPerSnapshot*p.examined)
-	if err != nil || p.missedPages {
+	if err != nil || p.isPartial() {
 		p.watch.until = 0
 	}
 	return err
@@ -157,7 +157,7 @@ func (p *pass) lookAtGroups(ctx context.Context, shards []uint32) error {
 			delete(p.watch.revisits, g)
 		}
 		err := p.run(ctx, sourcesOfGroups(p.rule, some, shards), p)
-		if err != nil || p.missedPages {
+		if err != nil || p.isPartial() {
 			for _, g := range some {
 				p.watch.revisits[g] = 0
 			}

@@ -152,19 +152,10 @@ func TestPassesOverChangesDeleteWhatFullPassesDo(t *testing.T) {
 				changes.around = nil
 			}
 			must(0, apply())
-			got := changes.left()
-			if slices.Equal(got, want) {
-				continue
+			if got := changes.left(); !slices.Equal(got, want) {
+				t.Errorf("seed %d, round %d: the publishes %v are left, and full passes leave %v", seed, round, got, want)
+				break
 			}
-			// If a snapshot's deletion fails, and its successor then goes as an abandoned branch, it is rightly kept.
-			// So a round with faults may leave more, but only what a full pass leaves too. The histories then part.
-			must(0, Apply(t.Context(), changes, DefaultSizes, "default", changes.now))
-			lacksOne := slices.ContainsFunc(want, func(i int) bool { return !slices.Contains(got, i) })
-			isRightlyKept := round%3 == 2 && slices.Equal(changes.left(), got)
-			if lacksOne || !isRightlyKept {
-				t.Fatalf("seed %d, round %d: the publishes %v are left, and full passes leave %v", seed, round, got, want)
-			}
-			break
 		}
 		deleted += len(full.published) - len(full.left())
 		listedByFull += full.listed

@@ -9,11 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestARuleCleansAFamilyThatIsLargerThanItsMemory(t *testing.T) {
-	bug := knownbug.Open(t, "large-family-is-never-cleaned")
 	const machines, savedAgain = 200, 10
 	c := newTestCluster(t, 1)
 	for step, count := range []int{machines, savedAgain} {
@@ -27,7 +25,7 @@ func TestARuleCleansAFamilyThatIsLargerThanItsMemory(t *testing.T) {
 		c.retain(Sizes{Page: 50, Batch: 16, Memory: 80_000})
 	}
 	if left := len(c.live()) - machines; left > 0 {
-		bug.Errorf("%d of %d displaced checkpoints are left after five passes", left, savedAgain)
+		t.Errorf("%d of %d displaced checkpoints are left after five passes", left, savedAgain)
 	}
 	c.retain(DefaultSizes)
 	if left := len(c.live()); left != machines {
@@ -36,7 +34,6 @@ func TestARuleCleansAFamilyThatIsLargerThanItsMemory(t *testing.T) {
 }
 
 func TestAPlanOfSnapshotsWithLargeLabelsFitsAUsersMemory(t *testing.T) {
-	bug := knownbug.Open(t, "plan-has-no-bound-in-bytes")
 	const allowed, growthInJSON = 128 << 20, 6
 	c := newTestCluster(t, 1)
 	labels := map[string]string{}
@@ -52,6 +49,6 @@ func TestAPlanOfSnapshotsWithLargeLabelsFitsAUsersMemory(t *testing.T) {
 		t.Fatal("nothing is due")
 	}
 	if size := growthInJSON * proto.Size(plan); size > allowed {
-		bug.Errorf("as JSON, the plan alone takes about %d MiB", size>>20)
+		t.Errorf("as JSON, the plan alone takes about %d MiB", size>>20)
 	}
 }

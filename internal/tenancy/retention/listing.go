@@ -62,6 +62,10 @@ type listing struct {
 	sideBySide task.Runner
 	afterPage  func(*page)   // may be nil
 	took       time.Duration // the time that it has kept the shards busy
+
+	tooLarge groupSet // as in the selectors of the present run
+	// incomplete says that the memory did not suffice to find all that is due.
+	incomplete bool
 }
 
 // A Scope is what a node knows when it runs a rule for a caller.
@@ -85,6 +89,8 @@ func (s Scope) shards() (all []uint32) {
 type visitor interface {
 	// begin comes first, and comes again if the listing has to start over.
 	begin()
+	// again is begin after a listing that has missed some. What that found to be due is still due, and may be told again.
+	again()
 	// visit is told of each listed snapshot once, and of each that is due. Either may be nil.
 	visit(ctx context.Context, listed *api.Snapshot, due []*candidate) error
 	// keepsAbandoned is told of the snapshots that are kept on abandoned branches.
@@ -97,16 +103,33 @@ type visitor interface {
 
 var errTooMany = errors.New("the snapshots that the rule keeps do not fit in memory")
 
-// run lists some sources. If the newest snapshots of all families do not
-// fit in memory, it divides the families into parts, and lists the sources once for each.
+// run lists some sources. If some groups turn out to be too large for a selector, it goes over everything again, and takes those in windows.
 func (l *listing) run(ctx context.Context, sources []source, v visitor) error {
+	l.tooLarge = groupSet{}
+	err := l.runInParts(ctx, sources, v, v.begin, func(*api.Snapshot) bool { return true })
+	large := l.tooLarge
+	if err != nil || large.isEmpty() {
+		return err
+	}
+	l.tooLarge = groupSet{}
+	if err := l.runInParts(ctx, sources, v, v.again, func(s *api.Snapshot) bool { return !large.has(l.rule, s) }); err != nil {
+		return err
+	}
+	l.incomplete = l.incomplete || !l.tooLarge.isEmpty() // Another group has grown meanwhile.
+	return l.runInWindows(ctx, sources, v, func(s *api.Snapshot) bool { return large.has(l.rule, s) })
+}
+
+// runInParts judges the wanted snapshots of some sources. If the newest of all families do not
+// fit in memory, it divides the families into parts, and lists the sources once for each.
+func (l *listing) runInParts(ctx context.Context, sources []source, v visitor, begin func(), wanted func(*api.Snapshot) bool) error {
 	const mostParts = 4096
 	for parts := uint64(1); ; parts *= 4 {
-		v.begin()
+		begin()
 		var err error
 		for part := uint64(0); part < parts && err == nil; part++ {
 			err = l.runPart(ctx, sources, v, func(s *api.Snapshot) bool {
-				return parts == 1 || l.hash(familyOf(l.rule, s))%parts == part
+				isInPart := parts == 1 || l.hash(familyOf(l.rule, s))%parts == part
+				return isInPart && wanted(s)
 			})
 		}
 		if !errors.Is(err, errTooMany) || parts == mostParts {
@@ -123,14 +146,7 @@ func (l *listing) hash(f family) uint64 {
 
 func (l *listing) runPart(ctx context.Context, sources []source, v visitor, inPart func(*api.Snapshot) bool) error {
 	selector := newSelector(l.rule, l.now, l.sizes.Memory)
-	visitDue := func(due []*candidate) error {
-		for batch := range slices.Chunk(due, l.sizes.Batch) {
-			if err := v.visit(ctx, nil, batch); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
+	selector.tooLarge = l.tooLarge
 	take := func(s *api.Snapshot) error {
 		if !inPart(s) {
 			return nil
@@ -141,18 +157,11 @@ func (l *listing) runPart(ctx context.Context, sources []source, v visitor, inPa
 		if l.rule == nil {
 			return nil
 		}
-		// A snapshot with its own expiry is deleted by that expiry, not by the rule. It also does
-		// not count as one of the newest, because it is about to be deleted.
-		expires := s.ExpiresUnixMs != 0 && !l.once
-		if expires {
-			selector.passOver(s)
-			return nil
-		}
-		due := selector.add(s)
+		due := l.feed(selector, s)
 		if selector.full() {
 			return errTooMany
 		}
-		return visitDue(due)
+		return l.visitDue(ctx, v, due)
 	}
 	err := l.walk(ctx, sources, func(listed *page) error {
 		if listed.err != nil {
@@ -172,16 +181,44 @@ func (l *listing) runPart(ctx context.Context, sources []source, v visitor, inPa
 	if err != nil {
 		return err
 	}
-	if err := visitDue(selector.dropDisplaced()); err != nil {
+	displaced := selector.dropDisplaced()
+	l.tooLarge = selector.tooLarge
+	due, abandoned := selector.abandoned()
+	return l.conclude(ctx, v, displaced, due, abandoned)
+}
+
+// feed hands a snapshot to a selector, and returns some that are now known to be due.
+func (l *listing) feed(selector *selector, s *api.Snapshot) (due []*candidate) {
+	// A snapshot with its own expiry is deleted by that expiry, not by the rule. It also does
+	// not count as one of the newest, because it is about to be deleted.
+	expires := s.ExpiresUnixMs != 0 && !l.once
+	if expires {
+		selector.passOver(s)
+		return nil
+	}
+	return selector.add(s)
+}
+
+// conclude tells a visitor a selector's last results: the displaced snapshots, and the abandoned ones that are due or kept.
+func (l *listing) conclude(ctx context.Context, v visitor, displaced, due, kept []*candidate) error {
+	if err := l.visitDue(ctx, v, displaced); err != nil {
 		return err
 	}
 	if err := v.flush(ctx); err != nil { // their successors may be among the next
 		return err
 	}
-	due, abandoned := selector.abandoned()
-	v.keepsAbandoned(abandoned)
-	if err := visitDue(due); err != nil {
+	v.keepsAbandoned(kept)
+	if err := l.visitDue(ctx, v, due); err != nil {
 		return err
 	}
 	return v.flush(ctx)
+}
+
+func (l *listing) visitDue(ctx context.Context, v visitor, due []*candidate) error {
+	for batch := range slices.Chunk(due, l.sizes.Batch) {
+		if err := v.visit(ctx, nil, batch); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -53,11 +53,22 @@ type candidate struct {
 	family family
 	// inherited is what it covers through displaced snapshots that are no longer in memory.
 	inherited map[line]int64
+	// isStandIn says that an earlier window has kept the snapshot. It has no places, and covers only what it has inherited.
+	isStandIn bool
 
 	// The last ranking has set the rest.
 	displaced bool
 	newer     []*candidate // if it is displaced, keep_last snapshots that displace it and were kept then, newest first
 	date      int          // the same for all of one date, and less than the number of candidates
+}
+
+func (c *candidate) inherit(covered point) {
+	if c.inherited == nil {
+		c.inherited = map[line]int64{}
+	}
+	if at, found := c.inherited[covered.line]; !found || at < covered.at {
+		c.inherited[covered.line] = covered.at
+	}
 }
 
 func (c *candidate) isPush() bool {
@@ -69,6 +80,9 @@ func (c *candidate) isPush() bool {
 func (c *candidate) ownLine() line { return line{family{value: c.family.value}, c.Marks[0].Writer} }
 
 func (c *candidate) places() (places []point) {
+	if c.isStandIn {
+		return nil
+	}
 	if c.Sandbox != "" {
 		return []point{{line{family: c.family}, int64(c.Sequence)}}
 	}
@@ -87,6 +101,8 @@ func (c *candidate) covers() (covers []point) {
 		covers = append(covers, point{l, at})
 	}
 	switch {
+	case c.isStandIn:
+		return covers
 	case c.Sandbox != "":
 		return append(covers, point{line{family: c.family}, int64(c.Sequence) - 1})
 	case len(c.Marks) == 0:

@@ -7,11 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 )
 
-// shown is how many snapshots a plan lists.
-const shown = 1000
+// shown and shownBytes bound each of a plan's lists. JSON can take six times as many bytes.
+const shown, shownBytes = 1000, 1 << 20
 
 // Plan says what retention would delete, and changes nothing. It answers as if no shard were paused
 // or behind the time, since an operator asks in order to decide whether to let it run. It fails if
@@ -25,13 +27,15 @@ func Plan(ctx context.Context, cluster Cluster, sizes Sizes, req *api.PlanRetent
 	p := &plan{listing: l, scope: scope}
 	err = p.run(ctx, wholeShards(scope.shards()), p)
 	if errors.Is(err, errOutOfTime) {
-		p.reply.Incomplete = true
+		p.incomplete = true
 		err = p.flush(ctx)
+		p.reply = cmp.Or(p.first, p.reply)
 	}
 	if err != nil {
 		return nil, err
 	}
 	p.keepNewest()
+	p.reply.Incomplete = p.incomplete
 	return p.reply, nil
 }
 
@@ -44,11 +48,19 @@ type plan struct {
 
 	due   []*candidate // whose names have yet to be looked up
 	reply *api.PlanRetentionResponse
+	first *api.PlanRetentionResponse // from a whole listing that has missed some, or nil
+	// addedBytes is by how much the reply has grown since it was last cut down.
+	addedBytes int
 }
 
 func (p *plan) begin() {
 	p.due = nil
 	p.reply = &api.PlanRetentionResponse{}
+}
+
+func (p *plan) again() {
+	p.first = cmp.Or(p.first, p.reply)
+	p.begin()
 }
 
 func (p *plan) shardFailed(err error) error { return err }
@@ -77,7 +89,7 @@ func (p *plan) flush(ctx context.Context) error {
 	if err := p.lookUpNames(ctx, due, p.count); err != nil {
 		return err
 	}
-	if len(p.reply.Snapshots) > 2*shown {
+	if len(p.reply.Snapshots) > 2*shown || p.addedBytes > shownBytes {
 		p.keepNewest()
 	}
 	return nil
@@ -94,6 +106,7 @@ func (p *plan) count(s *candidate, named bool) {
 		p.reply.ByRule++
 	}
 	p.reply.Snapshots = append(p.reply.Snapshots, s.Snapshot)
+	p.addedBytes += proto.Size(s.Snapshot)
 }
 
 func (p *plan) keepsAbandoned(snapshots []*candidate) {
@@ -108,6 +121,11 @@ func (p *plan) keepsAbandoned(snapshots []*candidate) {
 func (p *plan) keepNewest() {
 	for _, list := range []*[]*api.Snapshot{&p.reply.Snapshots, &p.reply.AbandonedSnapshots} {
 		slices.SortFunc(*list, newestFirst)
-		*list = (*list)[:min(len(*list), shown)]
+		fit := 0
+		for bytes := 0; fit < min(len(*list), shown) && bytes < shownBytes; fit++ {
+			bytes += proto.Size((*list)[fit])
+		}
+		*list = slices.Delete(*list, fit, len(*list))
 	}
+	p.addedBytes = 0
 }

@@ -52,7 +52,7 @@ func Prune(ctx context.Context, repository Repository, sizes Sizes, req *api.Pru
 	if err != nil && !reply.Incomplete {
 		return nil, err
 	}
-	reply.Incomplete = reply.Incomplete || p.found.incomplete
+	reply.Incomplete = reply.Incomplete || p.incomplete || p.found.incomplete
 	page := p.cutPage()
 	stop := time.Now().Add(deleteFor)
 	for batch := range slices.Chunk(page, sizes.Page) {
@@ -108,10 +108,14 @@ func (p *pruning) begin() {
 	if p.chosen == nil {
 		p.found.due, p.found.cutAt = nil, nil
 	}
+	p.clearPage()
+	p.again()
+}
+
+func (p *pruning) again() {
 	p.chosenListed = 0
 	p.examined = 0
 	p.abandoned = 0
-	p.clearPage()
 }
 
 func (p *pruning) clearPage() {
@@ -130,7 +134,7 @@ func (p *pruning) visit(_ context.Context, listed *api.Snapshot, due []*candidat
 		if p.chosen[listed.Id] {
 			p.chosenListed++
 		}
-		if p.only[listed.Id] {
+		if p.only[listed.Id] && !p.page[listed.Id].due {
 			p.offer(selected{&candidate{Snapshot: listed}, false})
 		}
 	}

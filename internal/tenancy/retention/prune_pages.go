@@ -50,12 +50,14 @@ func (p *pruning) findPage(ctx context.Context, runName string) error {
 	}
 	p.found.examined = p.examined
 	p.found.abandoned = p.abandoned
-	p.found.incomplete = errors.Is(err, errOutOfTime)
-	hasListed := err == nil || p.found.incomplete
+	outOfTime := errors.Is(err, errOutOfTime)
+	p.found.incomplete = outOfTime || p.incomplete
+	hasListed := err == nil || outOfTime
 	if !hasListed || len(p.found.due) == 0 {
 		return err
 	}
 	slices.SortFunc(p.found.due, oldestFirst)
+	p.found.due = slices.Compact(p.found.due)
 	if len(p.found.due) > p.sizes.Pruned {
 		p.scope.Runs.keep(p.found)
 	}

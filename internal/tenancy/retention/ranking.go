@@ -22,8 +22,8 @@ type cover struct {
 }
 
 // rank ranks candidates that are sorted newest first. Only those that
-// count are ever among the newer ones, but descent is followed through all.
-func rank(candidates []*candidate, keepLast int, counts func(*candidate) bool) {
+// count are ever among the newer ones, but descent is followed through all. It returns each line's furthest covers.
+func rank(candidates []*candidate, keepLast int, counts func(*candidate) bool) map[line][]cover {
 	r := &ranking{keepLast: keepLast, furthest: map[line][]cover{}, lastNewer: map[family][]*candidate{}, seenIn: make([]int, len(candidates))}
 	noted := 0
 	for _, c := range candidates {
@@ -33,6 +33,10 @@ func rank(candidates []*candidate, keepLast int, counts func(*candidate) bool) {
 		c.date = noted
 		r.judge(c)
 	}
+	for _, c := range candidates[noted:] {
+		r.note(c, counts)
+	}
+	return r.furthest
 }
 
 func (r *ranking) judge(c *candidate) {

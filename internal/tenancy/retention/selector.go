@@ -32,6 +32,8 @@ type selector struct {
 	signsWeight int
 	// partial says that some snapshots were not listed, or have been forgotten.
 	partial bool
+	// tooLarge has the groups of which some were forgotten.
+	tooLarge groupSet
 }
 
 // newSelector returns a selector for a rule. now must be a time that has certainly been reached.
@@ -80,7 +82,7 @@ func (s *selector) dropDisplaced() (due []*candidate) {
 	sortNewestFirst(s.kept)
 	rank(s.kept, int(s.rule.KeepLast), lasts)
 	displaced := s.drop()
-	if slices.ContainsFunc(s.kept, func(c *candidate) bool { return !lasts(c) }) {
+	if slices.ContainsFunc(s.kept, expires) {
 		s.rankExpiring()
 		displaced = append(displaced, s.drop()...)
 	}
@@ -89,6 +91,10 @@ func (s *selector) dropDisplaced() (due []*candidate) {
 }
 
 func lasts(c *candidate) bool { return c.ExpiresUnixMs == 0 }
+
+func expires(c *candidate) bool { return !lasts(c) }
+
+func always(*candidate) bool { return true }
 
 func outlasts(kept, other *api.Snapshot) bool {
 	return catalog.ShownLifespan(kept).Outlasts(catalog.ShownLifespan(other))
@@ -100,7 +106,7 @@ func isSpared(s *api.Snapshot) bool { return s.Spared || s.SandboxHead }
 // rankExpiring lets snapshots with an expiry count too, which only Prune selects among. No snapshot
 // goes in favour of one that expires before it, since neither would be left in the end.
 func (s *selector) rankExpiring() {
-	rank(s.kept, int(s.rule.KeepLast), func(*candidate) bool { return true })
+	rank(s.kept, int(s.rule.KeepLast), always)
 	for _, c := range s.kept {
 		goesFirst := func(newer *candidate) bool { return !outlasts(newer.Snapshot, c.Snapshot) }
 		if lasts(c) || slices.ContainsFunc(c.newer, goesFirst) {
@@ -117,13 +123,8 @@ func (s *selector) drop() (displaced []*candidate) {
 		}
 		displaced = append(displaced, c)
 		heir := c.newer[len(c.newer)-1]
-		if heir.inherited == nil {
-			heir.inherited = map[line]int64{}
-		}
 		for _, covered := range c.covers() {
-			if at, found := heir.inherited[covered.line]; !found || at < covered.at {
-				heir.inherited[covered.line] = covered.at
-			}
+			heir.inherit(covered)
 		}
 		c.inherited = nil
 	}
@@ -132,7 +133,7 @@ func (s *selector) drop() (displaced []*candidate) {
 }
 
 // limitFamilies bounds each family's memory, since anybody can publish any number of snapshots that displace nothing. A
-// family that has a quarter of the memory forgets all but its newest. What is forgotten is not deleted in this pass.
+// family that has a quarter of the memory forgets all but its newest. The listing then judges its group in windows.
 func (s *selector) limitFamilies() {
 	type tally struct{ snapshots, weight int }
 	families := map[family]tally{}
@@ -144,6 +145,7 @@ func (s *selector) limitFamilies() {
 		if t.weight+weight(c) > s.memory/4 {
 			c.inherited = nil
 			s.partial = true
+			s.tooLarge.add(s.rule, c.Snapshot)
 			if t.snapshots >= int(s.rule.KeepLast) {
 				continue
 			}

@@ -28,6 +28,27 @@ func compareGroups(a, b group) int {
 	return cmp.Or(cmp.Compare(a.sandbox, b.sandbox), cmp.Compare(a.value, b.value))
 }
 
+// A groupSet is some groups. The zero value is empty.
+type groupSet struct {
+	groups    map[group]bool
+	allValues bool // it has every group that is no sandbox
+}
+
+func (set *groupSet) add(rule *api.RetentionRule, s *api.Snapshot) {
+	if set.groups == nil {
+		set.groups = map[group]bool{}
+	}
+	g, _ := groupOf(rule, s)
+	set.groups[g] = true
+}
+
+func (set *groupSet) has(rule *api.RetentionRule, s *api.Snapshot) bool {
+	g, _ := groupOf(rule, s)
+	return set.groups[g] || set.allValues && g.sandbox == ""
+}
+
+func (set *groupSet) isEmpty() bool { return len(set.groups) == 0 && !set.allValues }
+
 // A source is some of one shard's snapshots, which are listed a page at a time.
 type source struct {
 	shard uint32

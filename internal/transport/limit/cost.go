@@ -14,6 +14,8 @@ const (
 	callBytes = 8 << 10
 	// listBytes is about what a page of a listing takes while it is put together.
 	listBytes = 1 << 20
+	// ruleBytes is about what a dry run or a prune keeps of a large namespace, with its reply.
+	ruleBytes = 32 << 20
 	// valueBytes is about the most that one value takes once it is decoded. An
 	// empty message is two bytes on the wire, and a whole struct in memory.
 	valueBytes = 160
@@ -42,6 +44,9 @@ func NeedsStore(procedure string) bool {
 func CallCost(procedure string) int {
 	if strings.HasPrefix(procedure, repositoryCalls+"List") {
 		return listBytes
+	}
+	if procedure == api.TenantServicePlanRetentionProcedure || procedure == api.TenantServicePruneProcedure {
+		return ruleBytes
 	}
 	return callBytes
 }

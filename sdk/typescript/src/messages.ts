@@ -416,7 +416,8 @@ export interface DeleteSandboxRequest {
   caller?: Caller;
 }
 
-/** Idempotent, also once the snapshot is forgotten (when a credential that is confined to namespaces gets not_found). It succeeds while the chain is held, and
+/** Idempotent, also once the snapshot is forgotten. A snapshot that you may not read stays, and is answered like
+ * a forgotten one, with `unknown`. It succeeds while the chain is held, and
  * those holds stay in force. It is refused while the snapshot has a name. */
 export interface DeleteSnapshotRequest {
   snapshot: string;
@@ -452,7 +453,7 @@ export interface DeleteSnapshotRequest {
 export interface DeleteSnapshotResponse {
   /** as given by the request that deleted it, which may be an earlier one */
   replacedBy: string;
-  /** it never existed or is forgotten, so nobody knows what replaced it */
+  /** it never existed, is forgotten or is not yours to read, so nothing says what replaced it */
   unknown: boolean;
   /** it was not deleted, because of `in_favour_of` */
   spared: boolean;
@@ -1308,13 +1309,13 @@ export interface PlanRetentionResponse {
   byExpiry: number;
   /** how many more are spared only because they have a name */
   named: number;
-  /** the newest 1,000 of those that would be deleted, newest first */
+  /** the newest of those that would be deleted, newest first: up to 1,000, or about 1 MiB */
   snapshots: Snapshot[];
-  /** it ran out of time, so more would be deleted than it says */
+  /** it ran out of time or memory, so more may be deleted than it says */
   incomplete: boolean;
   /** how many the rule keeps on abandoned branches */
   abandoned: number;
-  /** the newest 1,000 of those, newest first */
+  /** the newest of those, with the same order and limits */
   abandonedSnapshots: Snapshot[];
 }
 
@@ -1391,7 +1392,7 @@ export interface PruneResponse {
   abandoned: number;
   /** the time up to which ages counted; see GetNamespaceResponse */
   nowUnixMs: number;
-  /** it could not list them all in 40 s, so more may be due */
+  /** it could not judge them all in 40 s, or in its memory, so more may be due */
   incomplete: boolean;
 }
 

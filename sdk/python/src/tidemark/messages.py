@@ -425,7 +425,8 @@ class DeleteSandboxRequest:
 
 @dataclass(frozen=True, kw_only=True)
 class DeleteSnapshotRequest:
-    """Idempotent, also once the snapshot is forgotten (when a credential that is confined to namespaces gets not_found). It succeeds while the chain is held, and
+    """Idempotent, also once the snapshot is forgotten. A snapshot that you may not read stays, and is answered like
+    a forgotten one, with `unknown`. It succeeds while the chain is held, and
     those holds stay in force. It is refused while the snapshot has a name."""
     snapshot: str = ""
     replaced_by: str = ""
@@ -462,7 +463,7 @@ class DeleteSnapshotResponse:
     replaced_by: str = ""
     """as given by the request that deleted it, which may be an earlier one"""
     unknown: bool = False
-    """it never existed or is forgotten, so nobody knows what replaced it"""
+    """it never existed, is forgotten or is not yours to read, so nothing says what replaced it"""
     spared: bool = False
     """it was not deleted, because of `in_favour_of`"""
     trashed_until_unix_ms: int = 0
@@ -1401,13 +1402,13 @@ class PlanRetentionResponse:
     named: int = 0
     """how many more are spared only because they have a name"""
     snapshots: list[Snapshot] = field(default_factory=list)
-    """the newest 1,000 of those that would be deleted, newest first"""
+    """the newest of those that would be deleted, newest first: up to 1,000, or about 1 MiB"""
     incomplete: bool = False
-    """it ran out of time, so more would be deleted than it says"""
+    """it ran out of time or memory, so more may be deleted than it says"""
     abandoned: int = 0
     """how many the rule keeps on abandoned branches"""
     abandoned_snapshots: list[Snapshot] = field(default_factory=list)
-    """the newest 1,000 of those, newest first"""
+    """the newest of those, with the same order and limits"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1490,7 +1491,7 @@ class PruneResponse:
     now_unix_ms: int = 0
     """the time up to which ages counted; see GetNamespaceResponse"""
     incomplete: bool = False
-    """it could not list them all in 40 s, so more may be due"""
+    """it could not judge them all in 40 s, or in its memory, so more may be due"""
 
 
 @dataclass(frozen=True, kw_only=True)
