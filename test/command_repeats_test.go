@@ -15,7 +15,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/store/s3"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestAPushThatCannotPrintLeavesNoUnknownHold(t *testing.T) {
