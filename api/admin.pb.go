@@ -95,6 +95,7 @@ const (
 	PauseReason_PAUSE_REASON_ACCEPTED_LOSS   PauseReason = 5
 	PauseReason_PAUSE_REASON_UNCLEAN_UPGRADE PauseReason = 6 // the earlier version had an unclean stop
 	PauseReason_PAUSE_REASON_MODE            PauseReason = 7 // the shard is superseded or stranded
+	PauseReason_PAUSE_REASON_RECOVERY        PauseReason = 8 // it ends by itself, once every shard has found its layers
 )
 
 // Enum value maps for PauseReason.
@@ -108,6 +109,7 @@ var (
 		5: "PAUSE_REASON_ACCEPTED_LOSS",
 		6: "PAUSE_REASON_UNCLEAN_UPGRADE",
 		7: "PAUSE_REASON_MODE",
+		8: "PAUSE_REASON_RECOVERY",
 	}
 	PauseReason_value = map[string]int32{
 		"PAUSE_REASON_UNSPECIFIED":     0,
@@ -118,6 +120,7 @@ var (
 		"PAUSE_REASON_ACCEPTED_LOSS":   5,
 		"PAUSE_REASON_UNCLEAN_UPGRADE": 6,
 		"PAUSE_REASON_MODE":            7,
+		"PAUSE_REASON_RECOVERY":        8,
 	}
 )
 
@@ -2401,7 +2404,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x13SHARD_MODE_DOUBTING\x10\x03\x12\x17\n" +
 	"\x13SHARD_MODE_STOPPING\x10\x04\x12\x19\n" +
 	"\x15SHARD_MODE_SUPERSEDED\x10\x05\x12\x17\n" +
-	"\x13SHARD_MODE_STRANDED\x10\x06*\xf2\x01\n" +
+	"\x13SHARD_MODE_STRANDED\x10\x06*\x8d\x02\n" +
 	"\vPauseReason\x12\x1c\n" +
 	"\x18PAUSE_REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15PAUSE_REASON_OPERATOR\x10\x01\x12\x16\n" +
@@ -2410,7 +2413,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x14PAUSE_REASON_SALVAGE\x10\x04\x12\x1e\n" +
 	"\x1aPAUSE_REASON_ACCEPTED_LOSS\x10\x05\x12 \n" +
 	"\x1cPAUSE_REASON_UNCLEAN_UPGRADE\x10\x06\x12\x15\n" +
-	"\x11PAUSE_REASON_MODE\x10\a*\xdd\x01\n" +
+	"\x11PAUSE_REASON_MODE\x10\a\x12\x19\n" +
+	"\x15PAUSE_REASON_RECOVERY\x10\b*\xdd\x01\n" +
 	"\x0eOwnershipState\x12\x1f\n" +
 	"\x1bOWNERSHIP_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19OWNERSHIP_STATE_UNCHECKED\x10\x01\x12\x1b\n" +

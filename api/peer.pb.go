@@ -1812,6 +1812,7 @@ type CountLossesResponse struct {
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`                                 // changes whenever the shard gives something up
 	MayLackHolds  bool                   `protobuf:"varint,3,opt,name=may_lack_holds,json=mayLackHolds,proto3" json:"may_lack_holds,omitempty"` // it is paused after a salvage or an accepted loss
 	Dropped       *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	MayLackLayers bool                   `protobuf:"varint,5,opt,name=may_lack_layers,json=mayLackLayers,proto3" json:"may_lack_layers,omitempty"` // it has yet to look for its layers after a recovery, or has an alarm
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1872,6 +1873,13 @@ func (x *CountLossesResponse) GetDropped() *Dropped {
 		return x.Dropped
 	}
 	return nil
+}
+
+func (x *CountLossesResponse) GetMayLackLayers() bool {
+	if x != nil {
+		return x.MayLackLayers
+	}
+	return false
 }
 
 // Has a shard repeat a page of its links, names and fences to one that an earlier version may have left with old disks.
@@ -5564,12 +5572,13 @@ const file_peer_proto_rawDesc = "" +
 	"\bunlinked\x18\x01 \x03(\tR\bunlinked\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\"*\n" +
 	"\x12CountLossesRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x9f\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xc7\x01\n" +
 	"\x13CountLossesResponse\x12\x18\n" +
 	"\amissing\x18\x01 \x01(\x03R\amissing\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
 	"\x0emay_lack_holds\x18\x03 \x01(\bR\fmayLackHolds\x12.\n" +
-	"\adropped\x18\x04 \x01(\v2\x14.tidemark.v1.DroppedR\adropped\"Q\n" +
+	"\adropped\x18\x04 \x01(\v2\x14.tidemark.v1.DroppedR\adropped\x12&\n" +
+	"\x0fmay_lack_layers\x18\x05 \x01(\bR\rmayLackLayers\"Q\n" +
 	"\x15RepeatRequestsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12\x12\n" +

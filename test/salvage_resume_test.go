@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/local"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestADryRunNamesTheTrashAndTheSandboxesThatAreDue(t *testing.T) {
@@ -51,7 +50,6 @@ func TestASalvageWaitsForAnAttachThatWasGivenItsHold(t *testing.T) {
 // The layers were copied before the logs, and meanwhile a snapshot on another shard took the original's place.
 func TestACopyThatLacksALayerKeepsTheOrphansOfEveryShard(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "recovered-live-copy")
 	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
 	snapshots := w.publishOnEveryShard()
 	original, successor := snapshots[0], snapshots[1]
@@ -62,6 +60,7 @@ func TestACopyThatLacksALayerKeepsTheOrphansOfEveryShard(t *testing.T) {
 	node := w.cluster.Nodes()[0]
 	node.Stop()
 	putBack()
+	putSuccessorBack := w.rememberFile(objectPath(w.store, successor.layers[0].Key))
 	w.check(os.Remove(objectPath(w.store, successor.layers[0].Key)))
 	w.loseDisks(node)
 	w.recover()
@@ -70,6 +69,12 @@ func TestACopyThatLacksALayerKeepsTheOrphansOfEveryShard(t *testing.T) {
 		w.wantText(w.cli(5, "fsck"), successor.layers[0].Id)
 	}
 	if w.collector(0).Condemned > 0 || !w.stored(original.layers[0]) {
-		bug.Errorf("the last object with the snapshot's data was taken for an orphan")
+		t.Fatal("the last object with the snapshot's data was taken for an orphan")
 	}
+	w.wantText(w.collector(0).Paused, "recovered")
+	putSuccessorBack()
+	w.cli(0, "fsck")
+	eventually(w, "deletion resumes by itself", func() bool { return w.collector(0).Paused == "" })
+	w.cli(0, "fsck")
+	w.waitUntilGone(original.layers...)
 }

@@ -104,6 +104,7 @@ func (c *Collector) Tasks() []task.Task {
 		{Name: "unlink", Step: (&unlink{Collector: c, recount: r, failedAt: map[ids.Shard]uint64{}}).step},
 		{Name: "reconcile", Step: (&reconcile{Collector: c}).step},
 		{Name: "reconcile recent layers", Step: (&reconcileRecent{Collector: c}).step},
+		{Name: "look for all layers after a recovery", Step: (&recoveryScan{Collector: c}).step},
 		{Name: "look again for missing layers", Step: (&lookAgain{Collector: c}).step},
 		{Name: "advance the horizon", Step: c.advance},
 		{Name: "expire", Step: c.expire},

@@ -29,5 +29,6 @@ func pauseReasons(s *schema.State) (reasons []api.PauseReason) {
 	add(s.Pauses.Has(schema.PausedByAcceptedLoss), api.PauseReason_PAUSE_REASON_ACCEPTED_LOSS)
 	add(s.Pauses.Has(schema.PausedByEarlierVersion), api.PauseReason_PAUSE_REASON_UNCLEAN_UPGRADE)
 	add(s.Mode.Halt() != nil, api.PauseReason_PAUSE_REASON_MODE)
+	add(s.Recovered.Paused, api.PauseReason_PAUSE_REASON_RECOVERY)
 	return reasons
 }

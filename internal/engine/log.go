@@ -19,6 +19,12 @@ func Group(term uint64) uint64 { return cluster.Group(term) }
 // FirstTerm returns the lowest term of a group.
 func FirstTerm(group uint64) uint64 { return cluster.FirstTerm(group) }
 
+// RecoverySkip is how many groups every recovery leaves out (G18).
+const RecoverySkip = cluster.UnseenGroups
+
+// RecoveredBetween reports whether a recovery may lie between two groups.
+func RecoveredBetween(earlier, later uint64) bool { return later >= earlier+RecoverySkip }
+
 var (
 	// ErrHole means that the log has dropped some of the entries after a position. Only a View covers them.
 	ErrHole = errors.New("the log no longer reaches back to that position")

@@ -24,6 +24,7 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 	do := func(f func(*catalog.Tx)) error { return s.Arbiter.Do(ctx, arbiter.Grant, f) }
 	ready, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (bool, error) {
 		recovery.NoteColdStart(tx, s.ColdStart, s.KeptSince)
+		recovery.NoteGroup(tx, s.EngineGroup)
 		recovery.SkipSerials(tx)
 		tx.AdmitOthers(s.EarlyWithoutTicket)
 		s.noteForeignLosses(tx)

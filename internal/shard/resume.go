@@ -164,7 +164,7 @@ func (s *Shard) CountLosses(ctx context.Context, _ *api.CountLossesRequest) (*ap
 			return nil, fmt.Errorf("shard %d: %w", s.ID, schema.ErrDropping)
 		}
 		return &api.CountLossesResponse{
-			Missing: tx.State.Losses.Missing, Version: d.Version, MayLackHolds: tx.State.MayLackHolds(),
+			Missing: tx.State.Losses.Missing, Version: d.Version, MayLackHolds: tx.State.MayLackHolds(), MayLackLayers: recovery.MayLackLayers(tx.State),
 			Dropped: &api.Dropped{Layers: d.Layers, Snapshots: d.Snapshots, Holds: d.Holds, Names: d.Names},
 		}, nil
 	})

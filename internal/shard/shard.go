@@ -66,6 +66,8 @@ type Shard struct {
 	// These come from the engine. ColdStart identifies the shard's last cold start. KeptSince is an
 	// earlier one since which it has certainly lost no commit, or 0.
 	ColdStart, KeptSince uint64
+	// EngineGroup is the group of the engine's term.
+	EngineGroup uint64
 	// Announce makes sure that the bucket shows that this shard exists. A salvage finds it by that.
 	Announce func(context.Context) error
 	// StoreTime returns a time that the store's clock has reached. It may be nil.

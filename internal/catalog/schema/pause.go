@@ -77,6 +77,7 @@ func (s *State) WhyPaused() string {
 	add(p.Has(PausedByAcceptedLoss), "an operator accepted the loss of layers; run tidemark fsck, and then gc resume")
 	add(p.Has(PausedByEarlierVersion), "the earlier version had an unclean stop, and its disks may have been rolled back; "+
 		"if they were not, run tidemark gc resume --unclean-stop, and otherwise tidemark salvage --disk")
+	add(s.Recovered.Paused, "the shard was recovered, and waits until every shard has found its layers in the bucket and has no alarm")
 	add(p.Has(PausedByOperator), p.Operator)
 	return strings.Join(texts, "; besides, ")
 }

@@ -65,6 +65,7 @@ type State struct {
 	Migration       Migration
 	Shipping        Shipping
 	Doubt           Doubt
+	Recovered       Recovered
 
 	Version     int
 	Serials     Serials
@@ -151,6 +152,9 @@ func (s *State) fields(c *codec) {
 	s.Migration.fields(c)
 	s.Shipping.fields(c)
 	s.Doubt.fields(c)
+	if s.Version >= 12 {
+		s.Recovered.fields(c)
+	}
 }
 
 // Reached returns a time that has certainly passed, and that no one clock can move. It is a window after the horizon,

@@ -248,7 +248,7 @@ func copyRows(ctx context.Context, conn *pgx.Conn, id ids.Shard, batch *engine.B
 //
 // The claim adds no entry. A restart gives the old database a new group too, and its log could then have another entry at the same position.
 func (e *Engine) claimAndInstall(ctx context.Context, conn *pgx.Conn, s *lostShard) error {
-	claim := s.head.With(bucketlog.Claim{Group: s.head.Group + 1, End: s.head.End, Members: s.head.Members})
+	claim := s.head.With(bucketlog.Claim{Group: s.head.Group + 1 + engine.RecoverySkip, End: s.head.End, Members: s.head.Members})
 	if err := s.ReplaceHead(ctx, claim, s.version); err != nil {
 		return fmt.Errorf("claiming its log: %w", err)
 	}

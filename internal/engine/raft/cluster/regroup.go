@@ -113,16 +113,17 @@ func (v View) Propose(shard ids.Shard, head Head, since time.Time) (Claim, error
 	return claim, v.checkCommitted(shard, best)
 }
 
-// unseenGroups is how many numbers a recovery skips. The bucket's count of groups is what keeps a number from
+// UnseenGroups is how many numbers a recovery skips. The bucket's count of groups is what keeps a number from
 // being used twice. This is only slack for a rollback of the whole bucket, which the guarantees exclude.
-const unseenGroups = 1 << 10
+// The skip also tells the next leader that there was a recovery.
+const UnseenGroups = 1 << 10
 
 // ProposeOnOrder is Propose once an operator has vouched that the absent voters have stopped, and has
 // accepted the loss of early grants (G18).
 func (v View) ProposeOnOrder(shard ids.Shard, head Head) (Claim, error) {
 	consenting, absent := v.muster(shard, head, time.Time{})
 	claim, err := v.propose(shard, head, consenting, absent)
-	claim.Head.Group += unseenGroups
+	claim.Head.Group += UnseenGroups
 	claim.KeptSince = 0
 	return claim, err
 }
@@ -156,7 +157,7 @@ func (v View) nextGroup(shard ids.Shard, head Head) uint64 {
 func (v View) ProposeLoaded(shard ids.Shard, head Head, runs map[string]uint64) Claim {
 	claim := Claim{Head: head, Loaded: head.End, Runs: map[uint64]uint64{}}
 	next := &claim.Head
-	next.Group = v.nextGroup(shard, head) + unseenGroups
+	next.Group = v.nextGroup(shard, head) + UnseenGroups
 	next.End.Term = FirstTerm(next.Group)
 	next.Members = Members{Version: head.End.Index, Term: next.End.Term, Voters: map[uint64]string{}}.AsOf(next.End.Term)
 	for _, url := range sortedKeys(runs) { // one entry for each voter, so that each gets an ID of its own
