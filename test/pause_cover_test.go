@@ -12,7 +12,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestAPauseCoversTheShardsThatWereAddedWhileItWaited(t *testing.T) {
@@ -55,7 +54,6 @@ func TestDeletionWaitsForTheHostsThatASalvageMayHaveLost(t *testing.T) {
 
 func TestDeletionWaitsForALostHostThatStaysAway(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "lost-host-stays-away")
 	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
 	s := w.publish("", 1)
 	loseTheEnd := localtest.KeepHead(w, w.cluster, 0)
@@ -68,7 +66,8 @@ func TestDeletionWaitsForALostHostThatStaysAway(t *testing.T) {
 	loseTheEnd()
 	localtest.Salvage(w, w.cluster)
 	w.cli(0, "fsck")
-	if _, err := w.sdk.Raw().ResumeCollector(w.within(5*time.Second), &api.ResumeCollectorRequest{Restored: true}); err == nil {
-		bug.Errorf("deletion has resumed without a host that has a ticket")
-	}
+	resume := &api.ResumeCollectorRequest{Restored: true}
+	w.wantError(failure(w.sdk.Raw().ResumeCollector(w.within(5*time.Second), resume)), api.Unavailable)
+	w.cli(0, "fence", "--yes", w.register("newest", "boot").ID())
+	ask(w, w.sdk.Raw().ResumeCollector, resume)
 }

@@ -100,6 +100,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		},
 	}
 	local.Events = events.NewFeed(shipper.Archive, order.Epoch(), n.eventCache)
+	local.Stubs = n.layers.TicketStubs(shipper.Archive.Keys)
 	if n.guard != nil {
 		local.Grants = n.guard.Grants
 		local.Collector.Revoked = n.guard.IsRevoked
@@ -127,7 +128,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.DoubtTasks(collector.DefaultSizes.Batch), []task.Task{local.Dropping(collector.DefaultSizes.Batch, log)},
 			local.SandboxTasks(n.router.Clocks().Now, n.config.Collector.TokenWindow),
 			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.Migration(), local.KeyScan(), local.LossReports()},
-			[]task.Task{local.FinishUpgrade(heads{n}, log), shipper.ReadBack()}, n.sleepTasks(local),
+			[]task.Task{local.FinishUpgrade(heads{n}, log), shipper.ReadBack(), local.StubSweep()}, n.sleepTasks(local),
 		)))
 		return nil
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog/mend"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
@@ -35,6 +36,7 @@ type run struct {
 	layers, hasty *store.Layers
 	name          string // of the salvage
 	epoch         string // of the run; it begins with the name
+	stubs         []schema.TicketStub
 }
 
 // Carry hands the repository to the new cluster. It returns the time to which another salvage must go back to undo this one.
@@ -66,7 +68,7 @@ func (p *Plan) Carry(ctx context.Context) (undo time.Time, _ error) {
 }
 
 func (r *run) finish(ctx context.Context) (at time.Time, _ error) {
-	for _, step := range []func(context.Context) error{r.checkBuckets, r.fenceAll, r.keepRevocations, r.awaitLateDeletes} {
+	for _, step := range []func(context.Context) error{r.checkBuckets, r.fenceAll, r.keepRevocations, r.awaitLateDeletes, r.readStubs} {
 		if err := step(ctx); err != nil {
 			return at, err
 		}
@@ -225,7 +227,7 @@ func (r *run) date() time.Time {
 
 func (r *run) catalog(at time.Time) mend.Catalog {
 	c := mend.Catalog{
-		Scratch: r.space.NewTable(), Secret: rand.Text(), Report: r.Report,
+		Scratch: r.space.NewTable(), Secret: rand.Text(), Report: r.Report, Stubs: r.stubs,
 		Now: at.UnixMilli(), Window: r.Node.Collector.TokenWindow.Milliseconds(),
 		Writer: recovery.Writer{Epoch: r.epoch, Generation: r.layers.Generation() + 1, Buckets: r.layers.Buckets()},
 	}

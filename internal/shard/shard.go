@@ -89,6 +89,8 @@ type Shard struct {
 	Sleep func(context.Context, time.Duration) bool
 	// Rest is that of the shard's tasks. It is nil if the shard never sleeps.
 	Rest *task.Rest
+	// Stubs may be nil. Only the log then has the tickets.
+	Stubs TicketStubs
 	// Events reads the log that Owner ships. Without it, the shard has no feed of events.
 	Events *events.Feed
 

@@ -28,9 +28,17 @@ func (s *Shard) TakeTicket(ctx context.Context, req *api.TakeTicketRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
+	var stub schema.TicketStub
 	groups, err := decide(ctx, s, func(tx *catalog.Tx) ([]*api.Progress, error) {
-		return groupsReply(&tx.View), explainTicket(doubt.Enrol(tx, enrolment, journal, req.Durable))
+		if err := doubt.Enrol(tx, enrolment, journal, req.Durable); err != nil {
+			return nil, explainTicket(err)
+		}
+		stub = doubt.StubOf(tx, enrolment)
+		return groupsReply(&tx.View), nil
 	})
+	if err == nil && s.Stubs != nil {
+		err = s.Stubs.Create(ctx, stub)
+	}
 	if err != nil {
 		return nil, err
 	}

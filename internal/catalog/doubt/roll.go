@@ -58,6 +58,16 @@ func Enrol(tx *catalog.Tx, req catalog.Request, journal string, durable bool) er
 	return outcome
 }
 
+// StubOf returns the stub of a ticket for which Enrol has just succeeded.
+func StubOf(tx *catalog.Tx, req catalog.Request) schema.TicketStub {
+	stub := schema.TicketStub{Holder: schema.Holder{ID: req.Holder}, Stamp: tx.State.NextSerial()}
+	stub.Ticket, _ = ticketOf(&tx.View, req.Holder.Number, req.Token)
+	if tx.HasHolder(req.Holder.Number) {
+		stub.Holder = tx.HolderRow(req.Holder.Number)
+	}
+	return stub
+}
+
 // ExpectTicket is for an agent that takes none. After a salvage nothing can say that its volumes are safe, so
 // it gets a placeholder that never answers. That lasts until its holder enrols or is fenced.
 func ExpectTicket(tx *catalog.Tx, holder uint32) {

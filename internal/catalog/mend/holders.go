@@ -44,6 +44,22 @@ func (m *mender) keepHolders() {
 	}
 }
 
+// restoreTickets gives shard 0 the tickets that are later than its newest rows, and their holders.
+func (m *mender) restoreTickets() {
+	tx := m.shards[0]
+	var knownBelow uint64
+	m.withNewest(tx, func(newest *schema.View) { knownBelow = newest.State().Serials.Next })
+	for _, stub := range m.Stubs {
+		if stub.Stamp < knownBelow || tx.Has(stub.Ticket.Key()) {
+			continue
+		}
+		tx.State.LastHolder = max(tx.State.LastHolder, stub.Ticket.Holder|(schema.HolderBlock-1))
+		keepHolder(tx, stub.Holder)
+		stub.Ticket.Answered = 0
+		tx.PutTicket(stub.Ticket)
+	}
+}
+
 // ticketsOfOthers returns the tickets whose holders have none in the newest rows.
 func ticketsOfOthers(own, newest *schema.View) (tickets []schema.Ticket) {
 	holderAt := len(schema.TicketsKey())

@@ -51,6 +51,8 @@ func Outlasts(key []byte) bool {
 // A Catalog is all that Run works with.
 type Catalog struct {
 	Shards []Shard
+	// Stubs are those that the bucket has.
+	Stubs []schema.TicketStub
 	// Scratch is empty.
 	Scratch schema.Rows
 	// Secret is random. It voids every holder's ID, so that no host works on without noticing, and no old request runs twice.
@@ -76,7 +78,7 @@ func Run(c Catalog) ([]recovery.Record, error) {
 			return nil, fmt.Errorf("shard %d: %w", id, err)
 		}
 	}
-	for _, step := range []func(){m.keepHolders, m.spreadFences, m.recallHolders, m.relink, m.markLosses, m.mendNames, m.mendSandboxes, m.reportUsage} {
+	for _, step := range []func(){m.keepHolders, m.restoreTickets, m.spreadFences, m.recallHolders, m.relink, m.markLosses, m.mendNames, m.mendSandboxes, m.reportUsage} {
 		step()
 		if err := m.failure(); err != nil {
 			return nil, err

@@ -48,6 +48,17 @@ func (a Archive) place(name string) string {
 	return fmt.Sprintf("%s %d %s", a.Repository, a.Shard, name)
 }
 
+// SealOther puts the contents of an object that is no part of the log into the same envelope.
+func (a Archive) SealOther(name string, contents []byte) ([]byte, error) {
+	return a.seal(name, "", contents)
+}
+
+// OpenOther undoes SealOther.
+func (a Archive) OpenOther(name string, data []byte) (contents []byte, err error) {
+	_, contents, err = a.open(name, data)
+	return contents, err
+}
+
 func (a Archive) seal(name, note string, contents []byte) ([]byte, error) {
 	if len(contents) > maxContents || strings.Contains(note, "\n") {
 		return nil, fmt.Errorf("the log's object %s could not be read back: it has %d bytes, and the note %q", name, len(contents), note)
