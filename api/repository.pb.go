@@ -4004,6 +4004,7 @@ type DeleteSnapshotRequest struct {
 	// The ID of a copy that takes its place, as in a squash. The request is refused unless that has the
 	// same namespace, age and expiry, is not deleted, and has its objects in the bucket and a key that opens.
 	// It is answered with `unavailable` while the copy is being replaced itself.
+	// No node can compare their files, so the snapshot stays in the trash for 30 minutes, unless you ask for another time or a purge.
 	ReplacedBy string `protobuf:"bytes,2,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	// The IDs of up to 1,000 snapshots that you keep in its place. It is spared unless they are all still there, in its
 	// namespace, and expire no sooner than it, by themselves or with their sandboxes. A checkpoint of a deleted sandbox is not there.
@@ -4026,7 +4027,9 @@ type DeleteSnapshotRequest struct {
 	// Send 0, and if the reply has `uncited_refusal`, send the request again with its serial. No late try can then delete
 	// the snapshot once you have been refused. If you leave it out, the first node that gets the request does that for you,
 	// which covers every delay but one on the way to that node. The SDKs set it.
-	AfterRefusal  *uint64 `protobuf:"varint,67,opt,name=after_refusal,json=afterRefusal,proto3,oneof" json:"after_refusal,omitempty"`
+	AfterRefusal *uint64 `protobuf:"varint,67,opt,name=after_refusal,json=afterRefusal,proto3,oneof" json:"after_refusal,omitempty"`
+	// Set by `tidemark squash`, which has itself made the copy that `replaced_by` names. The snapshot then skips those 30 minutes.
+	SameFiles     bool `protobuf:"varint,68,opt,name=same_files,json=sameFiles,proto3" json:"same_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4129,6 +4132,13 @@ func (x *DeleteSnapshotRequest) GetAfterRefusal() uint64 {
 		return *x.AfterRefusal
 	}
 	return 0
+}
+
+func (x *DeleteSnapshotRequest) GetSameFiles() bool {
+	if x != nil {
+		return x.SameFiles
+	}
+	return false
 }
 
 type DeletionRefusal struct {
@@ -5683,7 +5693,7 @@ const file_repository_proto_rawDesc = "" +
 	"\n" +
 	"settlement\x18\xa2\x01 \x01(\v2\x17.tidemark.v1.SettlementR\n" +
 	"settlement\x12\x19\n" +
-	"\adeposed\x18\xa3\x01 \x01(\bR\adeposed\"\x9f\x03\n" +
+	"\adeposed\x18\xa3\x01 \x01(\bR\adeposed\"\xbe\x03\n" +
 	"\x15DeleteSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
 	"\vreplaced_by\x18\x02 \x01(\tR\n" +
@@ -5698,7 +5708,9 @@ const file_repository_proto_rawDesc = "" +
 	"trash_mode\x18@ \x01(\x0e2\x16.tidemark.v1.TrashModeR\ttrashMode\x12%\n" +
 	"\vundeletions\x18A \x01(\x04H\x00R\vundeletions\x88\x01\x01\x12\x14\n" +
 	"\x05names\x18B \x03(\tR\x05names\x12(\n" +
-	"\rafter_refusal\x18C \x01(\x04H\x01R\fafterRefusal\x88\x01\x01B\x0e\n" +
+	"\rafter_refusal\x18C \x01(\x04H\x01R\fafterRefusal\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"same_files\x18D \x01(\bR\tsameFilesB\x0e\n" +
 	"\f_undeletionsB\x10\n" +
 	"\x0e_after_refusal\"@\n" +
 	"\x0fDeletionRefusal\x12\x16\n" +

@@ -36,8 +36,19 @@ const replaceTries = 10
 // deletes it, unless it has a name by then, and fails with api.SnapshotDeleted. It succeeds if the copy has
 // taken over the snapshot's names by then. If the snapshot keeps a name that the caller may not see or move, Replace
 // deletes the copy in the same way, and fails with api.SnapshotNamed. After any other error, both snapshots may exist.
+//
+// No node can compare the files, so the snapshot stays in the trash for api.DefaultTrash.
 func (c *Client) Replace(ctx context.Context, old, replacement string) error {
-	deleted, moved, err := c.moveNamesAndDelete(ctx, old, replacement)
+	return c.replace(ctx, old, replacement, false)
+}
+
+// ReplaceSquashed is Replace for the copy that files.Squash has made of this very snapshot, which therefore skips the trash.
+func (c *Client) ReplaceSquashed(ctx context.Context, old, replacement string) error {
+	return c.replace(ctx, old, replacement, true)
+}
+
+func (c *Client) replace(ctx context.Context, old, replacement string, sameFiles bool) error {
+	deleted, moved, err := c.moveNamesAndDelete(ctx, old, replacement, sameFiles)
 	if err != nil && !api.ReasonOf(err).Retryable() {
 		for _, name := range moved {
 			if failure := c.moveName(ctx, name, replacement, old, true); failure != nil && !errors.Is(failure, api.NameMoved) {
@@ -81,10 +92,10 @@ func (c *Client) withdrawCopy(ctx context.Context, reason error, id, twin string
 
 // moveNamesAndDelete asks for the deletion first. The node checks the copy before it looks for names,
 // so api.SnapshotNamed means that the copy is fit to take them. It returns the names that it has moved.
-func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string) (_ *api.DeleteSnapshotResponse, moved []string, _ error) {
+func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string, sameFiles bool) (_ *api.DeleteSnapshotResponse, moved []string, _ error) {
 	var pause backoff.Backoff
 	for tries := 0; ; tries++ {
-		deleted, err := c.deleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: old, ReplacedBy: replacement})
+		deleted, err := c.deleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: old, ReplacedBy: replacement, SameFiles: sameFiles})
 		if tries == replaceTries || !errors.Is(err, api.SnapshotNamed) {
 			return deleted, moved, err
 		}

@@ -43,7 +43,7 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 		}
 		var failed error
 		if !keep {
-			o.WhileHeld = func(squashed *api.Snapshot) { failed = r.Replace(ctx, hold.Snapshot(), squashed.Id) }
+			o.WhileHeld = func(squashed *api.Snapshot) { failed = r.ReplaceSquashed(ctx, hold.Snapshot(), squashed.Id) }
 		}
 		squashed, err := squash(ctx, r, host, hold, o)
 		if errors.Is(failed, api.InvalidArgument) { // That is about the copy, and not about the command line.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,10 +34,15 @@ func (f *form) stay(req *api.DeleteSnapshotRequest) catalog.Stay {
 	if req.TrashMode == api.TrashMode_TRASH_MODE_PURGE && req.TrashForMs != 0 {
 		f.reject("trash_for_ms", "leave it out of a purge")
 	}
-	return catalog.Stay{
+	stay := catalog.Stay{
 		For:   f.trashFor("trash_for_ms", req.TrashForMs),
 		Names: f.removedNames(req.Names),
 	}
+	copyMayDiffer := req.ReplacedBy != "" && !req.SameFiles
+	if copyMayDiffer && req.TrashMode != api.TrashMode_TRASH_MODE_PURGE {
+		stay.For = cmp.Or(stay.For, catalog.DefaultStay.For)
+	}
+	return stay
 }
 
 // UndeleteSnapshot brings a snapshot back from the trash.

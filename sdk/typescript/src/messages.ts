@@ -423,7 +423,8 @@ export interface DeleteSnapshotRequest {
   snapshot: string;
   /** The ID of a copy that takes its place, as in a squash. The request is refused unless that has the
    * same namespace, age and expiry, is not deleted, and has its objects in the bucket and a key that opens.
-   * It is answered with `unavailable` while the copy is being replaced itself. */
+   * It is answered with `unavailable` while the copy is being replaced itself.
+   * No node can compare their files, so the snapshot stays in the trash for 30 minutes, unless you ask for another time or a purge. */
   replacedBy: string;
   /** The IDs of up to 1,000 snapshots that you keep in its place. It is spared unless they are all still there, in its
    * namespace, and expire no sooner than it, by themselves or with their sandboxes. A checkpoint of a deleted sandbox is not there.
@@ -448,6 +449,8 @@ export interface DeleteSnapshotRequest {
    * the snapshot once you have been refused. If you leave it out, the first node that gets the request does that for you,
    * which covers every delay but one on the way to that node. The SDKs set it. */
   afterRefusal?: bigint;
+  /** Set by `tidemark squash`, which has itself made the copy that `replaced_by` names. The snapshot then skips those 30 minutes. */
+  sameFiles: boolean;
 }
 
 export interface DeleteSnapshotResponse {

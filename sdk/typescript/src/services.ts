@@ -513,6 +513,7 @@ const schema: Schema = {
     undeletions: { type: "bigint", shape: "optional" },
     names: { type: "string", shape: "list" },
     afterRefusal: { type: "bigint", shape: "optional" },
+    sameFiles: { type: "boolean" },
   },
   DeleteSnapshotResponse: {
     replacedBy: { type: "string" },
