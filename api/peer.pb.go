@@ -4881,15 +4881,18 @@ func (x *NamespaceDeletionPage) GetAfterRefusals() map[string]uint64 {
 
 // How far a reader of events has come in one shard's log.
 type EventPlace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lineage       uint64                 `protobuf:"varint,1,opt,name=lineage,proto3" json:"lineage,omitempty"` // 0 is before the shard was founded
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`       // this and `index` name the last entry that was read whole
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // this and `seq` are the guard after that entry
-	Seq           uint64                 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
-	Counter       uint64                 `protobuf:"varint,6,opt,name=counter,proto3" json:"counter,omitempty"`             // the shard's next serial after that entry, or 0 if it is unknown
-	Passed        uint32                 `protobuf:"varint,7,opt,name=passed,proto3" json:"passed,omitempty"`               // how many events of the next entry, of any namespace, lie behind
-	UnixMs        int64                  `protobuf:"varint,8,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"` // the date of the shard's last write, or 0 if it is unknown
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lineage uint64                 `protobuf:"varint,1,opt,name=lineage,proto3" json:"lineage,omitempty"` // 0 is before the shard was founded
+	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`       // this and `index` name the last entry that was read whole
+	Index   uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Epoch   uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // this and `seq` are the guard after that entry
+	Seq     uint64                 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
+	Counter uint64                 `protobuf:"varint,6,opt,name=counter,proto3" json:"counter,omitempty"`             // the shard's next serial after that entry, or 0 if it is unknown
+	Passed  uint32                 `protobuf:"varint,7,opt,name=passed,proto3" json:"passed,omitempty"`               // how many events of the next entry, of any namespace, lie behind
+	UnixMs  int64                  `protobuf:"varint,8,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"` // the date of the shard's last write, or 0 if it is unknown
+	// These name the ownership record of the head that was read. A rollback of the bucket repeats the fields above, but not these.
+	RecordEpoch   string `protobuf:"bytes,9,opt,name=record_epoch,json=recordEpoch,proto3" json:"record_epoch,omitempty"`
+	RecordNumber  uint64 `protobuf:"varint,10,opt,name=record_number,json=recordNumber,proto3" json:"record_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4976,6 +4979,20 @@ func (x *EventPlace) GetPassed() uint32 {
 func (x *EventPlace) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *EventPlace) GetRecordEpoch() string {
+	if x != nil {
+		return x.RecordEpoch
+	}
+	return ""
+}
+
+func (x *EventPlace) GetRecordNumber() uint64 {
+	if x != nil {
+		return x.RecordNumber
 	}
 	return 0
 }
@@ -5782,7 +5799,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a@\n" +
 	"\x12AfterRefusalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc3\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x02\n" +
 	"\n" +
 	"EventPlace\x12\x18\n" +
 	"\alineage\x18\x01 \x01(\x04R\alineage\x12\x12\n" +
@@ -5792,7 +5809,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x03seq\x18\x05 \x01(\x04R\x03seq\x12\x18\n" +
 	"\acounter\x18\x06 \x01(\x04R\acounter\x12\x16\n" +
 	"\x06passed\x18\a \x01(\rR\x06passed\x12\x17\n" +
-	"\aunix_ms\x18\b \x01(\x03R\x06unixMs\"]\n" +
+	"\aunix_ms\x18\b \x01(\x03R\x06unixMs\x12!\n" +
+	"\frecord_epoch\x18\t \x01(\tR\vrecordEpoch\x12#\n" +
+	"\rrecord_number\x18\n" +
+	" \x01(\x04R\frecordNumber\"]\n" +
 	"\vEventCursor\x12/\n" +
 	"\x06places\x18\x01 \x03(\v2\x17.tidemark.v1.EventPlaceR\x06places\x12\x1d\n" +
 	"\n" +

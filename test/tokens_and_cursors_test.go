@@ -32,7 +32,6 @@ func TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother(t *testing.T) {
 
 func TestACursorOfALostHistorySkipsNoEvents(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "cursor-of-a-lost-history")
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1}))
 	node, bucket := w.cluster.Nodes()[0], w.cluster.Stores()[0]
 	whileStopped := func(change func(dir string) error) {
@@ -67,6 +66,6 @@ func TestACursorOfALostHistorySkipsNoEvents(t *testing.T) {
 		}
 	}
 	if len(unseen) > 0 {
-		bug.Errorf("the cursor was accepted, and skipped %d snapshots that were published after it", len(unseen))
+		t.Errorf("the cursor was accepted, and skipped %d snapshots that were published after it", len(unseen))
 	}
 }

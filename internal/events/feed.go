@@ -19,7 +19,7 @@ func errTooOld() error {
 }
 
 func errBroken() error {
-	return api.Errorf(api.CursorExpired, "the log does not continue from the cursor, as after a salvage or a hole in the log; %s", startAgain)
+	return api.Errorf(api.CursorExpired, "the log does not continue from the cursor, as after a salvage, a rollback or a hole in the log; %s", startAgain)
 }
 
 // A Feed reads the events of one shard, during one epoch. It is safe for concurrent use.

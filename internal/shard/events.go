@@ -42,10 +42,15 @@ func (s *Shard) FindEventPlace(ctx context.Context, req *api.FindEventPlaceReque
 	if err := s.AwaitRecord(ctx); err != nil { // This is the later commit that Newest needs.
 		return nil, err
 	}
+	find := s.Events.Oldest
 	if req.Now {
-		return s.Events.Newest(ctx, head, req.Share)
+		find = s.Events.Newest
 	}
-	return s.Events.Oldest(ctx, head, req.Share)
+	place, err := find(ctx, head, req.Share)
+	if err != nil {
+		return nil, err
+	}
+	return place, events.NameHistory(place, head)
 }
 
 // ListShardEvents first has all earlier decisions shipped, also those for which nobody waits, such as an expiry.
@@ -69,10 +74,13 @@ func (s *Shard) ListShardEvents(ctx context.Context, req *api.ListShardEventsReq
 		}
 		return apikey.Scope(req.Hosts).HasHost(holders.of(e).Host)
 	}
-	page, err := s.Events.Read(ctx, events.Query{
-		Head: head, ShippedBelow: below, After: req.After, Wants: wants,
-		MaxEvents: int(req.MaxEvents), MaxBytes: int(req.MaxBytes), Share: req.Share,
-	})
+	var page events.Page
+	if err = events.CheckHistory(view.View, req.After); err == nil {
+		page, err = s.Events.Read(ctx, events.Query{
+			Head: head, ShippedBelow: below, After: req.After, Wants: wants,
+			MaxEvents: int(req.MaxEvents), MaxBytes: int(req.MaxBytes), Share: req.Share,
+		})
+	}
 	if api.ReasonOf(err) == api.CursorExpired { // The cursor may be from a group that has deposed this one.
 		err = cmp.Or(s.Owner.Confirm(ctx), err)
 	}
@@ -87,7 +95,7 @@ func (s *Shard) ListShardEvents(ctx context.Context, req *api.ListShardEventsReq
 			reply.Events = append(reply.Events, hostEventReply(e, holders.of(&e)))
 		}
 	}
-	return reply, view.Err()
+	return reply, cmp.Or(view.Err(), events.NameHistory(reply.Place, head))
 }
 
 // holderRows says who the holders of events are. Shard 0 never forgets one.
