@@ -68,6 +68,6 @@ func TestDeletionWaitsForALostHostThatStaysAway(t *testing.T) {
 	w.cli(0, "fsck")
 	resume := &api.ResumeCollectorRequest{Restored: true}
 	w.wantError(failure(w.sdk.Raw().ResumeCollector(w.within(5*time.Second), resume)), api.Unavailable)
-	w.cli(0, "fence", "--yes", w.register("newest", "boot").ID())
+	w.check(w.sdk.Fence(w.ctx, w.register("newest", "boot").ID(), "it will not come back"))
 	ask(w, w.sdk.Raw().ResumeCollector, resume)
 }
