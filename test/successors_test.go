@@ -383,7 +383,7 @@ func raceWithDeletion(w *world, namespace, by, seenBy string, slow *slowMessage)
 		case "rule":
 			w.check(w.sdk.SetRetentionNow(w.ctx, namespace, &api.RetentionRule{KeepLast: 1}))
 		case "squash":
-			work.Go(func() { _ = w.sdk.Replace(w.ctx, older.Id, successor.Id) }) // it fails if the copy goes
+			work.Go(func() { _ = w.sdk.ReplaceSquashed(w.ctx, older.Id, successor.Id) }) // it fails if the copy goes
 		case "prune":
 			work.Go(func() { _ = prune.Run() })
 		case "prune --named":

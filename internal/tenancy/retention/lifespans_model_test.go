@@ -288,7 +288,7 @@ func (m *lifeModel) squashOne(s *modelSnapshot) {
 	}
 	copied := *s
 	copied.Snapshot = must(m.publish(m.nodes[m.random.IntN(len(m.nodes))], "", 0, &api.PublishRequest{CopyOf: s.Id}))
-	must(m.DeleteSnapshot(m.t.Context(), &api.DeleteSnapshotRequest{Snapshot: s.Id, ReplacedBy: copied.Id, Undeletions: &s.Undeletions}))
+	must(m.DeleteSnapshot(m.t.Context(), &api.DeleteSnapshotRequest{Snapshot: s.Id, ReplacedBy: copied.Id, SameFiles: true, Undeletions: &s.Undeletions}))
 	s.stage = isGone
 	m.snapshots = append(m.snapshots, &copied)
 	m.did("squash", s.Id, copied.Id)
