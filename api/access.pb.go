@@ -336,10 +336,11 @@ func (x *ApiKey) GetHosts() []string {
 	return nil
 }
 
-// Each call makes another key. The cluster keeps no copy of the secret.
+// A repeat with the same token and credential gets the same key. The cluster keeps no copy of the secret.
 type CreateApiKeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   *ApiKey                `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"` // without `id`
+	Key   *ApiKey                `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`     // without `id`
+	Token string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"` // without it, each call makes another key
 	// While namespaces have a default quota, a key that writes to a pattern and signs no grants needs this.
 	// It accepts that the key gets that quota for each namespace that it invents.
 	ManyQuotas    bool `protobuf:"varint,63,opt,name=many_quotas,json=manyQuotas,proto3" json:"many_quotas,omitempty"`
@@ -382,6 +383,13 @@ func (x *CreateApiKeyRequest) GetKey() *ApiKey {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *CreateApiKeyRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 func (x *CreateApiKeyRequest) GetManyQuotas() bool {
@@ -822,9 +830,10 @@ const file_access_proto_rawDesc = "" +
 	"\x0fexpires_unix_ms\x18\a \x01(\x03R\rexpiresUnixMs\x12\x18\n" +
 	"\arevoked\x18\b \x01(\bR\arevoked\x12\x18\n" +
 	"\ametrics\x18\t \x01(\bR\ametrics\x12\x15\n" +
-	"\x05hosts\x18\xe8\x02 \x03(\tR\x05hosts\"]\n" +
+	"\x05hosts\x18\xe8\x02 \x03(\tR\x05hosts\"s\n" +
 	"\x13CreateApiKeyRequest\x12%\n" +
-	"\x03key\x18\x01 \x01(\v2\x13.tidemark.v1.ApiKeyR\x03key\x12\x1f\n" +
+	"\x03key\x18\x01 \x01(\v2\x13.tidemark.v1.ApiKeyR\x03key\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1f\n" +
 	"\vmany_quotas\x18? \x01(\bR\n" +
 	"manyQuotas\"U\n" +
 	"\x14CreateApiKeyResponse\x12%\n" +

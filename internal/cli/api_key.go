@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 func init() {
@@ -52,7 +53,7 @@ in * stands for all that begin with the rest. docs/how-to/grants.md says more.`,
 		}
 		key.Name = args[0]
 		key.ExpiresUnixMs = time.Now().Add(*valid).UnixMilli()
-		made, err := onAnyNode(ctx, r, api.AccessServiceClient.CreateApiKey, &api.CreateApiKeyRequest{Key: key, ManyQuotas: *manyQuotas})
+		made, err := onAnyNode(ctx, r, api.AccessServiceClient.CreateApiKey, &api.CreateApiKeyRequest{Token: ids.NewToken().String(), Key: key, ManyQuotas: *manyQuotas})
 		if err != nil {
 			return err
 		}

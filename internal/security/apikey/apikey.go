@@ -137,6 +137,12 @@ func NewID() string {
 	return "key-" + hex.EncodeToString(random[:])
 }
 
+// IDOfRequest returns the ID of the key that a credential asks for with a token.
+func IDOfRequest(credential, token string) string {
+	sum := sha256.Sum256([]byte(credential + " " + token))
+	return "key-" + hex.EncodeToString(sum[:10])
+}
+
 // RootID returns the ID under which all keys of one version are revoked together. That is needed
 // because whoever has stolen the root key can make keys with IDs that nobody knows.
 func RootID(version uint32) string { return "root-" + strconv.FormatUint(uint64(version), 10) }

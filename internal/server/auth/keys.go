@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/apikey"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/security/keyring"
@@ -112,21 +113,19 @@ func (g *Guard) CreateApiKey(ctx context.Context, req *api.CreateApiKeyRequest) 
 	if difference := g.Grants.Clocks.Difference().Abs(); asked.GetExpiresUnixMs() == 0 && difference > time.Hour {
 		return nil, api.Errorf(api.Unavailable, "this node cannot date the key, because its clock and the store's differ by %v", difference.Round(time.Second))
 	}
-	root, err := g.rootKey(claims.Version)
-	if err != nil {
-		return nil, api.Errorf(api.Unavailable, "%v", err)
+	if req.Token != "" {
+		token, err := ids.ParseToken(req.Token)
+		if err != nil {
+			return nil, api.Errorf(api.InvalidArgument, "token: %v", err)
+		}
+		claims.ID = apikey.IDOfRequest(by.ID, token.String())
 	}
-	key, err := apikey.Issue(root, claims)
+	key, err := g.issueOnce(ctx, claims, asked.GetExpiresUnixMs())
 	if err != nil {
-		return nil, api.Errorf(api.InvalidArgument, "%v", err)
-	}
-	// The record comes first, so that no key exists which an admin cannot find and revoke.
-	record, _ := json.Marshal(claims) // Issue has just encoded them
-	if err := g.bucket.RecordAPIKey(ctx, claims.ID, record); err != nil {
-		return nil, api.Errorf(api.Unavailable, "%v", err)
+		return nil, err
 	}
 	g.log.Info("made an API key", "key", claims.ID, "for", claims.Name, "by", by.ID, "name", by.Name)
-	return &api.CreateApiKeyResponse{Key: g.describeKey(claims), Secret: key.Secret()}, nil
+	return &api.CreateApiKeyResponse{Key: g.describeKey(key.Claims), Secret: key.Secret()}, nil
 }
 
 func (g *Guard) describeKey(c apikey.Claims) *api.ApiKey {

@@ -381,12 +381,12 @@ export class Cluster {
     return present((await this.access.getCaller({}, options)).caller);
   }
 
-  /** For admins. If a reply is lost, the retry makes another key, and nobody has the first one's secret. */
+  /** For admins. A repeat with the same token gets the same key. */
   createApiKey(
     key: Init<Omit<messages.ApiKey, "id" | "revoked">>,
-    options?: CallOptions & { manyQuotas?: boolean },
+    options?: TokenOptions & { manyQuotas?: boolean },
   ): Promise<messages.CreateApiKeyResponse> {
-    return this.access.createApiKey({ key, manyQuotas: options?.manyQuotas }, options);
+    return this.access.createApiKey({ token: options?.token ?? newToken(), key, manyQuotas: options?.manyQuotas }, options);
   }
 
   /** For admins. */

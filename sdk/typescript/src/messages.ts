@@ -332,10 +332,12 @@ export interface ConfirmSandboxResponse {
   provisional: boolean;
 }
 
-/** Each call makes another key. The cluster keeps no copy of the secret. */
+/** A repeat with the same token and credential gets the same key. The cluster keeps no copy of the secret. */
 export interface CreateApiKeyRequest {
   /** without `id` */
   key?: ApiKey;
+  /** without it, each call makes another key */
+  token: string;
   /** While namespaces have a default quota, a key that writes to a pattern and signs no grants needs this.
    * It accepts that the key gets that quota for each namespace that it invents. */
   manyQuotas: boolean;

@@ -457,6 +457,7 @@ const schema: Schema = {
   },
   CreateApiKeyRequest: {
     key: { type: "ApiKey", shape: "optional" },
+    token: { type: "string" },
     manyQuotas: { type: "boolean" },
   },
   CreateApiKeyResponse: {

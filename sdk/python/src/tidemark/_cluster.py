@@ -20,7 +20,7 @@ from ._failure import ConfigurationError, TidemarkError
 from ._hosts import Hosts
 from ._listing import PAGE_SIZE, named, pages
 from ._sandboxes import Sandboxes
-from ._tokens import new_token
+from ._tokens import new_token, time_of_token
 from ._transport import Transport
 from .errors import NotFoundError, SnapshotDeletedError, SnapshotUndeletedError, TokenExpiredError
 
@@ -380,17 +380,19 @@ class Cluster:
         admin: bool = False,
         many_quotas: bool = False,
         valid_for: timedelta = timedelta(days=365),
+        token: str | None = None,
     ) -> messages.CreateApiKeyResponse:
-        """For admins. If a reply is lost, the retry makes another key, and nobody has the first one's secret."""
+        """For admins. A repeat with the same token gets the same key."""
         if isinstance(read, str) or isinstance(write, str):  # "team-*" would become a list that has "*"
             raise TypeError("read and write are lists of namespaces")
         if isinstance(hosts, str):
             raise TypeError("hosts is a list of names")
-        expires = time.time_ns() // 1_000_000 + milliseconds(valid_for)
+        token = token or new_token()
+        expires = time_of_token(token) + milliseconds(valid_for)
         key = messages.ApiKey(
             name=name, read=list(read), write=list(write), signs_grants=signs_grants, hosts=list(hosts), admin=admin, expires_unix_ms=expires
         )
-        return self.access.create_api_key(messages.CreateApiKeyRequest(key=key, many_quotas=many_quotas))
+        return self.access.create_api_key(messages.CreateApiKeyRequest(token=token, key=key, many_quotas=many_quotas))
 
     def list_api_keys(self) -> Iterator[messages.ApiKey]:
         """For admins."""

@@ -11,3 +11,8 @@ def new_token() -> str:
     high = milliseconds << 16 | 0x7000 | secrets.randbits(12)
     low = 0b10 << 62 | secrets.randbits(62)
     return str(uuid.UUID(int=high << 64 | low))
+
+
+def time_of_token(token: str) -> int:
+    """Returns when a token was made, in Unix milliseconds."""
+    return uuid.UUID(token).int >> 80

@@ -333,9 +333,11 @@ class ConfirmSandboxResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class CreateApiKeyRequest:
-    """Each call makes another key. The cluster keeps no copy of the secret."""
+    """A repeat with the same token and credential gets the same key. The cluster keeps no copy of the secret."""
     key: ApiKey | None = None
     """without `id`"""
+    token: str = ""
+    """without it, each call makes another key"""
     many_quotas: bool = False
     """While namespaces have a default quota, a key that writes to a pattern and signs no grants needs this.
     It accepts that the key gets that quota for each namespace that it invents."""
