@@ -1956,9 +1956,12 @@ type PinRequest struct {
 	Ticket  []byte `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"` // from TakeTicket; a retry may change it
 	// Says that the sender has given the request up, and repeats it only to release its hold.
 	// The answer may then be early without a ticket, so do not use that hold.
-	Unwanted      bool `protobuf:"varint,182,opt,name=unwanted,proto3" json:"unwanted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unwanted bool `protobuf:"varint,182,opt,name=unwanted,proto3" json:"unwanted,omitempty"`
+	// After a crash, a pin with a ticket and a token from before gets `unavailable` until its receipt is presented, or the
+	// ticket has answered the roll call. The Go SDK skips that wait with this, since it compares each answer with its receipts.
+	ChecksReceipts bool `protobuf:"varint,72,opt,name=checks_receipts,json=checksReceipts,proto3" json:"checks_receipts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PinRequest) Reset() {
@@ -2147,6 +2150,13 @@ func (x *PinRequest) GetTicket() []byte {
 func (x *PinRequest) GetUnwanted() bool {
 	if x != nil {
 		return x.Unwanted
+	}
+	return false
+}
+
+func (x *PinRequest) GetChecksReceipts() bool {
+	if x != nil {
+		return x.ChecksReceipts
 	}
 	return false
 }
@@ -5490,7 +5500,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\"\n" +
 	"\reven_if_alive\x18\x03 \x01(\bR\vevenIfAlive\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x14\n" +
-	"\x12FenceHostsResponse\"\xfc\x04\n" +
+	"\x12FenceHostsResponse\"\xa5\x05\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
@@ -5515,7 +5525,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\x12\x18\n" +
 	"\adurable\x18F \x01(\bR\adurable\x12\x16\n" +
 	"\x06ticket\x18G \x01(\fR\x06ticket\x12\x1b\n" +
-	"\bunwanted\x18\xb6\x01 \x01(\bR\bunwantedB\b\n" +
+	"\bunwanted\x18\xb6\x01 \x01(\bR\bunwanted\x12'\n" +
+	"\x0fchecks_receipts\x18H \x01(\bR\x0echecksReceiptsB\b\n" +
 	"\x06target\"\x89\x03\n" +
 	"\vPinResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x122\n" +

@@ -28,8 +28,10 @@ type ReportDoubtRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Group         uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	WentBack      bool                   `protobuf:"varint,150,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // it may have lost holds that were settled
-	Drop          uint64                 `protobuf:"varint,120,opt,name=drop,proto3" json:"drop,omitempty"`                         // rises whenever it has dropped an accepted loss
+	WentBack      bool                   `protobuf:"varint,150,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`     // it may have lost holds that were settled
+	Drop          uint64                 `protobuf:"varint,120,opt,name=drop,proto3" json:"drop,omitempty"`                             // rises whenever it has dropped an accepted loss
+	OnlyHolder    uint32                 `protobuf:"varint,3,opt,name=only_holder,json=onlyHolder,proto3" json:"only_holder,omitempty"` // this and `only_ticket` ask about one ticket alone
+	OnlyTicket    []byte                 `protobuf:"bytes,4,opt,name=only_ticket,json=onlyTicket,proto3" json:"only_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,20 @@ func (x *ReportDoubtRequest) GetDrop() uint64 {
 		return x.Drop
 	}
 	return 0
+}
+
+func (x *ReportDoubtRequest) GetOnlyHolder() uint32 {
+	if x != nil {
+		return x.OnlyHolder
+	}
+	return 0
+}
+
+func (x *ReportDoubtRequest) GetOnlyTicket() []byte {
+	if x != nil {
+		return x.OnlyTicket
+	}
+	return nil
 }
 
 type ReportDoubtResponse struct {
@@ -297,12 +313,16 @@ var File_ticket_peer_proto protoreflect.FileDescriptor
 
 const file_ticket_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11ticket_peer.proto\x12\vtidemark.v1\"r\n" +
+	"\x11ticket_peer.proto\x12\vtidemark.v1\"\xb4\x01\n" +
 	"\x12ReportDoubtRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x1c\n" +
 	"\twent_back\x18\x96\x01 \x01(\bR\bwentBack\x12\x12\n" +
-	"\x04drop\x18x \x01(\x04R\x04drop\"P\n" +
+	"\x04drop\x18x \x01(\x04R\x04drop\x12\x1f\n" +
+	"\vonly_holder\x18\x03 \x01(\rR\n" +
+	"onlyHolder\x12\x1f\n" +
+	"\vonly_ticket\x18\x04 \x01(\fR\n" +
+	"onlyTicket\"P\n" +
 	"\x13ReportDoubtResponse\x12!\n" +
 	"\fall_answered\x18\x01 \x01(\bR\vallAnswered\x12\x16\n" +
 	"\x06silent\x18\x02 \x03(\tR\x06silent\"i\n" +

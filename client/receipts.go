@@ -139,6 +139,7 @@ func (l *ledger) pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse
 		sent := proto.CloneOf(req)
 		sent.Ticket = ticket
 		sent.Durable = durable
+		sent.ChecksReceipts = ticket != nil
 		sent.Receipt = l.receiptOfOpen(req)
 		return l.c.rpc.Pin(ctx, sent)
 	})

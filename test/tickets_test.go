@@ -125,3 +125,29 @@ func TestACallerWithNoTicketGetsItsLostHoldBackWithItsProof(t *testing.T) {
 	w.cli(0, "fsck")
 	w.wantStored(base)
 }
+
+func TestADuplicateOfALostPinGetsNoOtherAnswer(t *testing.T) {
+	t.Parallel()
+	w, lose := startDoubting(t)
+	calls, holder := w.sdk.Raw(), w.host.ID()
+	base := w.publishDurably()
+	ticket := ask(w, calls.TakeTicket, &api.TakeTicketRequest{Token: token(), Holder: holder}).Ticket
+	ask(w, calls.TakeTicket, &api.TakeTicketRequest{Token: token(), Holder: holder, Journal: "keeps the doubt from ending"})
+	newPin := func() *api.PinRequest {
+		return &api.PinRequest{Token: token(), Holder: holder, Target: &api.PinRequest_Snapshot{Snapshot: base.Id}, Ticket: ticket}
+	}
+	lost, unsent := newPin(), newPin()
+	var pinned *api.Hold
+	lose(func() { pinned = ask(w, calls.Pin, lost).Hold })
+	w.waitForStatus(1, "keeps the doubt from ending")
+
+	ask(w, calls.Pin, newPin())
+	w.wantError(failure(calls.Pin(w.within(time.Second), lost)), api.Unavailable)
+	ask(w, calls.GetHold, &api.GetHoldRequest{Hold: pinned.Id, Receipt: pinned.Settlement.Receipt, Durable: true})
+	again := ask(w, calls.Pin, lost).Hold
+	w.expect(again.Id == pinned.Id && !again.Released, again)
+
+	called := ask(w, calls.AnswerRollCall, &api.AnswerRollCallRequest{Holder: holder, Ticket: ticket})
+	ask(w, calls.AnswerRollCall, &api.AnswerRollCallRequest{Holder: holder, Ticket: ticket, Answers: called.RollCall})
+	ask(w, calls.Pin, unsent)
+}

@@ -45,11 +45,20 @@ type Pin struct {
 	Request
 	Snapshot ids.Snapshot
 	Layer    ids.Layer
+	// TrustsRepeats is set for a ticket holder that would believe a second outcome of a lost pin.
+	// HasAnswered says that its ticket has answered the roll call of the present doubt.
+	TrustsRepeats, HasAnswered bool
 }
 
 // Pin grants a hold on a sealed layer, so that the holder can read the layer's chain. The check
 // that the layer is usable and the writing of the reference are one decision.
 func (tx *Tx) Pin(req Pin) (schema.Hold, error) {
+	if req.TrustsRepeats {
+		if !req.HasAnswered && tx.mayBeLost(req.Request) {
+			return schema.Hold{}, ErrMayBeLost
+		}
+		req.Durable = req.Durable || req.Token.UnixMilli() > tx.Env.Now+earlyTokenLead
+	}
 	return tx.pinOnce(req.Request, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
 			return schema.TokenRecord{}, err

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"errors"
+
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -53,6 +55,22 @@ func lostInThisDoubt(v *schema.View, s *schema.State, serial uint64) bool {
 		return false
 	}
 	return serial < s.Doubt.Group && v.InGap(serial)
+}
+
+// ErrMayBeLost is not a final answer (H5).
+var ErrMayBeLost = errors.New("the shard may have lost its first answer to this token; present that receipt with GetHold, or answer the roll call")
+
+// earlyTokenLead is how many milliseconds ahead the token of an early pin may be. A doubt begins
+// longer than that after the last answer, because of the wait before a claim (G3).
+const earlyTokenLead = 500
+
+// mayBeLost reports whether a request may be the duplicate of a pin that the shard has lost.
+func (tx *Tx) mayBeLost(req Request) bool {
+	if !tx.State.InDoubt() || req.Token.UnixMilli() > tx.State.Doubt.Began {
+		return false
+	}
+	_, rec := tx.ownRecord(req.Token, req.Holder.Number)
+	return rec.Holder != req.Holder.Number
 }
 
 // restorable reports whether a receipt could bring back a hold that has no row (B11).

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -52,6 +53,7 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	pin.TrustsRepeats = pin.HasTicket && !req.ChecksReceipts
 	pin.SameMachine = s.sameMachineAs(pin.Holder, req.Grant)
 	permit, denied := s.authorisePin(ctx, req, pin)
 	lacksHold := api.ReasonOf(denied) == api.NotGranted || errors.Is(denied, grants.ErrCitedHoldInDoubt)
@@ -80,10 +82,33 @@ func (c *pinCall) Decide(tx *catalog.Tx) (err error) {
 }
 
 func (c *pinCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
+	if errors.Is(decided, catalog.ErrMayBeLost) {
+		if batch.WouldWait(ctx) {
+			return nil, ctx.Err()
+		}
+		decided = c.decideIfAnswered(ctx)
+	}
 	if decided != nil {
 		return nil, decided
 	}
 	return c.s.pinReply(ctx, c.req, c.hold, c.chain)
+}
+
+// decideIfAnswered decides a pin that may have been lost, provided that its ticket has no more receipts to present.
+func (c *pinCall) decideIfAnswered(ctx context.Context) error {
+	s := c.s
+	verdict, err := s.Peers.ReportDoubt(ctx, &api.ReportDoubtRequest{
+		Shard: uint32(s.ID), Group: s.Owner.Group(), OnlyHolder: c.pin.Holder.Number, OnlyTicket: c.req.Ticket,
+	})
+	if err != nil {
+		return fmt.Errorf("%w: asking shard 0: %v", catalog.ErrMayBeLost, err)
+	}
+	if !verdict.AllAnswered {
+		return catalog.ErrMayBeLost
+	}
+	c.pin.HasAnswered = true
+	_, err = decide(ctx, s, withoutResult(c.Decide))
+	return err
 }
 
 func (c *pinCall) End() {

@@ -108,6 +108,9 @@ func (s *Shard) ReportDoubt(ctx context.Context, req *api.ReportDoubtRequest) (*
 		if err != nil {
 			return nil, err
 		}
+		if enrolment, err := ticket.Enrolment(req.OnlyTicket); err == nil && doubt.HasAnswered(tx, ids.Shard(req.Shard), req.OnlyHolder, enrolment) {
+			silent = nil
+		}
 		reply := &api.ReportDoubtResponse{AllAnswered: len(silent) == 0}
 		for _, t := range silent {
 			h := tx.HolderRow(t.Holder)

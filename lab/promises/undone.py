@@ -38,8 +38,6 @@ class Losses:
     def is_undone(self, e: Event) -> bool:
         if self.is_settled_pin(e):
             return False
-        if e["op"] == "Pin" and e["req"]["token"] in self.restored:  # a duplicate may be decided anew before the receipt comes
-            return bool(e["t0"] < self.settled[e["req"]["token"]]["t1"])
         is_early = self.has_tickets and e["op"] == "Pin" and "ok" in e and not e["req"].get("durable")
         return is_early and "unheard" in e and self.at_risk(e)  # its holder never saw the reply
 

@@ -196,6 +196,17 @@ func Report(tx *catalog.Tx, shard ids.Shard, group, drop uint64, wentBack bool, 
 	return silent, nil
 }
 
+// HasAnswered reports whether the last doubt that a shard has reported no longer waits for a ticket.
+func HasAnswered(tx *catalog.Tx, shard ids.Shard, holder uint32, enrolment ids.Token) bool {
+	var call schema.RollCall
+	tx.Get(schema.RollCallsKey().Shard(shard), &call)
+	t, enrolled := ticketOf(&tx.View, holder, enrolment)
+	if !enrolled {
+		tx.RestsOnItself() // as in Report
+	}
+	return !enrolled || t.Answered >= call.Number
+}
+
 func unanswered(v *schema.View, answers schema.Key, rollCall uint64, limit int) (silent []schema.Ticket) {
 	const holderAt = 2 + 8
 	for _, k := range v.Keys(answers, slices.Clone(answers).Serial(rollCall), limit) {

@@ -20,6 +20,8 @@ type Doubt struct {
 	Unvoided uint64
 	// VoidFrom is 0, or the serial from which links' holds have yet to be compared with other shards' gaps.
 	VoidFrom uint64
+	// Began is a time in Unix milliseconds after the token of every lost pin, unless its holder checks its receipts (H5).
+	Began int64
 
 	Others Others
 }
@@ -35,7 +37,7 @@ func (d *Doubt) fields(c *codec) {
 	for _, serial := range []*uint64{&d.Group, &d.From, &d.Unvoided, &d.VoidFrom, &d.Others.Stamp} {
 		number(c, serial)
 	}
-	number(c, new(int64)) // Format 11 dated the last grant to others here.
+	number(c, &d.Began) // Format 11 dated the last grant to others here.
 }
 
 // InDoubt reports whether the shard may lack early grants that their holders can still restore.

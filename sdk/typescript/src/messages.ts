@@ -1259,6 +1259,9 @@ export interface PinRequest {
   /** Says that the sender has given the request up, and repeats it only to release its hold.
    * The answer may then be early without a ticket, so do not use that hold. */
   unwanted: boolean;
+  /** After a crash, a pin with a ticket and a token from before gets `unavailable` until its receipt is presented, or the
+   * ticket has answered the roll call. The Go SDK skips that wait with this, since it compares each answer with its receipts. */
+  checksReceipts: boolean;
 }
 
 export interface PinResponse {

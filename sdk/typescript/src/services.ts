@@ -968,6 +968,7 @@ const schema: Schema = {
     durable: { type: "boolean" },
     ticket: { type: "Uint8Array" },
     unwanted: { type: "boolean" },
+    checksReceipts: { type: "boolean" },
   },
   PinResponse: {
     hold: { type: "Hold", shape: "optional" },

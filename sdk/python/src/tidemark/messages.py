@@ -1346,6 +1346,9 @@ class PinRequest:
     unwanted: bool = False
     """Says that the sender has given the request up, and repeats it only to release its hold.
     The answer may then be early without a ticket, so do not use that hold."""
+    checks_receipts: bool = False
+    """After a crash, a pin with a ticket and a token from before gets `unavailable` until its receipt is presented, or the
+    ticket has answered the roll call. The Go SDK skips that wait with this, since it compares each answer with its receipts."""
 
 
 @dataclass(frozen=True, kw_only=True)
