@@ -45,7 +45,7 @@ func (s squashing) copyOnto(shard int, old *api.Snapshot) (squashed *api.Snapsho
 
 func (s squashing) squashOnto(shard int, old *api.Snapshot) *api.Snapshot {
 	squashed := s.copyOnto(shard, old)
-	s.check(s.sdk.Replace(s.ctx, old.Id, squashed.Id))
+	s.check(s.sdk.ReplaceSquashed(s.ctx, old.Id, squashed.Id))
 	return squashed
 }
 

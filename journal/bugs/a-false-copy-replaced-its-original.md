@@ -1,9 +1,9 @@
-# A copy with other files replaces its original for good
+# A copy with other files replaced its original for good
 
 - **Bugs:** false-copy
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestASnapshotThatAFalseCopyReplacesStaysInTheTrash` in `test`
-- **Cost:** A loss, after a program has given a false `copy_of`.
+- **Cost:** An original keeps its room for 30 minutes after `Client.Replace`, the bare API, or an earlier version's `tidemark squash`.
 - **Found by:** A model that tested cb26539d.
 
 ## How it showed
@@ -12,8 +12,11 @@ On the bare API, other bytes were published as a copy, and the original was dele
 
 ## The cause
 
-Nodes do not interpret layers, so they cannot compare files. A replaced snapshot skips the trash.
+Nodes do not interpret layers, so they cannot compare files. A replaced snapshot skipped the trash.
 
-## The fix that is planned
+## The fix
 
-None has been tried yet. A replaced snapshot should stay in the trash by default, with a field by which `tidemark squash`, which makes its own copy, skips that.
+A replaced snapshot stays in the trash for 30 minutes, as after `rm`. `tidemark squash` makes its own copy, and skips that with `same_files`.
+A purge could not serve for that, since it would also end the stay of somebody else's `rm`. Nor could a new `trash_mode`, which earlier nodes refuse.
+
+The mistake can now be undone, but it is not detected. A layer may have any format, so for a node a false copy and a true one are the same requests with other checksums.

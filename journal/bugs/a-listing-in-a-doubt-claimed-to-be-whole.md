@@ -18,8 +18,5 @@ A shard in doubt answered from its rows as if they had every hold.
 
 The reply does not name the holders that have yet to answer, as was first planned. A host may list its own holds, and must not learn other holders' IDs. `status` names them.
 
-## What is left
-
-A ticket holder that repeats a lost pin before it has presented the receipt can get another answer. The receipt then puts the first one back (B11), and the Go SDK shows its caller only that.
-
-Refusing listings and unknown older tokens during a doubt would close this, but would deadlock. `fence` lists holds first, and the doubt waits for the fence. An agent lists its holds before it answers a roll call. Settling an `AddLayers` repeats a link's pin with an old token.
+Refusing listings during a doubt would deadlock. `fence` lists holds first, and the doubt waits for the fence. An agent lists its holds before it answers a roll call.
+The retry has [a fix of its own](a-lost-pins-duplicate-got-another-answer.md).

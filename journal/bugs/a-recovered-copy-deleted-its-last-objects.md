@@ -1,9 +1,9 @@
 # After `recover` from a live copy of the bucket, a snapshot's last objects were deleted as orphans
 
 - **Bugs:** recovered-live-copy
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestACopyThatLacksALayerKeepsTheOrphansOfEveryShard` in `test`
-- **Cost:** A loss, if the collector ran while the bucket was copied.
+- **Cost:** After `recover`, deletion and retention wait for one listing of all layers, and for every shard to be up. `status` shows that pause.
 - **Found by:** A model that tested cb26539d.
 
 ## How it showed
@@ -19,4 +19,16 @@ The rows had the squashed snapshot, and the bucket the original's objects. The m
 A shard adopted an orphan from before its last cold start only once every shard had scanned the bucket, and lacked no layer. The test then passed, but the case that first showed the bug still lost objects.
 The cause of that was not found. The copied rows may have had the original as garbage or as condemned, which that rule does not cover. So the change was left out.
 
-The next thing to try is to stop all deletion after a load, until every shard has scanned. The guide now says to pause the collector during a copy, and to restore with `salvage --to`.
+## The fix
+
+A recovered shard pauses all deletion, so it makes no difference whether the rows have the original as an orphan, as garbage or as condemned. The log is not trimmed either, so `salvage --to` can still bring the original back.
+The shard scans the bucket at full speed. The pause ends by itself once every shard has scanned and has no alarm (G23).
+
+The leader knows of a recovery by the 1,024 groups that its claim skips. PostgreSQL's recovery now skips them too. Two other signs were considered, and not built:
+
+- Any cold start. Each restart of one shard would then stop its deletion until all others are up.
+- A row that the loader writes. Replicas that an earlier version has loaded would lack it, and so differ from the others.
+
+## What is left
+
+A copy whose disks are as new as its heads starts without `recover`, and does not pause. A new leader begins the scan again.

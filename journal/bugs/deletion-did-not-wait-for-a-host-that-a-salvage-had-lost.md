@@ -1,8 +1,8 @@
 # Deletion did not wait for a host that a salvage had lost
 
-- **Status:** fixed for hosts that come back within the wait
-- **Tests:** `TestDeletionWaitsForTheHostsThatASalvageMayHaveLost` in `test`. `TestDeletionWaitsForALostHostThatStaysAway` is expected to fail.
-- **Cost:** `gc resume --restored` succeeds no sooner than 45 s after shard 0's leader began to serve. Its default timeout is 90 s.
+- **Status:** fixed
+- **Tests:** `TestDeletionWaitsForTheHostsThatASalvageMayHaveLost` and `TestDeletionWaitsForALostHostThatStaysAway` in `test`, `TestOnlyTheStubsOfEndedTicketsAreDeleted` in `internal/shard`
+- **Cost:** `gc resume --restored` succeeds no sooner than 45 s after shard 0's leader began to serve. Its default timeout is 90 s. Each ticket costs one more PUT, and shard 0 makes a listing every ten minutes.
 - **Found by:** A model that tested cb26539d.
 
 ## How it showed
@@ -18,6 +18,11 @@ The roll call ended once every known ticket had answered. A salvage cannot alway
 After a salvage, shard 0 keeps the roll call open for `hosts.wait_after_salvage`, for every shard. The default covers an agent's 30 s between heartbeats, and its new ticket. A new leader begins the wait again, and `--abandon-volumes` skips it.
 It is not derived from `suspect_after`, which may be seconds or hours while agents keep their own pace.
 
+That wait alone missed a host that stayed away for longer, since no row named it. So `TakeTicket` now stores a stub in the bucket before it answers, with the ticket's row and its holder's.
+A salvage restores the stubs that are later than shard 0's newest rows, by its counter. The roll call then waits for those hosts, which can be listed and fenced. An older stub with no row is of a ticket that has ended.
+
+A sweep deletes such stubs. Deleting one in `ReturnTicket` would miss the fenced holders, and would make that call depend on DELETE.
+
 ## What is left
 
-A forgotten host that stays away from the salvage until after the resume is still not waited for. No row names it. An object in the bucket for each ticket would name it unless the bucket was rolled back too. That was not built.
+If the stubs are rolled back with the log, and the disks are lost too, nothing that survives knows of the host. The guarantees exclude that. Such a host gets the 45 s, and so does one whose ticket an earlier version has issued.
