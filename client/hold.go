@@ -136,14 +136,20 @@ type Hold struct {
 // newHold builds a Hold from the reply to a pin, which has everything that is needed to read the
 // chain.
 func (c *Client) newHold(n *note, req *api.PinRequest, resp *api.PinResponse) *Hold {
+	h := c.describeHold(n, req, resp)
+	h.urls = urls{layers: h.layers, packed: resp.GetPackedUrls(), renewal: resp.GetRenewal()}
+	n.replied(resp)
+	h.startRenewing()
+	return h
+}
+
+// describeHold returns a Hold that has no URLs yet.
+func (c *Client) describeHold(n *note, req *api.PinRequest, resp *api.PinResponse) *Hold {
 	h := &Hold{held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetChain(), key: resp.GetEncryptionKey()}, req: req}
 	h.snapshot = cmp.Or(req.GetSnapshot(), resp.GetOpened().GetHead())
 	h.writer = writerIn(resp.GetOpened(), req.GetHolder())
 	h.marks = resp.GetMarks()
 	h.holder = req.GetHolder()
-	h.urls = urls{layers: h.layers, packed: resp.GetPackedUrls(), renewal: resp.GetRenewal()}
-	n.proved(h.hold.GetId(), h.urls.renewal.GetProof())
-	h.startRenewing()
 	return h
 }
 

@@ -62,6 +62,8 @@ type entry struct {
 	// These are the hold's ID and its latest proof, once it can be read from.
 	Hold  string `json:"hold,omitempty"`
 	Proof []byte `json:"proof,omitempty"`
+	// Reply is the hold's PinResponse, without URLs.
+	Reply []byte `json:"reply,omitempty"`
 }
 
 // OpenJournal opens a journal, or starts one. Call Recover next.
@@ -182,6 +184,9 @@ type Kept struct {
 //
 // It never releases a Foreign hold, because running knows only about this machine. Such a hold
 // stays in the journal until a fence or an operator has ended it.
+//
+// If ctx ends before the repeat of a pin that had been granted is answered, it returns that Hold as the
+// earlier process had it. The Hold is read on its proof, and goes on asking its shard; see Hold.Confirm.
 //
 // If some fail, it returns the others too, and may be called again for the rest.
 func (j *Journal) Recover(ctx context.Context, running func(owner string) bool) ([]Kept, error) {
@@ -385,6 +390,11 @@ func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
 		return nil, fmt.Errorf("the journal is from repository %s, and this is %s", n.entry.Repository, n.j.repository)
 	}
 	kept, h, err := n.repeat(route.Repeating(ctx))
+	if keep && api.ReasonOf(err).Retryable() {
+		if unconfirmed := n.unconfirmed(); unconfirmed != nil {
+			return unconfirmed, nil
+		}
+	}
 	if err == nil && !keep {
 		if err := n.closeOrphanedSandbox(ctx, kept); err != nil {
 			h.stopRenewing()

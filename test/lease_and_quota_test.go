@@ -44,7 +44,6 @@ func TestCommandsThatHandOverAHoldLeaveRoomForTheAgent(t *testing.T) {
 // A restarted agent reads nothing from the bucket until its journal is recovered.
 func TestAHostRecoversItsHoldsWhileOnlyTheNodesLackTheBucket(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "restart-in-an-outage")
 	w, proxies := startWithProxies(t, config.EngineRaft)
 	path := filepath.Join(w.TempDir(), "journal")
 	journal, err := w.sdk.OpenJournal(w.ctx, path)
@@ -69,6 +68,6 @@ func TestAHostRecoversItsHoldsWhileOnlyTheNodesLackTheBucket(t *testing.T) {
 	defer cancel()
 	kept, err := journal.Recover(ctx, func(string) bool { return true })
 	if len(kept) != 1 {
-		bug.Errorf("the running VM's hold was not recovered: %v", err)
+		t.Errorf("the running VM's hold was not recovered: %v", err)
 	}
 }
