@@ -4,13 +4,10 @@ import (
 	"errors"
 	"path/filepath"
 	"testing"
-
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A Firecracker that has given up a pause, because a processor waits for a page, fails all later ones. The fake gives up at once.
 func TestAFirecrackerCanBeSavedAfterACheckpointDuringAnOutage(t *testing.T) {
-	bug := knownbug.Open(t, "outage-ruins-firecracker-pauses")
 	w := newWorld(t, 1)
 	content := files{"memory": noise(16 * mib), "disk": noise(page)}
 	h := w.startHost("--fill-rate", "0")
@@ -33,6 +30,6 @@ func TestAFirecrackerCanBeSavedAfterACheckpointDuringAnOutage(t *testing.T) {
 	disk.want(content["disk"])
 	_ = during.await() // it may be refused, or wait for the store
 	if err := h.beginCommand("checkpoint", "vm", "--firecracker", f.socket).await(); err != nil {
-		bug.Errorf("the store is back, and a checkpoint got %v", err)
+		t.Errorf("the store is back, and a checkpoint got %v", err)
 	}
 }

@@ -22,6 +22,7 @@ type Control struct {
 }
 
 // Inspect returns Firecracker's process, and whether its VM is running. It refuses the Firecracker of another volume.
+// It waits until the VM could be paused.
 func (c *Control) Inspect(ctx context.Context) (pid int, running bool, err error) {
 	if err := c.Capturer.ResumeInterrupted(c.Volume); err != nil {
 		return 0, false, err
@@ -32,6 +33,9 @@ func (c *Control) Inspect(ctx context.Context) (pid int, running bool, err error
 		return 0, false, fmt.Errorf("calling Firecracker: %w", err)
 	}
 	if err := c.Capturer.CheckVMM(ctx, c.Volume, c.pid); err != nil {
+		return 0, false, err
+	}
+	if err := c.Capturer.awaitPages(ctx, c.Volume, c.pid); err != nil {
 		return 0, false, err
 	}
 	c.info, err = p.inspect(ctx)

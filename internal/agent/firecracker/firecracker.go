@@ -150,6 +150,9 @@ func (c Capturer) whilePaused(ctx context.Context, v *volume.Volume, p process, 
 	if err := p.checkInStep(pid); err != nil {
 		return 0, err
 	}
+	if err := c.awaitPages(ctx, v, pid); err != nil {
+		return 0, err
+	}
 	// Preparing may have taken long, and a VM that its owner has paused meanwhile must stay paused.
 	info, err := p.inspect(ctx)
 	if err != nil {

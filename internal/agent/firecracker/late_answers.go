@@ -5,11 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
+	"github.com/prometheus/procfs"
+
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
 // Firecracker refuses a pause or a resume if a processor does not answer in 30 s. The late answer stays in a queue, so
@@ -17,6 +25,37 @@ import (
 
 var errOutOfStep = errors.New("this Firecracker has failed to pause or resume its VM, so its snapshots may have old registers; " +
 	"have the guest write its work to its disks, and save those with --no-vm")
+
+// awaitPages returns once a VM has the pages for which it is waiting now. A processor that waits for the store
+// cannot answer a pause.
+func (c Capturer) awaitPages(ctx context.Context, v *volume.Volume, pid int) error {
+	reads := c.FS.MemoryReads(v)
+	if len(reads) == 0 {
+		return nil
+	}
+	defer waits.Begin("a VM to get its memory from the store, so that it can be paused").End()
+	for delay := time.Millisecond; len(reads) > 0 && mayWaitFor(pid, reads); delay = min(2*delay, 50*time.Millisecond) {
+		if !clock.Sleep(ctx, delay) {
+			return api.Errorf(api.Unavailable, "the VM of volume %s waits for its memory from the store, and cannot be paused meanwhile", v.Name())
+		}
+		unanswered := c.FS.MemoryReads(v)
+		maps.DeleteFunc(reads, func(request uint64, _ int) bool {
+			_, isLeft := unanswered[request]
+			return !isLeft
+		})
+	}
+	return nil
+}
+
+// mayWaitFor reports whether a process has made one of some reads, or may need the page that a fork has asked for.
+func mayWaitFor(pid int, reads map[uint64]int) bool {
+	readers := slices.Collect(maps.Values(reads))
+	threads, _ := procfs.AllThreads(pid) // the next call finds that the process has gone
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, _ := thread.Stat() // a thread that has gone waits for nothing
+		return stat.State == "D" || slices.Contains(readers, thread.PID)
+	})
+}
 
 func (c Capturer) outOfStepNote(v *volume.Volume) string {
 	return filepath.Join(c.Dir, fmt.Sprint(v.ID(), ".out-of-step"))

@@ -102,7 +102,12 @@ func (fs *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Read
 		}
 		return nil, fs.fileStatus(node, err)
 	case *image:
-		return fs.readImage(ctx, node, buffer, int64(in.Offset))
+		node.reads.begin(in.Unique, in.Pid)
+		result, status := fs.readImage(ctx, node, buffer, int64(in.Offset))
+		if status != fusedev.WouldWait {
+			node.reads.end(in.Unique)
+		}
+		return result, status
 	}
 	return nil, stale
 }

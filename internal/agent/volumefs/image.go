@@ -2,6 +2,7 @@ package volumefs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -27,6 +28,7 @@ type image struct {
 	content *volume.Image
 	paths   []string // one in each volume that has it; guarded by FS.mu
 	blocks  blockCount
+	reads   memoryReads
 }
 
 func (i *image) removePath(path string) {
@@ -101,7 +103,7 @@ func (fs *FS) refuse(i *image, header *fuse.InHeader, change string) fuse.Status
 
 // readImage returns all the bytes that were asked for, however long that takes. A failure would
 // kill the VM, and after a short read the kernel would assume that the file had shrunk, and discard
-// the guest's own writes beyond that point.
+// the guest's own writes beyond that point. Only on a fenced host, which can never fetch the bytes, does it fail.
 func (fs *FS) readImage(ctx *callerContext, i *image, buffer []byte, offset int64) (fuse.ReadResult, fuse.Status) {
 	length := min(int64(len(buffer)), max(i.content.Size()-offset, 0))
 	buffer = buffer[:length]
@@ -111,6 +113,9 @@ func (fs *FS) readImage(ctx *callerContext, i *image, buffer []byte, offset int6
 		if n == len(buffer) && (err == nil || err == io.EOF) {
 			fs.o.Observer.Faulted(i.content, offset)
 			return fuse.ReadResultData(buffer), fuse.OK
+		}
+		if errors.Is(err, volume.ErrFenced) {
+			return nil, fuse.EIO
 		}
 		if ctx.impatient && ctx.Err() != context.Canceled {
 			return nil, fusedev.WouldWait
