@@ -67,9 +67,8 @@ func timeOutWithoutDownloads(t *testing.T, command string, args ...string) (code
 }
 
 func TestAnAttachThatTimesOutExitsLikeOtherCommands(t *testing.T) {
-	bug := knownbug.Open(t, "attach-timeout-exits-1")
 	if code, output := timeOutWithoutDownloads(t, "attach"); code != 7 {
-		bug.Errorf("it exited with %d: %s", code, output)
+		t.Errorf("it exited with %d: %s", code, output)
 	}
 }
 

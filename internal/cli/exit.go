@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -38,7 +39,7 @@ var exitCodes = []struct {
 	}},
 	{5, "bytes are wrong or missing, or fsck found problems", []error{client.ErrCorrupt, client.ErrMissing, layer.ErrCorrupt, errProblems}},
 	{6, "not allowed", []error{api.Unauthenticated, api.PermissionDenied, api.NotGranted, api.GrantLapsed}},
-	{7, "no answer in time; it may or may not have taken effect", []error{api.Unavailable, api.Overloaded}},
+	{7, "no answer in time; it may or may not have taken effect", []error{api.Unavailable, api.Overloaded, context.DeadlineExceeded}},
 }
 
 // commandRan is set once a command starts to run. Any error before that comes from cobra, and is a
