@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/internal/base/waits"
@@ -153,13 +155,25 @@ func (l *ledger) closeUnwanted(ctx context.Context, w *SandboxWriter) error {
 // that has released the hold of its open by itself has gone on with other holds.
 func (n *note) closeOrphanedSandbox(ctx context.Context, k *Kept) error {
 	wentOn := n.entry.Granted && n.entry.Unwanted
-	if k.Hold == nil || k.Foreign || wentOn {
+	if k.Foreign || wentOn {
 		return nil
 	}
-	if w := k.Hold.writer; w != nil && n.j.isWriting != nil && n.j.isWriting(*w) {
+	w, err := k.place(ctx)
+	if err != nil {
+		return err
+	}
+	if w != nil && n.j.isWriting != nil && n.j.isWriting(*w) {
 		return nil
 	}
-	return n.j.ledger.closeUnwanted(ctx, k.Hold.writer)
+	return n.j.ledger.closeUnwanted(ctx, w)
+}
+
+// place returns the place that has come with a hold, by its open or by its checkpoint, or nil.
+func (k *Kept) place(ctx context.Context) (*SandboxWriter, error) {
+	if k.Draft != nil {
+		return k.Draft.AwaitWriter(ctx)
+	}
+	return k.Hold.writer, nil
 }
 
 // KeepWriters names the places that are still in use. Recover otherwise closes each sandbox whose open has
@@ -172,4 +186,18 @@ func (d *Draft) Writer() *SandboxWriter {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.writer
+}
+
+// AwaitWriter is Writer for a caller that has given up on its Publish. If that had StayOpen, it repeats the request
+// until the answer is final, so the snapshot may appear. The caller must close the place, if there is one.
+func (d *Draft) AwaitWriter(ctx context.Context) (*SandboxWriter, error) {
+	req := d.PublishRequest()
+	if w := d.Writer(); w != nil || !req.GetCheckpoint().GetStayOpen() {
+		return w, nil
+	}
+	resp, err := d.c.rpc.Publish(ctx, proto.CloneOf(req))
+	if grantedNothing(err) || api.MissingLayer.In(err) {
+		return nil, nil
+	}
+	return writerIn(resp.GetOpened(), req.Holder), err
 }

@@ -86,6 +86,22 @@ func (r *Router) setNodes(urls []string) {
 	}
 }
 
+// Nodes returns the URLs that the Router was given, and those of the cluster's nodes if it has learnt them.
+func (r *Router) Nodes() (given, learnt []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.seeds), slices.Clone(r.topology.GetNodes())
+}
+
+// Recall adds the nodes that an earlier process has learnt, until a node says which there are now.
+func (r *Router) Recall(urls []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.topology == nil {
+		r.setNodes(urls)
+	}
+}
+
 func (r *Router) preferred() []*node {
 	count := max(fewestPreferred, preferredNodes*preferredNodes/len(r.nodes))
 	return r.nodes[:min(count, len(r.nodes))]

@@ -177,6 +177,7 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 		return err
 	}
 	supervisor.NotifyReady()
+	defer a.rememberNodes()()
 	err = a.start(ctx, from, pusher)
 	if ctx.Err() != nil && err != nil {
 		return nil

@@ -39,18 +39,16 @@ func becomesTrue(within time.Duration, holds func() bool) bool {
 }
 
 func TestASuspensionWithoutTheVMDropsWrittenMemory(t *testing.T) {
-	bug := knownbug.Open(t, "no-vm-suspend-never-ends")
 	w := newWorld(t, 1)
 	h := w.startHost()
 	h.open("vm", w.push(files{"disk": noise(page), "memory": noise(4 * page), "state": noise(1)}))
 	w.writeAt(h.Path("vm", "memory.diff"), nil, noise(page), 0)
 	if err := h.beginCommand("suspend", "vm", "--no-vm").await(); err != nil {
-		bug.Errorf("the suspension of an idle volume got %v", err)
+		t.Errorf("the suspension of an idle volume got %v", err)
 	}
 }
 
 func TestAFencedHostsReadOfReclaimedMemoryEnds(t *testing.T) {
-	bug := knownbug.Open(t, "fenced-memory-read-hangs")
 	w := newWorld(t, 1)
 	h := w.startHost("--fill-rate", "0")
 	snapshot := w.push(files{"memory": noise(16 * mib), "disk": noise(page)})
@@ -67,12 +65,11 @@ func TestAFencedHostsReadOfReclaimedMemoryEnds(t *testing.T) {
 		_ = read.await() // it only has to end before the mapping does
 	})
 	if !read.endsWithin(20 * moment) {
-		bug.Errorf("the read waits for bytes that can never come")
+		t.Errorf("the read waits for bytes that can never come")
 	}
 }
 
 func TestANewServerKnowsTheNodesThatReplacedItsOwn(t *testing.T) {
-	bug := knownbug.Open(t, "reload-forgets-the-nodes")
 	w := newWorld(t, 3)
 	named := w.cluster.Nodes()[0]
 	h := w.newHost()
@@ -89,7 +86,7 @@ func TestANewServerKnowsTheNodesThatReplacedItsOwn(t *testing.T) {
 	h.Signal(syscall.SIGHUP)
 	h.Await("a new server", func(s *api.GetAgentStatusResponse) bool { return s.ServerPid != server })
 	if _, err := h.CheckpointVolume(w.within(20*moment), &api.CheckpointVolumeRequest{Name: "vm"}); err != nil {
-		bug.Errorf("after the reload, a checkpoint got %v", err)
+		t.Errorf("after the reload, a checkpoint got %v", err)
 	}
 }
 
@@ -114,7 +111,6 @@ func (h host) abandonPublish(req *api.CheckpointVolumeRequest) {
 }
 
 func TestADiscardedSaveAsLeavesNoWriter(t *testing.T) {
-	bug := knownbug.Open(t, "save-as-leaves-a-writer")
 	w := newWorld(t, 1)
 	h := w.startHost()
 	h.createWithWork("vm")
@@ -124,12 +120,11 @@ func TestADiscardedSaveAsLeavesNoWriter(t *testing.T) {
 	w.refusingHeads.Store(false)
 	w.check(closing.await())
 	if !becomesTrue(20*moment, func() bool { return w.sandbox("ml/rescued").Writer == "" }) {
-		bug.Errorf("a host with no volume writes %v", w.sandbox("ml/rescued"))
+		t.Errorf("a host with no volume writes %v", w.sandbox("ml/rescued"))
 	}
 }
 
 func TestACheckpointThatSucceedsLateIsNoFailure(t *testing.T) {
-	bug := knownbug.Open(t, "late-success-stays-a-failure")
 	w := newWorld(t, 1)
 	h := w.startHost()
 	h.createWithWork("vm")
@@ -139,7 +134,7 @@ func TestACheckpointThatSucceedsLateIsNoFailure(t *testing.T) {
 	becomesTrue(timeout/4, func() bool { return h.listed("vm").Snapshot != "" }) // otherwise the repeat finishes it
 	h.volume("checkpoint", "vm", "--token", "once")
 	if !becomesTrue(4*moment, func() bool { return h.listed("vm").Error == "" }) {
-		bug.Errorf("all is saved, and the volume says: %s", h.listed("vm").Error)
+		t.Errorf("all is saved, and the volume says: %s", h.listed("vm").Error)
 	}
 }
 
@@ -160,7 +155,6 @@ func TestAVolumeIsSavedAfterItsFolderWasDeleted(t *testing.T) {
 }
 
 func TestAnAgentGivesUpAPlaceThatASalvageBroughtBack(t *testing.T) {
-	bug := knownbug.Open(t, "salvage-leaves-a-writer")
 	w := newWorld(t, 1)
 	w.run("sandbox", "create", "ml/box", w.push(files{"disk": noise(page)}))
 	h := w.startHost()
@@ -173,6 +167,6 @@ func TestAnAgentGivesUpAPlaceThatASalvageBroughtBack(t *testing.T) {
 	rollBack()
 	localtest.Salvage(t, w.cluster)
 	if !becomesTrue(20*moment, func() bool { return w.sandbox("ml/box").Writer == "" }) {
-		bug.Errorf("a host with no volume writes %v", w.sandbox("ml/box"))
+		t.Errorf("a host with no volume writes %v", w.sandbox("ml/box"))
 	}
 }

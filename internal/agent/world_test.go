@@ -55,6 +55,8 @@ type world struct {
 	stall atomic.Pointer[storetap.Stall]
 	// While refusingHeads is set, no shard can ship its log.
 	refusingHeads atomic.Bool
+	// While refusingNodes is set, the store serves only presigned URLs.
+	refusingNodes atomic.Bool
 }
 
 func newWorld(t *testing.T, nodes int) *world { return startWorld(t, nodes, open) }
@@ -97,6 +99,10 @@ func startWorldWith(t *testing.T, wants security, o local.Options) *world {
 	tap.Request = func(out http.ResponseWriter, r *http.Request, store http.Handler) {
 		if stall := w.stall.Load(); stall != nil {
 			stall.Await(w.ctx, r)
+		}
+		if w.refusingNodes.Load() && !storetap.Presigned(r) {
+			http.Error(out, "the test says no", http.StatusServiceUnavailable)
+			return
 		}
 		if w.refusingHeads.Load() && r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/owners/") {
 			http.Error(out, "the test says no", http.StatusServiceUnavailable)

@@ -158,11 +158,25 @@ func (c *Checkpoint) Publish(ctx context.Context, o PublishOptions) (*api.Snapsh
 	c.v.mu.Lock()
 	defer c.v.mu.Unlock()
 	err = c.v.explainDamage(err, c.v.record.Snapshot)
-	c.v.failure = err
+	c.v.failure = failure{err, c.generation}
 	if place := c.v.record.Sandbox; place != nil && o.SaveAs == "" {
 		c.v.noteRefusal(*place, err)
 	}
 	return snapshot, err
+}
+
+// A failure is the error of a volume's last checkpoint, if it had one.
+type failure struct {
+	err        error
+	generation uint64
+}
+
+// lastFailure returns nil if the checkpoint has succeeded after its caller gave up. The caller must hold the lock mu.
+func (v *Volume) lastFailure() error {
+	if v.record.Base.Generation >= v.failure.generation && v.record.Snapshot != "" {
+		return nil
+	}
+	return v.failure.err
 }
 
 func (c *Checkpoint) publish(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {

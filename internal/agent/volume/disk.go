@@ -86,6 +86,8 @@ type position struct {
 	Suspends   bool        `json:"suspends,omitempty"` // as in PublishOptions
 	// Unchanged says that the checkpoint has no changes of its own.
 	Unchanged bool `json:"unchanged,omitempty"`
+	// LeavesOut is PublishOptions.Omit.
+	LeavesOut string `json:"leaves_out,omitempty"`
 	// HasOlderTerms says that the volume was extended during the upload, so that it still needs its extension.
 	HasOlderTerms bool `json:"has_older_terms,omitempty"`
 	// Omits names a file that the volume must read from an earlier chain than this one; see omit.go.

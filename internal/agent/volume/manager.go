@@ -154,6 +154,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 		return nil, errors.Join(err, m.Close())
 	}
 	m.holds.resumeClosing()
+	m.tasks.start(m.closeReturned)
 	for _, v := range m.Volumes() {
 		v.confirmPlace()
 	}
@@ -291,6 +292,7 @@ func (m *Manager) ChangeHost(host *client.Host) {
 	m.tasks.start(m.holds.takeTicket)
 	m.checkInBackground()
 	m.checkPlaces(host)
+	m.tasks.start(m.closeReturned)
 }
 
 // Room returns the budget of the directory's disk. Whoever else writes much to that disk must tell it.

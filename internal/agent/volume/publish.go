@@ -80,6 +80,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	record := v.record
 	record.Next = &position{Chain: next.record, Generation: generation, Token: o.Token, Mode: o.Mode, Omits: omits}
 	record.Next.Suspends = o.Suspends
+	record.Next.LeavesOut = o.Omit
 	record.Next.HasOlderTerms = isRenewed
 	record.Next.Unchanged = !v.hasChangesThrough(generation)
 	record.Writer.Holder = cmp.Or(record.Writer.Holder, next.draft.Request().Holder)

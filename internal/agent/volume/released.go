@@ -36,13 +36,15 @@ func (r releasedHolds) fileOf(hold string) string {
 	return fmt.Sprint(r.prefix(), crc32.ChecksumIEEE([]byte(hold))%releasedFiles)
 }
 
-func (r releasedHolds) add(hold string) error {
-	file, err := os.OpenFile(filepath.Join(r.dir, r.fileOf(hold)), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+func (r releasedHolds) add(hold string) error { return r.appendTo(r.fileOf(hold), hold) }
+
+func (r releasedHolds) appendTo(name, id string) error {
+	file, err := os.OpenFile(filepath.Join(r.dir, name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	// With a mark at each end, a write that is cut short cannot pass for another hold's ID.
-	_, err = file.WriteString("\n" + hold + ";")
+	_, err = file.WriteString("\n" + id + ";")
 	return errors.Join(err, file.Close())
 }
 
@@ -53,6 +55,28 @@ func (r releasedHolds) has(hold string) (bool, error) {
 		return false, err
 	}
 	return bytes.Contains(text, []byte("\n"+hold+";")), nil
+}
+
+// placesFile has the places that were freed, which a salvage can bring back too.
+func (r releasedHolds) placesFile() string { return r.prefix() + "places" }
+
+func (r releasedHolds) addPlace(place client.SandboxWriter) error {
+	return r.appendTo(r.placesFile(), formatPlace(place))
+}
+
+func (r releasedHolds) places() ([]client.SandboxWriter, error) {
+	text, err := os.ReadFile(filepath.Join(r.dir, r.placesFile()))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var places []client.SandboxWriter
+	for line := range strings.SplitSeq(string(text), "\n") {
+		line, isWhole := strings.CutSuffix(line, ";")
+		if place, isPlace := parsePlace(line); isWhole && isPlace {
+			places = append(places, place)
+		}
+	}
+	return places, err
 }
 
 // forgetEarlierBoots ignores errors, since a file that stays only takes room until the next try.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -123,6 +124,41 @@ func (v *Volume) noteSequence(published *client.Draft) {
 func (v *Volume) leaveSandbox() {
 	if v.record.Sandbox != nil && v.record.Boot == v.m.options.BootID {
 		v.m.holds.closeSandbox(*v.record.Sandbox)
+	}
+}
+
+// leaveNextSandbox frees the place that an unfinished checkpoint with SaveAs may yet take. It keeps that checkpoint's
+// hold meanwhile, so that the journal has its request, and the next Manager would do the same.
+func (v *Volume) leaveNextSandbox() {
+	if v.next == nil {
+		return
+	}
+	h, next := v.m.holds, v.next.chain
+	if isClosed(next.inherited) && (next.draft == nil || !next.draft.PublishRequest().GetCheckpoint().GetStayOpen()) {
+		return
+	}
+	next.Retain()
+	h.startReleasing(func(ctx context.Context) {
+		if await(ctx, next.inherited) != nil {
+			return
+		}
+		if next.draft == nil || h.closePlaceOf(ctx, next.draft) == nil {
+			next.Release()
+		}
+	})
+}
+
+// closePlaceOf fails only if ctx ends.
+func (h *holds) closePlaceOf(ctx context.Context, draft *client.Draft) error {
+	var pause backoff.Backoff
+	for {
+		place, err := draft.AwaitWriter(ctx)
+		if place != nil {
+			h.closeSandbox(*place)
+		}
+		if err == nil || pause.Wait(ctx) != nil { // The credential may be renewed meanwhile.
+			return err
+		}
 	}
 }
 

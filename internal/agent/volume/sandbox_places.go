@@ -66,9 +66,9 @@ func (h *holds) closeUnclaimed(k client.Kept) {
 
 // closeSandbox frees a place in the background, or leaves that to the next Manager.
 func (h *holds) closeSandbox(place client.SandboxWriter) {
-	path := filepath.Join(h.dir, fmt.Sprintf("%s%s.%d.%s", closingPrefix, place.ID, place.Generation, place.Holder))
-	if err := os.WriteFile(path, nil, 0o600); err != nil {
-		h.log.Warn("the closing of a sandbox was not recorded, so after a restart it may need a takeover", "sandbox", place.ID, "error", err)
+	path := filepath.Join(h.dir, closingPrefix+formatPlace(place))
+	if err := errors.Join(os.WriteFile(path, nil, 0o600), h.released.addPlace(place)); err != nil {
+		h.log.Warn("the closing of a sandbox was not recorded, so after a restart or a salvage it may need a takeover", "sandbox", place.ID, "error", err)
 	}
 	h.startReleasing(func(ctx context.Context) {
 		var pause backoff.Backoff
@@ -79,7 +79,7 @@ func (h *holds) closeSandbox(place client.SandboxWriter) {
 			if err == nil {
 				err = host.CloseSandbox(ctx, place)
 			}
-			if err == nil || errors.Is(err, api.NotFound) || errors.Is(err, api.InvalidArgument) {
+			if isFreed(err) {
 				_ = os.Remove(path) // if it stays, the next Manager closes the sandbox again, which does nothing
 				return
 			}
@@ -91,14 +91,31 @@ func (h *holds) closeSandbox(place client.SandboxWriter) {
 	})
 }
 
+// isFreed is given the outcome of a close, and reports whether that need not be repeated.
+func isFreed(err error) bool {
+	return err == nil || errors.Is(err, api.NotFound) || errors.Is(err, api.InvalidArgument)
+}
+
 // resumeClosing frees the places that an earlier Manager could not.
 func (h *holds) resumeClosing() {
 	entries, _ := os.ReadDir(h.dir) // the Manager has just opened this directory
 	for _, entry := range entries {
 		rest, isClosing := strings.CutPrefix(entry.Name(), closingPrefix)
-		if parts := strings.Split(rest, "."); isClosing && len(parts) == 3 {
-			generation, _ := strconv.ParseUint(parts[1], 10, 64) // a node refuses 0
-			h.closeSandbox(client.SandboxWriter{ID: parts[0], Generation: generation, Holder: parts[2]})
+		if place, isPlace := parsePlace(rest); isClosing && isPlace {
+			h.closeSandbox(place)
 		}
 	}
+}
+
+func formatPlace(place client.SandboxWriter) string {
+	return fmt.Sprintf("%s.%d.%s", place.ID, place.Generation, place.Holder)
+}
+
+func parsePlace(text string) (place client.SandboxWriter, isPlace bool) {
+	parts := strings.Split(text, ".")
+	if len(parts) != 3 {
+		return place, false
+	}
+	generation, _ := strconv.ParseUint(parts[1], 10, 64) // a node refuses 0
+	return client.SandboxWriter{ID: parts[0], Generation: generation, Holder: parts[2]}, true
 }

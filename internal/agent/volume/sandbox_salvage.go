@@ -1,6 +1,8 @@
 package volume
 
 import (
+	"slices"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/backoff"
@@ -11,6 +13,27 @@ import (
 func (m *Manager) checkPlaces(host *client.Host) {
 	for _, v := range m.Volumes() {
 		m.tasks.start(func() { v.checkPlace(host) })
+	}
+}
+
+// closeReturned frees again the places that were freed under another ID of the holder, since a salvage may have
+// brought them back. Where hosts need grants, they cannot ask which it has.
+func (m *Manager) closeReturned() {
+	ctx, host := m.tasks.ctx, m.holds.host.Load()
+	places, err := m.holds.released.places()
+	if err != nil {
+		m.log.Warn("cannot read which sandboxes were closed, so after a salvage they may need takeovers", "error", err)
+	}
+	for _, place := range slices.Backward(places) { // a salvage loses the latest closes first
+		if place.Holder == host.ID() || m.isWriting(place) {
+			continue
+		}
+		var pause backoff.Backoff
+		for !isFreed(host.CloseSandbox(ctx, place)) {
+			if pause.Wait(ctx) != nil || m.holds.host.Load() != host {
+				return
+			}
+		}
 	}
 }
 

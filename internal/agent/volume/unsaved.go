@@ -23,11 +23,12 @@ const closeAdvice = "take a checkpoint first, or close it with --discard"
 // changes that no snapshot has, it fails with api.UnsavedWrites and does nothing. It also fails if the catalog does not say.
 //
 // A suspension gives its snapshot. That must be the volume's last, and must exist whether it has changes or not.
+// The changes to a file that it has left out are then dropped.
 func (v *Volume) StopIfSaved(ctx context.Context, suspendedIn string) error {
 	if errors.Is(v.broken, ErrRebooted) && v.Suspension() == nil {
 		return nil // its writes went with the boot
 	}
-	if err := v.checkUnchanged(); err != nil {
+	if err := v.checkUnchanged(suspendedIn); err != nil {
 		return v.staysOpen(err) // this needs no wait
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmWait)
@@ -41,7 +42,7 @@ func (v *Volume) StopIfSaved(ctx context.Context, suspendedIn string) error {
 			return fmt.Errorf("volume %s stays open: %w", v.name, err)
 		}
 		if v.overlay != nil {
-			if err := v.overlay.CloseIf(v.savedCheck()); err != nil {
+			if err := v.overlay.CloseIf(v.savedCheck(suspendedIn)); err != nil {
 				return v.staysOpen(err)
 			}
 		}
@@ -55,8 +56,8 @@ func (v *Volume) staysOpen(why error) error {
 }
 
 // checkUnchanged returns an error if the files may differ from the last checkpoint.
-func (v *Volume) checkUnchanged() error {
-	check := v.savedCheck()
+func (v *Volume) checkUnchanged(suspendedIn string) error {
+	check := v.savedCheck(suspendedIn)
 	view, err := v.view()
 	if errors.Is(err, ErrClosed) || errors.Is(err, errStoresLost) {
 		return nil
@@ -69,18 +70,22 @@ func (v *Volume) checkUnchanged() error {
 }
 
 // savedCheck returns checkSaved for the volume's present record.
-func (v *Volume) savedCheck() func(*overlay.View) error {
+func (v *Volume) savedCheck(suspendedIn string) func(*overlay.View) error {
 	created := v.createdFiles()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	// After keepWrites, files that equal the base have undone the last checkpoint's changes.
 	work := v.record.Work
 	isAheadOfBase := work != nil && work.Publish != nil && work.Publish.Step > int64(v.record.Base.Generation)
+	var unwanted string
+	if suspendedIn != "" && suspendedIn == v.record.Snapshot {
+		unwanted = v.record.Base.LeavesOut
+	}
 	return func(view *overlay.View) error {
 		if isAheadOfBase && view.HasChanges() {
 			return errors.New("it could not build on its last checkpoint; " + closeAdvice)
 		}
-		return checkSaved(view, created)
+		return checkSaved(view, created, unwanted)
 	}
 }
 
@@ -149,9 +154,16 @@ func (v *Volume) createdFiles() map[string]int64 {
 }
 
 // checkSaved returns an error if a view differs from its base. The files of zeros that a volume was
-// created with are no difference, since they hold nobody's work.
-func checkSaved(view *overlay.View, created map[string]int64) error {
-	if dirty := view.WrittenBytes() + view.DroppedBytes(); dirty > 0 {
+// created with are no difference, since they hold nobody's work. Nor are the bytes of the file unwanted.
+func checkSaved(view *overlay.View, created map[string]int64, unwanted string) error {
+	dirty := view.WrittenBytes() + view.DroppedBytes()
+	size, _ := view.Size(unwanted)
+	for piece := range view.Pieces(unwanted, 0, min(size, view.BaseSizes()[unwanted])) {
+		if piece.Kind != overlay.Inherited {
+			dirty -= piece.To - piece.From
+		}
+	}
+	if dirty > 0 {
 		return fmt.Errorf("%s of its changes are in no checkpoint; %s", humanize.IBytes(uint64(dirty)), closeAdvice)
 	}
 	saved := created

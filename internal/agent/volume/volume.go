@@ -59,7 +59,7 @@ type Volume struct {
 	extension *chain          // as in the record; changing it takes publishing too
 	renewal   *chain          // the extension that has arrived during an upload; see renewal.go
 	last      <-chan struct{} // closed once all checkpoints so far have ended
-	failure   error           // of the last checkpoint
+	failure   failure
 	verdict   verdict
 }
 
@@ -209,7 +209,7 @@ type Status struct {
 // Status describes the volume. It makes no request.
 func (v *Volume) Status() Status {
 	v.mu.Lock()
-	status := Status{Origin: v.record.Origin, Err: cmp.Or(v.failure, v.m.holds.recoveryProblem())}
+	status := Status{Origin: v.record.Origin, Err: cmp.Or(v.lastFailure(), v.m.holds.recoveryProblem())}
 	status.Snapshot = v.record.Snapshot
 	status.Terms = v.record.Terms
 	status.Sandbox = v.record.Sandbox
@@ -325,6 +325,7 @@ func (v *Volume) remove() error {
 		v.overlay.Close()
 	}
 	v.leaveSandbox()
+	v.leaveNextSandbox()
 	v.m.keepReceipts(v.id, v.record, v.endsSaved)
 	if err := v.m.disk.remove(volumesDir, v.id); err != nil {
 		return err
