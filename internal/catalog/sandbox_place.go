@@ -30,6 +30,26 @@ func (tx *Tx) FreePlace(box schema.Sandbox) {
 	tx.PutRow(schema.SandboxKey(box.ID.Serial), &box)
 }
 
+// ShowPlace records that a forwarded open has got its hold. Its caller may hear of the place only after this.
+func (tx *Tx) ShowPlace(open schema.RecordID) {
+	if rec, _ := tx.Token(open); rec.AwaitsHold {
+		rec.AwaitsHold = false
+		tx.PutToken(open, rec)
+	}
+}
+
+// FreeUnshownPlace is for a forwarded open whose token has expired on the other shard. If nobody has heard of its place,
+// nobody would close it. A cold start may have lost ShowPlace, so the place of an earlier open stays.
+func (tx *Tx) FreeUnshownPlace(open schema.RecordID) {
+	rec, _ := tx.Token(open)
+	if !rec.AwaitsHold || rec.Opening.Generation < tx.State.Doubt.Group {
+		return
+	}
+	if box, _ := tx.Sandbox(rec.Opening.Sandbox); box.Generation == rec.Opening.Generation && box.Sequence == rec.Opening.Sequence {
+		tx.FreePlace(box)
+	}
+}
+
 // MayRegainPlace reports whether a generation may be that of a lost open, which no later one has overtaken.
 func (tx *Tx) MayRegainPlace(box schema.Sandbox, generation uint64) bool {
 	if box.Stage != schema.SandboxLive || generation <= box.Generation {

@@ -257,6 +257,7 @@ func (tx *Tx) ForwardExpired(token ids.Token) bool {
 func (tx *Tx) DropForward(token ids.Token) {
 	if k := schema.Table(schema.TableOldForward).Token(token); tx.Has(k) {
 		tx.DeleteRow(k)
+		tx.FreeUnshownPlace(schema.FirstRecord(token))
 		tx.DeleteToken(schema.FirstRecord(token))
 	}
 }

@@ -101,7 +101,14 @@ func (c *openCall) holdReply(ctx context.Context) (*api.PinResponse, error) {
 	c.turn.end() // the request takes a new turn on the other shard
 	second := &api.PinBaseRequest{Request: c.req, Layer: opened.Layer.String(), WrappedKey: []byte(opened.BaseKey), Terms: c.permit.Terms}
 	second.Refusal, second.RefusalMessage = describeDenial(c.denied)
-	return c.s.pinBaseOrClose(ctx, second, c.open, opened.Opening)
+	reply, err := c.s.pinBaseOrClose(ctx, second, c.open, opened.Opening)
+	if err != nil || !opened.AwaitsHold {
+		return reply, err
+	}
+	return decide(ctx, c.s, early(func(tx *catalog.Tx) (*api.PinResponse, error) {
+		tx.ShowPlace(tx.RecordOf(c.open.Token, c.open.Holder.Number))
+		return reply, nil
+	}))
 }
 
 func (c *openCall) End() {
@@ -131,7 +138,8 @@ func (s *Shard) pinBaseOrClose(ctx context.Context, req *api.PinBaseRequest, ope
 		return reply, err
 	}
 	if api.ReasonOf(err) == api.TokenExpired { // This may be a late copy of an open whose writer has gone on with other holds.
-		return nil, err
+		closeErr := s.do(ctx, func(tx *catalog.Tx) { tx.FreeUnshownPlace(tx.RecordOf(open.Token, open.Holder.Number)) })
+		return nil, cmp.Or(closeErr, err)
 	}
 	place := sandbox.Place{Sandbox: open.Sandbox, Holder: open.Holder, Generation: opening.Generation}
 	closeErr := s.do(ctx, func(tx *catalog.Tx) { sandbox.CloseUnused(tx, place, opening.Sequence) })

@@ -20,6 +20,8 @@ type Opened struct {
 	// BaseIsElsewhere says that Hold has only what a receipt needs. The caller must get the hold with PinBase, on the shard of Layer.
 	BaseIsElsewhere bool
 	BaseKey         string
+	// AwaitsHold says that the caller must then call Tx.ShowPlace, before it answers.
+	AwaitsHold bool
 }
 
 // An OpenRequest asks to write a sandbox.
@@ -74,6 +76,7 @@ func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
 			ID: ids.Hold{Shard: tx.Shard, Holder: rec.Holder}, Token: req.Token, Fingerprint: rec.Fingerprint, Opening: rec.Opening,
 		}
 		opened.BaseIsElsewhere = true
+		opened.AwaitsHold = rec.AwaitsHold
 		opened.BaseKey = box.Base.Key
 		return opened, nil
 	}
@@ -98,7 +101,7 @@ func holdHead(tx *catalog.Tx, req catalog.Request, box schema.Sandbox) (rec sche
 	switch {
 	case err != nil:
 	case head.Layer.Shard != tx.Shard:
-		rec = schema.TokenRecord{Outcome: schema.OutcomeForwarded, Shard: head.Layer.Shard}
+		rec = schema.TokenRecord{Outcome: schema.OutcomeForwarded, Shard: head.Layer.Shard, AwaitsHold: true}
 	case box.Sequence == 0:
 		rec, err = tx.HoldForOpen(req, head.Layer, 0, head.Key)
 	default:

@@ -27,6 +27,8 @@ type TokenRecord struct {
 	Added   uint8     // held: how many layers the request added, ending in that one
 	Shard   ids.Shard // forwarded, renamed
 	Opening Opening   // held or forwarded, if the request opened a sandbox
+	// AwaitsHold says that a forwarded open has shown its place to nobody yet. It is never set before format 12.
+	AwaitsHold bool
 }
 
 func (r *TokenRecord) fields(c *codec) {
@@ -46,6 +48,9 @@ func (r *TokenRecord) fields(c *codec) {
 	case OutcomeForwarded:
 		number(c, &r.Shard)
 		r.Opening.lastFields(c)
+		if c.optional(r.AwaitsHold) {
+			c.flags(&r.AwaitsHold)
+		}
 	case OutcomeRenamed:
 		number(c, &r.Shard)
 		number(c, &r.Serial)
