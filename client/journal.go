@@ -34,6 +34,7 @@ type Journal struct {
 	repository string
 	file       *kvfile.File
 	ledger     *ledger
+	unsettled  unsettledOpens
 
 	recovering sync.Mutex
 	inherited  map[string][]byte // the entries that Recover has not yet handled, by token
@@ -77,6 +78,7 @@ func (c *Client) OpenJournal(ctx context.Context, path string) (*Journal, error)
 		return nil, fmt.Errorf("opening the journal: %w", err)
 	}
 	j := &Journal{c: c, repository: topology.Repository, file: l, inherited: requestsIn(l.Entries())}
+	j.unsettled.inherit(j.inherited)
 	j.ledger = newLedger(c, l, topology.Repository, path)
 	if err := j.ledger.load(); err != nil {
 		return nil, fmt.Errorf("reading the journal: %w", errors.Join(err, j.Close()))
@@ -217,6 +219,7 @@ func (j *Journal) Recover(ctx context.Context, running func(owner string) bool) 
 	for i, token := range tokens {
 		if failures[i] == nil {
 			delete(j.inherited, token)
+			j.unsettled.remove(token)
 		}
 		if found[i] != nil {
 			kept = append(kept, *found[i])

@@ -45,7 +45,9 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 	if api.ReasonOf(err).Retryable() {
 		n.unwanted()
 		request := abandonment(c, n, send, req)
+		settled := n.abandoning(req)
 		go func() {
+			defer settled()
 			defer c.finishPending()
 			ctx := route.Abandoned(context.WithoutCancel(ctx)) // closing the Client ends the retries
 			c.untilAccepted(ctx, request)

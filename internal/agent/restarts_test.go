@@ -1,7 +1,9 @@
 package agent_test
 
 import (
+	"fmt"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
@@ -47,4 +49,27 @@ func TestANewServerReadsWhileOnlyTheNodesLackTheBucket(t *testing.T) {
 		h.volume("suspend", name)
 	}
 	w.eventually("all is given up", func() bool { return w.holds(h.Status().Holder) == 0 && w.sandbox("ml/box").Writer == "" })
+}
+
+func TestAnOpenThatARestartCutsShortDoesNotRefuseItsRepeat(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	// Each repeat races with the new server's recovery of the first try.
+	for turn := range 3 {
+		w.refusing.Store(true)
+		var opens []*pending
+		for i := range 4 {
+			name := fmt.Sprint("box", turn, "-", i)
+			w.run("sandbox", "create", "ml/"+name, w.push(files{"disk": noise(page)}))
+			opens = append(opens, h.beginCommand("open", name, "--sandbox", "ml/"+name))
+			w.eventually("the open has its place", func() bool { return w.sandbox("ml/"+name).Writer != "" })
+		}
+		server := h.Status().ServerPid
+		h.Signal(syscall.SIGHUP)
+		h.Await("a new server", func(s *api.GetAgentStatusResponse) bool { return s.ServerPid != server })
+		w.refusing.Store(false)
+		for _, open := range opens {
+			w.check(open.await())
+		}
+	}
 }

@@ -52,6 +52,7 @@ type holds struct {
 	releasing     map[chan struct{}]struct{} // each is closed when its release has ended
 	hurry         chan struct{}              // closed, and replaced, when somebody waits for those releases
 	grantRequests map[string]*grantRequest   // by owner
+	closing       map[string]int             // see countClosing
 }
 
 func newHolds(o Options, tasks *tasks, log *slog.Logger) *holds {
@@ -67,6 +68,7 @@ func newHolds(o Options, tasks *tasks, log *slog.Logger) *holds {
 		releasing:     map[chan struct{}]struct{}{},
 		hurry:         make(chan struct{}),
 		grantRequests: map[string]*grantRequest{},
+		closing:       map[string]int{},
 	}
 	h.host.Store(o.Host)
 	return h

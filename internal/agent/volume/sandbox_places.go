@@ -9,10 +9,12 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
@@ -24,12 +26,24 @@ import (
 // closingPrefix begins the name of such a file. The sandbox's ID, the generation and the holder follow, after dots.
 const closingPrefix = "closing."
 
+const placePollInterval = 5 * time.Millisecond
+
 // openSandbox takes a place, and returns the hold that has it.
 func (h *holds) openSandbox(ctx context.Context, sandbox string, takeOver uint64, grant string) (client.Kept, error) {
 	ctx, cancel := within(ctx, h.tasks.ctx)
 	defer cancel()
 	open := func(ctx context.Context, host *client.Host) (kept client.Kept, err error) {
-		kept.Hold, err = host.OpenSandbox(ctx, sandbox, takeOver)
+		id := host.GrantedSandbox()
+		if grant == "" {
+			id, err = host.Client().SandboxID(ctx, sandbox)
+			sandbox = id
+		}
+		if err == nil {
+			err = h.awaitOwnPlaces(ctx, id)
+		}
+		if err == nil {
+			kept.Hold, err = host.OpenSandbox(ctx, sandbox, takeOver)
+		}
 		return kept, err
 	}
 	if grant != "" {
@@ -48,6 +62,32 @@ func (h *holds) openSandbox(ctx context.Context, sandbox string, takeOver uint64
 	kept, err := open(ctx, host)
 	kept.Owner = owner
 	return kept, err
+}
+
+// awaitOwnPlaces waits until this host has freed the places in a sandbox that it no longer wants, such as that of an
+// open which a restart has cut short. They would make the next open fail for good. The journal must be open.
+func (h *holds) awaitOwnPlaces(ctx context.Context, sandbox string) error {
+	ctx, cancel := within(ctx, h.tasks.ctx)
+	defer cancel()
+	defer waits.Begin("this host to free its earlier place in a sandbox").End()
+	for h.journal.IsSettling(sandbox) || h.countClosing(sandbox, 0) > 0 {
+		if !clock.Sleep(ctx, placePollInterval) {
+			return fmt.Errorf("%w: this host has yet to free its earlier place in the sandbox: %w", api.Unavailable, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// countClosing changes and returns the number of a sandbox's places that closeSandbox is freeing.
+func (h *holds) countClosing(sandbox string, change int) int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	count := h.closing[sandbox] + change
+	h.closing[sandbox] = count
+	if count == 0 {
+		delete(h.closing, sandbox)
+	}
+	return count
 }
 
 func placeOf(k client.Kept) *client.SandboxWriter {
@@ -70,7 +110,9 @@ func (h *holds) closeSandbox(place client.SandboxWriter) {
 	if err := errors.Join(os.WriteFile(path, nil, 0o600), h.released.addPlace(place)); err != nil {
 		h.log.Warn("the closing of a sandbox was not recorded, so after a restart or a salvage it may need a takeover", "sandbox", place.ID, "error", err)
 	}
+	h.countClosing(place.ID, 1)
 	h.startReleasing(func(ctx context.Context) {
+		defer h.countClosing(place.ID, -1)
 		var pause backoff.Backoff
 		wait := waits.For("a sandbox to be closed")
 		defer wait.End()
