@@ -247,7 +247,39 @@ func TestTheFirstStartSaysThatItWaitsForTheCatalog(t *testing.T) {
 	h.Await("no problem", func(s *api.GetAgentStatusResponse) bool { return len(s.Problems) == 0 })
 }
 
-func TestAFencedHostWaitsOrFailsAndThenStartsAfresh(t *testing.T) {
+// touchMemory has another process read all of a volume's mapped memory, and returns its exit.
+func (h host) touchMemory(name string) *pending {
+	const script = `import mmap, sys; f = open(sys.argv[1]); open(sys.argv[2], "w"); mmap.mmap(f.fileno(), 0, access=mmap.ACCESS_COPY)[:]`
+	started := filepath.Join(h.w.TempDir(), "started")
+	vm := h.w.startReader("memory", "python3", "-c", script, h.Path(name, "memory"), started)
+	h.w.eventually("the reader has started", func() bool {
+		_, err := os.Stat(started)
+		return err == nil
+	})
+	return vm.exit
+}
+
+// Unlike a fence, this can be mended, by a new grant.
+func TestAReadOfMemoryWaitsForAHoldThatWasTakenAway(t *testing.T) {
+	s := newScheduler(t)
+	w, h := s.w, s.host
+	snapshot := w.push(files{"memory": noise(16 * mib)})
+	h.volume("open", "vm", "--grant", s.grant(snapshot, "1"))
+	w.refusing.Store(true)
+	for hold, err := range w.sdk.Host(h.Status().Holder).Holds(w.ctx) {
+		w.check(err)
+		_, err = w.sdk.Raw().Release(w.ctx, &api.ReleaseRequest{Hold: hold.Id, Durable: true})
+		w.check(err)
+	}
+	h.KillServer()
+	vm := h.touchMemory("vm")
+	vm.wantWaiting()
+	w.refusing.Store(false)
+	h.volume("extend", "vm", s.grant(snapshot, "1"))
+	w.check(vm.await())
+}
+
+func TestAFencedHostFailsAndThenStartsAfresh(t *testing.T) {
 	w := newWorld(t, 1)
 	content := files{"memory": noise(mib), "disk": noise(mib)}
 	snapshot := w.push(content)
@@ -265,15 +297,9 @@ func TestAFencedHostWaitsOrFailsAndThenStartsAfresh(t *testing.T) {
 	w.wantError("an open", err, api.HolderFenced)
 	disk := w.begin("a read of the disk", func() ([]byte, error) { return os.ReadFile(h.Path("vm", "disk")) })
 	w.wantError("a read of the disk", disk.await(), syscall.EIO)
-	const touchMemory = `import mmap, sys; f = open(sys.argv[1]); open(sys.argv[2], "w"); mmap.mmap(f.fileno(), 0, access=mmap.ACCESS_COPY)[:]`
-	started := filepath.Join(t.TempDir(), "started")
-	vm := w.startReader("memory", "python3", "-c", touchMemory, h.Path("vm", "memory"), started)
-	w.eventually("the reader has started", func() bool {
-		_, err := os.Stat(started)
-		return err == nil
-	})
-	vm.exit.wantWaiting() // a read of memory never fails
-	vm.kill()
+	if err := h.touchMemory("vm").await(); err == nil || !strings.Contains(err.Error(), "bus error") {
+		t.Fatalf("the reader of memory got %v", err)
+	}
 
 	w.refusing.Store(false)
 	h.close("vm")

@@ -8,4 +8,4 @@
 
 **Fix.** It fails once the bytes cannot be fetched and a node has refused a new hold because of the fence. The process gets `SIGBUS`. All other errors are still waited out.
 
-**Tests.** `TestAFencedHostsReadOfReclaimedMemoryEnds` in `internal/agent`.
+**Tests.** `TestAFencedHostsReadOfReclaimedMemoryEnds` in `internal/agent`. `TestAReadOfMemoryWaitsForAHoldThatWasTakenAway` shows that other errors are waited out.

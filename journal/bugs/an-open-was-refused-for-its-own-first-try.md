@@ -11,4 +11,4 @@ Claiming the first try's hold, as a grant does, would have covered neither.
 
 **Cost.** A rival can get the place between the first try and the repeat.
 
-**Tests.** `TestAnOpenThatARestartCutsShortDoesNotRefuseItsRepeat` in `internal/agent`. Its first version froze the node during the restart, and passed without the fix.
+**Tests.** `TestAnOpenThatARestartCutsShortDoesNotRefuseItsRepeat` in `internal/agent`. It depends on a race, and failed in one of two runs without the fix. Its first version froze the node during the restart, and passed without the fix.

@@ -216,7 +216,7 @@ To run one: `go test ./lab/mutants -v -plant -run Mutants/planted/noRecheck`.
 |---|---|---|---|
 | `memory-opens-writable` | any program may open a mapped memory file for writing | `agent.TestMappedMemoryNeverChanges` | opening with flags 0x2 |
 | `memory-forgets-its-mappings` | a new server does not know that a closed volume's memory is still mapped | `agent.TestMappedMemoryKeepsItsChain` | lost its hold |
-| `memory-read-fails` | a read of memory returns the error of its chain | `agent.TestAFencedHostWaitsOrFailsAndThenStartsAfresh` | the reader of memory did not wait |
+| `memory-read-fails` | a read of memory returns the error of its chain | `agent.TestAReadOfMemoryWaitsForAHoldThatWasTakenAway` | the reader of memory did not wait |
 | `few-stalled-faults` | 64 stalled page faults stop every volume | `agent.TestReadsWaitThroughAnOutageAndKills` | 512 pages never ended |
 | `push-keeps-the-locks` | a thread that is stuck in a push keeps a dead server's locks | `fusedev.TestAServerThatIsKilledInAPushKeepsNoLock` | still has its lock |
 | `diff-is-emptied` | truncating a memory diff zeroes the next checkpoint's memory | `agent.TestFirecracker` | wrong bytes |
