@@ -30,19 +30,22 @@ func (tx *Tx) FreePlace(box schema.Sandbox) {
 	tx.PutRow(schema.SandboxKey(box.ID.Serial), &box)
 }
 
-// ShowPlace records that a forwarded open has got its hold. Its caller may hear of the place only after this.
+// ShowPlace records that a forwarded open has got its hold. Its caller may hear of the place only once that is shipped.
 func (tx *Tx) ShowPlace(open schema.RecordID) {
-	if rec, _ := tx.Token(open); rec.AwaitsHold {
+	rec, _ := tx.Token(open)
+	if rec.AwaitsHold {
 		rec.AwaitsHold = false
+		rec.ShownStamp = tx.Stamp()
 		tx.PutToken(open, rec)
 	}
+	tx.RestsOn(rec.ShownStamp)
 }
 
 // FreeUnshownPlace is for a forwarded open whose token has expired on the other shard. If nobody has heard of its place,
-// nobody would close it. A cold start may have lost ShowPlace, so the place of an earlier open stays.
+// nobody would close it.
 func (tx *Tx) FreeUnshownPlace(open schema.RecordID) {
 	rec, _ := tx.Token(open)
-	if !rec.AwaitsHold || rec.Opening.Generation < tx.State.Doubt.Group {
+	if !rec.AwaitsHold {
 		return
 	}
 	if box, _ := tx.Sandbox(rec.Opening.Sandbox); box.Generation == rec.Opening.Generation && box.Sequence == rec.Opening.Sequence {

@@ -55,3 +55,37 @@ type baseIsDown struct{ *pair }
 func (baseIsDown) PinBase(context.Context, *api.PinBaseRequest) (*api.PinResponse, error) {
 	return nil, api.Errorf(api.Unavailable, "the test says no")
 }
+
+func TestAnOpenThatExpiresAfterAColdStartKeepsNoPlace(t *testing.T) {
+	p, ctx := newPair(t), t.Context()
+	box := p.sandbox()
+	open := p.opening(box, p.holder)
+	p.shards[1].Peers = baseIsDown{p}
+	if _, err := p.shards[1].Pin(ctx, open); api.ReasonOf(err) != api.Unavailable {
+		t.Fatalf("the first try got %v", err)
+	}
+	p.oldDisks(1)()
+	p.expire(0, must(ids.ParseToken(open.Token)))
+	if _, err := p.shards[1].Pin(ctx, open); api.ReasonOf(err) != api.TokenExpired {
+		t.Fatalf("the repeat got %v", err)
+	}
+	if row, _ := p.shards[1].Arbiter.Committed().Sandbox(must(ids.ParseSandbox(box.Id)).Serial); row.Writer != "" {
+		t.Errorf("the sandbox's writer is %q", row.Writer)
+	}
+}
+
+func TestAnOpenIsNotAnsweredUntilTheBucketKnowsThat(t *testing.T) {
+	p, ctx := newPair(t), t.Context()
+	open, own := p.opening(p.sandbox(), p.holder), p.shards[1]
+	own.Peers = baseIsDown{p}
+	if _, err := own.Pin(ctx, open); api.ReasonOf(err) != api.Unavailable {
+		t.Fatalf("the first try got %v", err)
+	}
+	own.Peers = p
+	own.Owner.Await = func(context.Context, <-chan struct{}) error { return errNoRecord }
+	for range 2 {
+		if reply, err := own.Pin(ctx, open); err == nil {
+			t.Fatalf("a cold start could free the place %v", reply.Opened)
+		}
+	}
+}

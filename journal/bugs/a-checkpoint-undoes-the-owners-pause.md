@@ -10,6 +10,9 @@
 But the snapshot is then asked for even if the pause has failed. After a processor had stalled through one such capture, five of five later ones succeeded with [the registers of the one before](a-stalled-firecracker-saved-old-registers.md). So it was not built into the agent.
 The agent now refuses such a Firecracker, which may make this safe. It would serve only tracked captures, since the others have work to do between the requests.
 
+One write would also leave a gap. Its resume is sent before the agent can know whether the owner's pause came just after the agent's last look.
+A pause through the agent would close that, but is a new call that owners would have to use.
+
 Counting how often the processors' threads wake would only narrow the race, and a signal would leave the VM paused for good.
 
 **Test.** `TestTheOwnersPauseDuringACaptureIsKept` in `internal/agent`, which is expected to fail.

@@ -9,8 +9,8 @@
 **Fix.** The open's record says that it awaits its hold, and a second decision clears that before anybody hears of the place. If the token expires first, the place is freed, by a retry or when the record is dropped.
 Answering the retry with the place and an ended hold was rejected: every caller would have had to close it, and one that never retries could not.
 
-**What is left.** The second decision does not wait for the bucket, so a cold start can lose it. The place of an open from before a cold start of the sandbox's own shard therefore stays, and needs a takeover.
+The first version did not wait for the bucket to have that decision. It then had to spare every place from before a cold start, so a long outage of the whole cluster still showed the bug.
 
-**Cost.** One more commit for an open whose template is on another shard, until the sandbox's first checkpoint. A new flag in row format 12.
+**Cost.** One more commit and one more wait for the bucket, for an open whose template is on another shard, until the sandbox's first checkpoint. That was not measured. Two new fields in row format 12.
 
-**Tests.** `TestAnExpiredOpenKeepsItsPlaceOnlyIfItWasAnswered` in `internal/shard`.
+**Tests.** `TestAnExpiredOpenKeepsItsPlaceOnlyIfItWasAnswered`, `TestAnOpenThatExpiresAfterAColdStartKeepsNoPlace` and `TestAnOpenIsNotAnsweredUntilTheBucketKnowsThat` in `internal/shard`.

@@ -12,4 +12,4 @@
 
 **Cost.** Each read of memory that reaches the agent takes a lock twice.
 
-**Tests.** `TestAFirecrackerCanBeSavedAfterACheckpointDuringAnOutage` in `internal/agent`.
+**Tests.** `TestAFirecrackerCanBeSavedAfterACheckpointDuringAnOutage` in `internal/agent`. `TestAFirecrackerCanBeSavedAfterAFaultThatMetItsPause` shows what is left, and is expected to fail.

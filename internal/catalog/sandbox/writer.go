@@ -77,6 +77,7 @@ func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
 		}
 		opened.BaseIsElsewhere = true
 		opened.AwaitsHold = rec.AwaitsHold
+		tx.RestsOn(rec.ShownStamp)
 		opened.BaseKey = box.Base.Key
 		return opened, nil
 	}

@@ -29,6 +29,7 @@ type TokenRecord struct {
 	Opening Opening   // held or forwarded, if the request opened a sandbox
 	// AwaitsHold says that a forwarded open has shown its place to nobody yet. It is never set before format 12.
 	AwaitsHold bool
+	ShownStamp uint64 // the stamp of the decision that cleared AwaitsHold
 }
 
 func (r *TokenRecord) fields(c *codec) {
@@ -48,8 +49,9 @@ func (r *TokenRecord) fields(c *codec) {
 	case OutcomeForwarded:
 		number(c, &r.Shard)
 		r.Opening.lastFields(c)
-		if c.optional(r.AwaitsHold) {
+		if c.optional(r.AwaitsHold || r.ShownStamp != 0) {
 			c.flags(&r.AwaitsHold)
+			number(c, &r.ShownStamp)
 		}
 	case OutcomeRenamed:
 		number(c, &r.Shard)
