@@ -1204,7 +1204,7 @@ type GetStatusResponse struct {
 	Nodes      []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Shards     []*ShardStatus         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"` // in order
 	// The fewest replicas that a shard should have. It is the setting `replicas`, unless there were
-	// fewer founders. It is 0 with PostgreSQL.
+	// fewer founders, and there are fewer nodes in service. It is 0 with PostgreSQL.
 	Copies        uint32 `protobuf:"varint,4,opt,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1273,6 +1273,7 @@ type ShardStatus struct {
 	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
 	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"` // why `collector` is absent
 	Collector     *GetCollectorResponse  `protobuf:"bytes,3,opt,name=collector,proto3" json:"collector,omitempty"`
+	Voters        []string               `protobuf:"bytes,4,rep,name=voters,proto3" json:"voters,omitempty"` // the nodes whose replicas have a vote, silent ones too; none with PostgreSQL
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,6 +1325,13 @@ func (x *ShardStatus) GetError() string {
 func (x *ShardStatus) GetCollector() *GetCollectorResponse {
 	if x != nil {
 		return x.Collector
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetVoters() []string {
+	if x != nil {
+		return x.Voters
 	}
 	return nil
 }
@@ -2328,11 +2336,12 @@ const file_admin_proto_rawDesc = "" +
 	"repository\x12-\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x17.tidemark.v1.NodeStatusR\x05nodes\x120\n" +
 	"\x06shards\x18\x03 \x03(\v2\x18.tidemark.v1.ShardStatusR\x06shards\x12\x16\n" +
-	"\x06copies\x18\x04 \x01(\rR\x06copies\"|\n" +
+	"\x06copies\x18\x04 \x01(\rR\x06copies\"\x94\x01\n" +
 	"\vShardStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12?\n" +
-	"\tcollector\x18\x03 \x01(\v2!.tidemark.v1.GetCollectorResponseR\tcollector\"_\n" +
+	"\tcollector\x18\x03 \x01(\v2!.tidemark.v1.GetCollectorResponseR\tcollector\x12\x16\n" +
+	"\x06voters\x18\x04 \x03(\tR\x06voters\"_\n" +
 	"\x11DryRunMarkRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
 	"\n" +

@@ -45,7 +45,6 @@ func TestSettingOneLimitOfAQuotaUndoesNoOther(t *testing.T) {
 
 func TestMayStopCountsTheVotersOfAClusterThatHasGrown(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "may-stop-counts-founders")
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) { c.Replicas = 3 }}))
 	for range 2 {
 		w.check(failure(w.cluster.AddNode()))
@@ -67,7 +66,7 @@ func TestMayStopCountsTheVotersOfAClusterThatHasGrown(t *testing.T) {
 	nodes[2].Kill()
 	awaitReady(2)
 	if w.exitsWell("node", "may-stop", nodes[1].URL) {
-		bug.Errorf("a second node of three may stop")
+		t.Errorf("a second node of three may stop")
 	}
 }
 
@@ -91,13 +90,12 @@ func TestToolsRefuseStoresInTheWrongOrder(t *testing.T) {
 // The stalled node may be back in a moment, and then needs this one for a majority.
 func TestMayStopGoesOnRefusingWhenAnotherNodeStalls(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "may-stop-beside-silent-nodes")
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1}))
 	nodes := w.cluster.Nodes()
 	nodes[2].Kill()
 	nodes[1].Freeze()
 	defer nodes[1].Thaw()
 	if w.exitsWell("node", "may-stop", "--config", nodes[0].Config, "--wait", "5s") {
-		bug.Errorf("a node may stop, beside one that is dead and one that stalls")
+		t.Errorf("a node may stop, beside one that is dead and one that stalls")
 	}
 }

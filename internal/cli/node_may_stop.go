@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -81,23 +82,31 @@ func shardsThatNeed(status *api.GetStatusResponse, url string) (needy []uint32, 
 	return slices.Compact(needy), nil
 }
 
-// majoritiesThatNeed returns the shards for which a node has a ready replica, and the other nodes have too few for a majority.
+// majoritiesThatNeed returns the shards in which a node votes, and whose other voters are not known to be a ready majority.
+// Whether the node's own replica is ready does not matter: it is not while its shard has no leader, and it is then needed most.
 func majoritiesThatNeed(status *api.GetStatusResponse, stopping *api.NodeStatus) (needy []uint32) {
-	ready := map[uint32]uint32{}
-	for _, node := range status.Nodes {
-		for _, replica := range node.Replicas {
-			if replica.Ready {
-				ready[replica.Shard]++
+	for i, shard := range status.Shards {
+		id := uint32(i)
+		if max(len(shard.Voters), int(status.Copies)) < 3 { // Such a shard never outlasts a stop, so there is nothing to wait for.
+			continue
+		}
+		isOfShard := func(r *api.ReplicaStatus) bool { return r.Shard == id }
+		isReady := func(r *api.ReplicaStatus) bool { return r.Shard == id && r.Ready }
+		mayVote := func(node *api.NodeStatus) bool {
+			if len(shard.Voters) == 0 { // The node that has answered does not know them.
+				return node.Error != "" || slices.ContainsFunc(node.Replicas, isOfShard)
+			}
+			return slices.Contains(shard.Voters, node.Url)
+		}
+		others := 0
+		for _, node := range status.Nodes {
+			if node != stopping && mayVote(node) && slices.ContainsFunc(node.Replicas, isReady) {
+				others++
 			}
 		}
-	}
-	majority := status.Copies/2 + 1
-	if majority >= status.Copies { // Such a cluster never outlasts a stop, so there is nothing to wait for.
-		return nil
-	}
-	for _, replica := range stopping.Replicas {
-		if replica.Ready && ready[replica.Shard] == majority {
-			needy = append(needy, replica.Shard)
+		majority := cmp.Or(len(shard.Voters), int(status.Copies))/2 + 1
+		if mayVote(stopping) && others < majority {
+			needy = append(needy, id)
 		}
 	}
 	return needy

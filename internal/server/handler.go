@@ -32,7 +32,7 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 	r.observer = &status.Observer{Cluster: calls{Router: r}, Engine: r.engine, URL: r.config.URL, Health: problems, Latency: admitter.latency, Ask: r.describe}
 	r.observer.MasterFile = r.config.MasterKey
 	if r.config.Engine == config.EngineRaft {
-		r.observer.Copies = min(r.config.Replicas, len(r.config.Founders))
+		r.observer.Replicas, r.observer.Founders = r.config.Replicas, len(r.config.Founders)
 	}
 	registry.MustRegister(r.observer.Metrics(r.leads), admitter.latency, doorMetric(entrance), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A replica whose log has not finished a write for diskTimeout does not stand for
+// A replica whose log has not finished a write for diskTimeout is not ready, does not stand for
 // election, and may hand over if it leads.
 const diskTimeout = 500 * time.Millisecond
 

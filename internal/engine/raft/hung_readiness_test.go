@@ -3,14 +3,11 @@ package raft
 import (
 	"errors"
 	"testing"
-
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // `node may-stop` counts on the replicas that say that they are ready.
 func TestAReplicaWhoseLogHangsIsNotReady(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "may-stop-beside-a-hung-disk")
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
 	c.awaitBalance(3)
@@ -24,6 +21,6 @@ func TestAReplicaWhoseLogHangsIsNotReady(t *testing.T) {
 		return nil
 	})
 	if hung.hosted(0).Ready {
-		bug.Errorf("a replica that can acknowledge nothing says that it is ready")
+		t.Errorf("a replica that can acknowledge nothing says that it is ready")
 	}
 }

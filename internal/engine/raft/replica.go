@@ -102,6 +102,9 @@ func (r *replica) describe(status *cluster.Replica) {
 	}
 	status.Consents = r.leaderless.Load() && !status.Leads
 	status.Ready = r.ready.Load() && !r.hang.hung()
+	if status.Ready && r.k.e.wal.WriteTakes() > r.k.e.tuning.diskTimeout { // It can acknowledge nothing meanwhile.
+		status.Ready, status.Why = false, "it is waiting for its disk"
+	}
 	status.Asleep = r.dormant()
 	status.Demoted = r.stall.demoted.Load()
 	status.Load = int(r.meter.rate.Load())

@@ -91,7 +91,6 @@ func TestANodeServesAlthoughListingTheRevocationsTakesLong(t *testing.T) {
 }
 
 func TestANewHostIsLearntWhileTheFileOfHostsHangs(t *testing.T) {
-	bug := knownbug.Open(t, "hung-disk-stops-new-hosts")
 	h := newHosts(&outside{hosts: []string{"a"}})
 	h.path = filepath.Join(t.TempDir(), "hosts")
 	if err := syscall.Mkfifo(h.path, 0o600); err != nil { // Opening it for writing hangs until it has a reader.
@@ -103,7 +102,7 @@ func TestANewHostIsLearntWhileTheFileOfHostsHangs(t *testing.T) {
 	select {
 	case err = <-caughtUp:
 	case <-time.After(2 * time.Second):
-		bug.Errorf("catching up with shard 0 waits for the disk")
+		t.Errorf("catching up with shard 0 waits for the disk")
 		reader, openErr := os.OpenFile(h.path, os.O_RDWR, 0)
 		if openErr != nil {
 			t.Fatal(openErr)

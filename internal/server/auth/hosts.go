@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/gather"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -24,7 +25,8 @@ type hosts struct {
 
 	fromFile atomic.Pointer[hostCopy] // nil once shard 0 has answered
 	path     string                   // may be empty
-	saved    int                      // how many entries the file has; only catchUp uses it
+	saved    int                      // how many entries the file has; only save uses it
+	saves    gather.Turns
 }
 
 // A hostCopy covers the holder numbers up to one. It has no entry for those that have no host,
@@ -138,7 +140,7 @@ func (h *hosts) catchUp() error {
 		return err
 	}
 	h.fromFile.Store(nil)
-	h.save()
+	h.saves.Join(h.save) // No caller waits for that, because the disk may hang.
 	return nil
 }
 

@@ -33,10 +33,10 @@ func (l HostList) KeepIn(path string) {
 }
 
 // save appends the new entries to the file. At first, and after an error, it writes them all.
-func (h *hosts) save() {
+func (h *hosts) save() error {
 	entries := h.copy.Load().entries
 	if h.path == "" || len(entries) == h.saved {
-		return
+		return nil
 	}
 	flags := os.O_WRONLY | os.O_APPEND
 	if h.saved == 0 {
@@ -50,6 +50,7 @@ func (h *hosts) save() {
 	if err != nil {
 		h.saved = 0
 	}
+	return err
 }
 
 func writeHosts(file *os.File, entries []hostEntry) error {

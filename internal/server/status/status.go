@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // timeout is how long one node or shard may keep the others from being shown.
@@ -37,7 +38,8 @@ type Observer struct {
 	Cluster    Cluster
 	Engine     engine.Engine
 	URL        string
-	Copies     int // how many replicas each shard should have
+	// Replicas and Founders are that setting, and how many nodes founded the cluster. They are 0 with PostgreSQL.
+	Replicas, Founders int
 	// Health has this node's problems.
 	Health *health.Registry
 	// Latency has this node's calls, by method.
@@ -55,7 +57,7 @@ func (o *Observer) Status(ctx context.Context) (*api.GetStatusResponse, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	status := &api.GetStatusResponse{Repository: topology.Repository, Copies: uint32(o.Copies), Nodes: make([]*api.NodeStatus, len(topology.Nodes))}
+	status := &api.GetStatusResponse{Repository: topology.Repository, Nodes: make([]*api.NodeStatus, len(topology.Nodes))}
 	var wg sync.WaitGroup
 	for i, url := range topology.Nodes {
 		wg.Go(func() { status.Nodes[i] = o.node(ctx, url) })
@@ -73,9 +75,17 @@ func (o *Observer) Status(ctx context.Context) (*api.GetStatusResponse, error) {
 	}
 	wg.Wait()
 	view := o.view() // it knows the silent nodes too
+	inService := 0
 	for _, n := range status.Nodes {
 		n.Zone = view.Nodes[n.Url].Zone
 		n.Duty = string(view.Nodes[n.Url].NodeState)
+		if n.Duty == "" {
+			inService++
+		}
+	}
+	status.Copies = uint32(min(o.Replicas, max(o.Founders, inService)))
+	for id, shard := range status.Shards {
+		shard.Voters = slices.Sorted(maps.Values(view.Members[ids.Shard(id)].Voters))
 	}
 	return status, nil
 }
