@@ -1532,6 +1532,7 @@ type ListHostsRequest struct {
 	AfterHolder uint32                 `protobuf:"varint,1,opt,name=after_holder,json=afterHolder,proto3" json:"after_holder,omitempty"`
 	// Asks for the nodes' copies instead of shard 0's list. They may lack the newest holders.
 	FromCopy      bool   `protobuf:"varint,2,opt,name=from_copy,json=fromCopy,proto3" json:"from_copy,omitempty"`
+	LearnHolder   uint32 `protobuf:"varint,3,opt,name=learn_holder,json=learnHolder,proto3" json:"learn_holder,omitempty"` // with from_copy: a new holder's number, up to which the node first extends its copy
 	CheckHolder   string `protobuf:"bytes,67,opt,name=check_holder,json=checkHolder,proto3" json:"check_holder,omitempty"` // the ID of a holder, about which shard 0 is to answer in `foreign_number`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1579,6 +1580,13 @@ func (x *ListHostsRequest) GetFromCopy() bool {
 		return x.FromCopy
 	}
 	return false
+}
+
+func (x *ListHostsRequest) GetLearnHolder() uint32 {
+	if x != nil {
+		return x.LearnHolder
+	}
+	return 0
 }
 
 func (x *ListHostsRequest) GetCheckHolder() string {
@@ -2446,9 +2454,11 @@ func (x *WitnessResponse) GetFound() bool {
 // Reads the references of some layers. For a layer of another shard, it reads those of this shard's
 // link to it.
 type ReadReferencesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Layers        []string               `protobuf:"bytes,2,rep,name=layers,proto3" json:"layers,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Layers []string               `protobuf:"bytes,2,rep,name=layers,proto3" json:"layers,omitempty"`
+	// In place of layers, a snapshot's ID or a name to look up. The answer does not wait for the bucket.
+	Subject       string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2497,9 +2507,17 @@ func (x *ReadReferencesRequest) GetLayers() []string {
 	return nil
 }
 
+func (x *ReadReferencesRequest) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
 type ReadReferencesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	References    []*References          `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"` // one for each layer
+	LeadsTo       []string               `protobuf:"bytes,2,rep,name=leads_to,json=leadsTo,proto3" json:"leads_to,omitempty"` // the layers of the subject, root first; for a name, its snapshot
+	References    []*References          `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`          // one for each layer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2532,6 +2550,13 @@ func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReadReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ReadReferencesResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *ReadReferencesResponse) GetLeadsTo() []string {
+	if x != nil {
+		return x.LeadsTo
+	}
+	return nil
 }
 
 func (x *ReadReferencesResponse) GetReferences() []*References {
@@ -5572,10 +5597,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x12\n" +
 	"\x04more\x18\x05 \x03(\rR\x04moreJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"*\n" +
 	"\x14RefuseHolderResponse\x12\x12\n" +
-	"\x04more\x18\x01 \x01(\rR\x04more\"u\n" +
+	"\x04more\x18\x01 \x01(\rR\x04more\"\x98\x01\n" +
 	"\x10ListHostsRequest\x12!\n" +
 	"\fafter_holder\x18\x01 \x01(\rR\vafterHolder\x12\x1b\n" +
 	"\tfrom_copy\x18\x02 \x01(\bR\bfromCopy\x12!\n" +
+	"\flearn_holder\x18\x03 \x01(\rR\vlearnHolder\x12!\n" +
 	"\fcheck_holder\x18C \x01(\tR\vcheckHolder\"d\n" +
 	"\x11ListHostsResponse\x12%\n" +
 	"\x0eforeign_number\x18C \x01(\bR\rforeignNumber\x12\x14\n" +
@@ -5625,11 +5651,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06record\x18\x03 \x01(\x04R\x06record\"'\n" +
 	"\x0fWitnessResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x01(\bR\x05found\"E\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\"_\n" +
 	"\x15ReadReferencesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06layers\x18\x02 \x03(\tR\x06layers\"Q\n" +
-	"\x16ReadReferencesResponse\x127\n" +
+	"\x06layers\x18\x02 \x03(\tR\x06layers\x12\x18\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\"l\n" +
+	"\x16ReadReferencesResponse\x12\x19\n" +
+	"\bleads_to\x18\x02 \x03(\tR\aleadsTo\x127\n" +
 	"\n" +
 	"references\x18\x01 \x03(\v2\x17.tidemark.v1.ReferencesR\n" +
 	"references\"\x87\x01\n" +

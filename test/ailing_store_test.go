@@ -74,20 +74,18 @@ func startWithAilingStores(t *testing.T, nodes int, settings ...func(int, *confi
 
 func TestALeaderThatCanOnlyReadTheBucketHandsOver(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "leader-that-cannot-write-stays")
 	w, ways := startWithAilingStores(t, 3)
 	s := w.publish("", 1)
 	way := &ways[slices.Index(w.cluster.Nodes(), w.leadingNode(0))]
 	way.fail(http.StatusServiceUnavailable, func(r *http.Request) bool { return r.Method == http.MethodPut })
 	defer way.heal()
 	if err := w.sdk.DeleteSnapshot(w.within(30*time.Second), s.Id); err != nil {
-		bug.Errorf("two nodes are well, and a deletion gets: %v", err)
+		t.Errorf("two nodes are well, and a deletion gets: %v", err)
 	}
 }
 
 func TestAStoreThatTakesSecondsForEachRequestStillConfirms(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "slow-store-confirms-nothing")
 	w, ways := startWithAilingStores(t, 1)
 	s := w.publish("", 1)
 	var stalled atomic.Bool
@@ -103,13 +101,12 @@ func TestAStoreThatTakesSecondsForEachRequestStillConfirms(t *testing.T) {
 	})
 	defer ways[0].heal()
 	if err := w.sdk.DeleteSnapshot(w.within(30*time.Second), s.Id); err != nil {
-		bug.Errorf("the store answers every request, and a deletion gets: %v", err)
+		t.Errorf("the store answers every request, and a deletion gets: %v", err)
 	}
 }
 
 func TestLayersAreAddedAfterAChangeOfLeaderWhileTheBucketIsDown(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "new-leader-in-an-outage-adds-nothing")
 	w, ways := startWithAilingStores(t, 3, neverWaitForStore)
 	spec := w.publish("", 1).layers[0].Spec
 	leader := w.leadingNode(0)
@@ -120,7 +117,7 @@ func TestLayersAreAddedAfterAChangeOfLeaderWhileTheBucketIsDown(t *testing.T) {
 	leader.Kill()
 	_, err := w.sdk.Raw().AddLayers(w.within(15*time.Second), &api.AddLayersRequest{Token: token(), Holder: w.host.ID(), Layers: []*api.LayerSpec{spec}})
 	if err != nil {
-		bug.Errorf("the new leader adds no layer: %v", err)
+		t.Errorf("the new leader adds no layer: %v", err)
 	}
 }
 

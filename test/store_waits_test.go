@@ -96,7 +96,6 @@ func TestAnUploadWaitsForABucketsQuota(t *testing.T) {
 }
 
 func TestOneLostReplyToAHeadHoldsUpNoPublish(t *testing.T) {
-	bug := knownbug.Open(t, "lost-head-reply-stalls-publishes")
 	var losesNext, isWaiting atomic.Bool
 	var repeats atomic.Int32
 	w := enterBehindTap(t, &storetap.Tap{Request: func(out http.ResponseWriter, r *http.Request, store http.Handler) {
@@ -119,6 +118,6 @@ func TestOneLostReplyToAHeadHoldsUpNoPublish(t *testing.T) {
 	losesNext.Store(true)
 	w.restore(w.publish("", 1))
 	if repeats.Load() > 2 {
-		bug.Errorf("the node went on waiting while %d repeats said that the head had changed", repeats.Load())
+		t.Errorf("the node went on waiting while %d repeats said that the head had changed", repeats.Load())
 	}
 }

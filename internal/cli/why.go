@@ -54,8 +54,8 @@ func (r *remote) layerOrHead(ctx context.Context, arg string) (string, error) {
 	if _, notAnID := ids.ParseSnapshot(arg); notAnID != nil && !ids.IsName(arg) {
 		return arg, nil
 	}
-	found, err := r.evenIfTrashed(ctx, arg)
-	return found.GetSnapshot().GetHead(), err
+	chain, err := r.Raw().ExplainLayer(ctx, &api.ExplainLayerRequest{Snapshot: arg, Limit: 1}) // Unlike GetSnapshot, this needs no bucket.
+	return chain.GetLayer(), err
 }
 
 func (r *remote) printReferences(tree *api.ExplainLayerResponse) {

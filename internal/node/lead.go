@@ -76,12 +76,13 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	claimer, claims := rows.(engine.Claimer)
 	owner := ownership.New(ownership.Options{
 		AwaitPoll: n.question.await, LastPoll: n.leasePolls(id), AskQuestion: heads{n}.Ask, Claimed: claims && claimer.Claimed(),
-		Shipper: shipper, AnswerSpacing: n.config.Log.OrDefaults().Spacing,
+		Shipper: shipper, ReadHead: n.layers.ReadHeadRecord, AnswerSpacing: n.config.Log.OrDefaults().Spacing,
 		Shard: id, Arbiter: loop, Store: n.layers, Clock: &n.clock, Log: log,
 		Period: cmp.Or(n.config.Testing.RecordEvery, ownership.DefaultPeriod), Epoch: name, EndEpoch: endEpoch,
 		FirstBlock: schema.FirstBlock(n.layers.Repository()), RandomBelow: mathrand.Uint64N, ConfirmRecord: n.layers.ConfirmRecord,
 		Spacing: cmp.Or(n.config.Testing.RecordEvery/10, ownership.DefaultPeriod), Await: awaitDuring(ctx),
 		WaitsForStore: func() bool { return n.config.WaitsForStore(rows.Voters()) }, Voters: rows.Voters,
+		AddsInOutage: n.config.WaitForStore == config.WaitNever,
 	})
 	thrifty := collector.Thrifty(owner, &n.clock, owner.Spacing, n.engine.Shards)
 	local := &server.Local{

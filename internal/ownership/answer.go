@@ -251,7 +251,7 @@ func (o *Owner) noteShipped(ctx context.Context, record recovery.RecordWrite) er
 		o.unnoted.Store(&record)
 		return nil
 	}
-	_, err := decide(ctx, o, func(tx *catalog.Tx) (struct{}, error) {
+	_, err := decideInTime(ctx, o, func(tx *catalog.Tx) (struct{}, error) {
 		recovery.NoteShipped(tx, record)
 		o.shipped.Store(tx.State.Shipping.Below)
 		return struct{}{}, nil

@@ -52,8 +52,11 @@ func (o *Owner) Describe(state schema.State) *api.Ownership {
 func (o *Owner) problem(state api.OwnershipState, mode schema.Mode) *api.Problem {
 	const salvage = "turn all nodes off, and run tidemark salvage --disk (docs/how-to/salvage.md)"
 	unwritten := (o.Clock.Monotonic() - o.writtenAt).Round(time.Second)
-	failure := cmp.Or(o.failure, o.confirmFailure)
+	failure := cmp.Or(o.failure, o.further.failure, o.confirmFailure)
 	effect := "it deletes nothing"
+	if o.further.failure != nil {
+		effect = "it seals and deletes nothing"
+	}
 	if o.failure != nil {
 		effect = "it deletes nothing, and answers only the calls that need no bucket"
 	}
@@ -86,7 +89,7 @@ func (o *Owner) problem(state api.OwnershipState, mode schema.Mode) *api.Problem
 			What:   fmt.Sprintf("it has started cold, and grants nothing until it has read its ownership record in every bucket (%v)", o.reason()),
 			Advice: "if this lasts, mend the store; tidemark doctor tries it",
 		}
-	case failure == nil || unwritten <= max(2*o.Period, roundTimeout):
+	case failure == nil || unwritten <= max(2*o.Period, requestTimeout):
 		return nil
 	case state == api.OwnershipState_OWNERSHIP_STATE_MISSING:
 		return &api.Problem{

@@ -25,6 +25,14 @@ const (
 // also claims blocks of holder numbers (I14).
 func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 	const interval = 200 * time.Millisecond
+	if o.mustKeepBlock() {
+		_, err := decide(ctx, o, func(tx *catalog.Tx) (struct{}, error) {
+			recovery.KeepSerials(tx)
+			return struct{}{}, nil
+		})
+		o.keptBlock = err == nil
+		return interval, err
+	}
 	if !o.rightBuckets.Load() {
 		// The bucket may be a copy. An epoch that has no block can put no layer there.
 		return interval, nil
@@ -32,10 +40,6 @@ func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 	if o.lastWritten() == 0 {
 		return interval, nil // The block's reservation could not be shipped yet.
 	}
-	// A request that hangs must time out sooner than the callers who are waiting for the block.
-	const timeout = 10 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	view := o.Arbiter.Committed()
 	state := view.State()
 	if view.Err() != nil {
@@ -56,8 +60,34 @@ func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 	return task.Idle(ctx, interval), nil
 }
 
+// mustKeepBlock reports whether only an outage keeps this epoch from its first block, and nothing that the records have shown.
+func (o *Owner) mustKeepBlock() bool {
+	if !o.AddsInOutage || o.hasBlock || o.keptBlock {
+		return false
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.Outage() != nil && !o.rejected && !o.Superseded()
+}
+
+// timeToClaim limits a claim. A request that hangs must time out sooner than the callers who wait for the block. But a claim
+// that runs out of time may leave blocks behind, which the next must pass over, so that one gets twice as long.
+func (o *Owner) timeToClaim(ctx context.Context) (context.Context, context.CancelFunc) {
+	const mostDoublings = 4
+	ctx, cancel := o.timeFor(ctx, 2<<o.lateClaims)
+	return ctx, func() {
+		o.lateClaims = min(o.lateClaims+1, mostDoublings)
+		if ctx.Err() == nil {
+			o.lateClaims = 0
+		}
+		cancel()
+	}
+}
+
 func (o *Owner) claimSerials(ctx context.Context, lowest uint64) error {
-	block, err := o.Store.ClaimSerials(ctx, o.Shard, lowest)
+	claiming, cancel := o.timeToClaim(ctx)
+	defer cancel()
+	block, err := o.Store.ClaimSerials(claiming, o.Shard, lowest)
 	if err != nil {
 		return err
 	}
@@ -81,6 +111,8 @@ func (o *Owner) claimSerials(ctx context.Context, lowest uint64) error {
 // claimHolders also claims the blocks that it leaves out. Otherwise a history that has lost this
 // commit could take one of those, whose numbers the nodes have listed as having no host.
 func (o *Owner) claimHolders(ctx context.Context, lowest uint32) error {
+	ctx, cancel := o.timeToClaim(ctx)
+	defer cancel()
 	toLeaveOut := o.RandomBelow(skippedHolderBlocks)
 	block, err := o.Store.ClaimHolders(ctx, lowest)
 	for ; err == nil && toLeaveOut > 0; toLeaveOut-- {

@@ -14,6 +14,8 @@ func (o *Owner) refuseSecondFounding(ctx context.Context, read []store.Record) e
 	if hasHead || o.Arbiter.Committed().State().Ownership.Founded {
 		return nil
 	}
+	ctx, cancel := o.timeFor(ctx, 4)
+	defer cancel()
 	served, err := o.Store.Founded(ctx, o.Shard)
 	if served {
 		return recovery.ErrRecordMissing

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"time"
@@ -69,7 +70,7 @@ func (o *Owner) followUp(state *schema.State) {
 	if state.Unshipped() == schema.NothingUnshipped {
 		o.shippedAt = now
 	}
-	if o.confirmFailure == nil && o.unconfirmed.Number == 0 {
+	if cmp.Or(o.confirmFailure, o.further.failure) == nil && o.unconfirmed.Number == 0 {
 		o.writtenAt = now
 	}
 }
@@ -142,8 +143,9 @@ func (o *Owner) prepareHead(ctx context.Context) error {
 
 // recordsAreUnchanged reads the records, and reports whether they are what this epoch last wrote. If not, a round finds out why.
 func (o *Owner) recordsAreUnchanged(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
-	defer cancel()
+	if o.skipsFurther() {
+		return false
+	}
 	read, _, err := o.readRecords(ctx)
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -42,8 +42,9 @@ const DefaultPeriod = time.Second
 const (
 	// After a round that has failed, a shard tries this many times in a period.
 	triesPerPeriod = 10
-	// roundTimeout keeps a request that hangs from holding up the next write.
-	roundTimeout = 5 * time.Second
+	// requestTimeout keeps a request that hangs from holding up the next write. A round has no limit of
+	// its own, because a store that is slow for each request would then never let one end.
+	requestTimeout = 5 * time.Second
 	// stopTimeout is how long a shard may take to stop after it was last asked for its final record.
 	stopTimeout = 5 * time.Second
 	// After a cold start, a shard waits for this many periods before it replaces a record. If the
@@ -94,12 +95,16 @@ type Options struct {
 	AwaitPoll func(ctx context.Context) error
 	// LastPoll extends the lease (G22). It is called in decisions, so it must not block. If it is nil, answers need no lease.
 	LastPoll func() Poll
+	// ReadHead is Store.ReadRecords, but leaves all records zero except the head's. If it is nil, each round needs every bucket.
+	ReadHead func(ctx context.Context, shard ids.Shard) ([]store.Record, error)
 	// HasLog reports whether the bucket has a head from which this cluster could load the shard. It may be nil.
 	HasLog func(ctx context.Context, shard ids.Shard) (bool, error)
 	// AskQuestion has every running leader write its head, after a cold start that began with no claim. It may be nil.
 	AskQuestion func(ctx context.Context) error
 	// Claimed says that the last cold start began with a claim, which has left an original its time to object (G3).
 	Claimed bool
+	// AddsInOutage lets an epoch that cannot claim a block go on in its predecessor's.
+	AddsInOutage bool
 	// FirstBlock is the repository's first block of serials. The default is 1.
 	FirstBlock uint64
 	// Epoch is a random value that no other epoch of any history has.
@@ -114,8 +119,12 @@ type Options struct {
 type Owner struct {
 	Options
 	asked, claims task.Notifier
-	writes        task.Notifier                        // a round has written a record
+	writes        task.Notifier // a round has written a record
+	furtherFailed task.Notifier
+	furtherOutage atomic.Pointer[error]                // further.failure, once that has lasted
 	hasBlock      bool                                 // this epoch has claimed a block; only claim uses this field
+	keptBlock     bool                                 // it has tried to go on in its predecessor's; only claim uses this field
+	lateClaims    int                                  // how many claims in a row have run out of time; only claim uses this field
 	superseded    atomic.Bool                          // see Superseded
 	rightBuckets  atomic.Bool                          // the records have been read in this epoch, and were not stale
 	outage        atomic.Pointer[error]                // why the last attempt failed, if several have in a row
@@ -137,8 +146,11 @@ type Owner struct {
 	stopped   bool
 	values    []string      // what the buckets last said
 	failure   error         // the error of the last round
+	rejected  bool          // the last verdict on all the records was against them, and an outage must not lift that
 	wait      uint64        // the number of the wait that waitBegan is for
 	waitBegan time.Duration // when it would have begun, had all of it been in this epoch
+
+	further furtherBuckets
 
 	unconfirmed    recovery.RecordWrite // the latest record for the witnesses, until they have been asked
 	offered        uint64               // the number of that record, even afterwards
@@ -164,7 +176,10 @@ type Owner struct {
 func New(opts Options) *Owner {
 	opts.FirstBlock = max(opts.FirstBlock, 1)
 	now := opts.Clock.Monotonic()
-	return &Owner{Options: opts, writtenAt: now, shippedAt: now, asked: task.NewNotifier(), claims: task.NewNotifier(), writes: task.NewNotifier(), attempt: newAttempt()}
+	return &Owner{
+		Options: opts, writtenAt: now, shippedAt: now, attempt: newAttempt(),
+		asked: task.NewNotifier(), claims: task.NewNotifier(), writes: task.NewNotifier(), furtherFailed: task.NewNotifier(),
+	}
 }
 
 // Tasks returns the owner's work.
@@ -176,6 +191,9 @@ func (o *Owner) Tasks() []task.Task {
 	}
 	if o.Shipper != nil {
 		tasks = append(tasks, o.Shipper.Tasks(o.Ask)...)
+	}
+	if o.ReadHead != nil && o.Store.Buckets() > 1 {
+		tasks = append(tasks, task.Task{Name: "watch the further buckets", Step: o.watchFurther, Notifier: o.furtherFailed})
 	}
 	return tasks
 }
@@ -260,9 +278,7 @@ func (o *Owner) outlivedStop() bool {
 // round reads the records, judges them in a commit, and replaces them. Rounds may
 // overlap, because each write is conditional on what its own round read.
 func (o *Owner) round(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, max(roundTimeout, o.Period/2))
-	defer cancel()
-	write, err := o.replaceRecords(ctx)
+	write, err := o.replaceWhatAnswers(ctx)
 	o.noteSuperseded(err)
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -290,13 +306,19 @@ func (o *Owner) offerToWitnesses(write recovery.RecordWrite) {
 
 // readRecords returns the records as the store has them, and as JudgeRecords takes them.
 func (o *Owner) readRecords(ctx context.Context) ([]store.Record, recovery.Reading, error) {
+	return o.read(ctx, o.Store.ReadRecords)
+}
+
+func (o *Owner) read(ctx context.Context, fromStore func(context.Context, ids.Shard) ([]store.Record, error)) ([]store.Record, recovery.Reading, error) {
+	ctx, cancel := o.timeFor(ctx, 1)
+	defer cancel()
 	confirmed := o.Arbiter.Committed().State().Ownership.Written
 	o.mu.Lock()
 	written, inHead := max(confirmed, o.everywhere.Number), o.written
 	o.mu.Unlock()
 	wait := o.Arbiter.Committed().State().Ownership.Wait
 	waited := o.timeWaited(wait)
-	read, err := o.Store.ReadRecords(ctx, o.Shard)
+	read, err := fromStore(ctx, o.Shard)
 	if err != nil {
 		return nil, recovery.Reading{}, err
 	}
@@ -319,7 +341,7 @@ func (o *Owner) replaceRecords(ctx context.Context) (recovery.RecordWrite, error
 	if err := o.refuseSecondFounding(ctx, read); err != nil {
 		return recovery.RecordWrite{}, err
 	}
-	write, err := decide(ctx, o, func(tx *catalog.Tx) (recovery.RecordWrite, error) { return recovery.JudgeRecords(tx, reading) })
+	write, err := decideInTime(ctx, o, func(tx *catalog.Tx) (recovery.RecordWrite, error) { return recovery.JudgeRecords(tx, reading) })
 	o.noteStaleness(read, reading, err)
 	o.claims.Notify() // A claim may be waiting for this verdict.
 	if errors.Is(err, recovery.ErrMustWait) {
@@ -382,6 +404,11 @@ func (o *Owner) writer() recovery.Writer {
 // other nodes may be configured with the right buckets, so that is this node's problem, and is not
 // stored in the catalog.
 func (o *Owner) noteStaleness(read []store.Record, reading recovery.Reading, verdict error) {
+	if rejected := errors.Is(verdict, recovery.ErrRecordStale) || errors.Is(verdict, recovery.ErrRecordMissing); rejected || verdict == nil {
+		o.mu.Lock()
+		o.rejected = rejected
+		o.mu.Unlock()
+	}
 	switch {
 	case errors.Is(verdict, recovery.ErrRecordStale):
 		o.rightBuckets.Store(false)
@@ -429,4 +456,16 @@ func decide[T any](ctx context.Context, o *Owner, f func(*catalog.Tx) (T, error)
 		tx.Housekeeping()
 		return f(tx)
 	})
+}
+
+// decideInTime is decide as a step of a round.
+func decideInTime[T any](ctx context.Context, o *Owner, f func(*catalog.Tx) (T, error)) (T, error) {
+	ctx, cancel := o.timeFor(ctx, 1)
+	defer cancel()
+	return decide(ctx, o, f)
+}
+
+// timeFor limits a step that makes so many requests, one after another.
+func (o *Owner) timeFor(ctx context.Context, requests int) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, time.Duration(requests)*max(requestTimeout, o.Period/2))
 }

@@ -52,6 +52,8 @@ func (o *Owner) beginWait(ctx context.Context) error {
 		return nil
 	}
 	if wait.Time == 0 && o.AskQuestion != nil {
+		ctx, cancel := o.timeFor(ctx, 2)
+		defer cancel()
 		if err := o.AskQuestion(ctx); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func (o *Owner) describeLog(reply *api.Ownership, state schema.State) {
 		reply.Log.LagMs = o.lag(&state).Milliseconds()
 	}
 	baseIsLate := errors.Is(o.failure, shipper.ErrAwaitsBase) || log.BaseFailure != nil
-	if log.AwaitsBase && baseIsLate && sinceHead > roundTimeout {
+	if log.AwaitsBase && baseIsLate && sinceHead > requestTimeout {
 		reply.Problem = &api.Problem{
 			Kind:   "log_awaits_base",
 			What:   fmt.Sprintf("its log in the bucket has yet to begin, so it confirms and deletes nothing until its rows have been copied there (%v)", baseProgress(log)),
@@ -65,7 +65,7 @@ func (o *Owner) baseProblem(log shipper.Status) *api.Problem {
 			What:   fmt.Sprintf("%v; it cannot be recovered from the bucket until its rows have been copied there again (%v)", log.Damage, baseProgress(log)),
 			Advice: "keep the nodes' disks, mend the store if the copy fails, and find out what changed the object, such as a lifecycle rule",
 		}
-	case log.Shipped.Index == 0, log.Age < roundTimeout:
+	case log.Shipped.Index == 0, log.Age < requestTimeout:
 	case overdue && log.BaseFailure != nil:
 		return &api.Problem{
 			Kind:   "base_overdue",

@@ -39,9 +39,7 @@ func (o *Owner) writeForAnswers(ctx context.Context, untilRound time.Duration) (
 		return 0, nil
 	}
 	if mustWrite && inBucket != nil {
-		writeCtx, cancel := context.WithTimeout(ctx, roundTimeout)
-		defer cancel()
-		err := o.write(writeCtx, inBucket, needed, needed.Final || len(inBucket) == 1)
+		err := o.write(ctx, inBucket, needed, needed.Final || len(inBucket) == 1)
 		if err == nil {
 			return 0, nil
 		}
@@ -86,12 +84,8 @@ func (o *Owner) spacingAfter(record recovery.Record) time.Duration {
 
 // ship writes a record to the log's bucket as part of a head, and perhaps to the others.
 func (o *Owner) ship(ctx context.Context, old []store.Record, record recovery.Record, everywhere bool) ([]store.Record, error) {
-	write := o.Store.WriteHead
-	if everywhere {
-		write = o.Store.WriteRecords
-	}
 	if o.Shipper == nil {
-		return write(ctx, o.Shard, old, []byte(record.String()))
+		return o.put(ctx, old, []byte(record.String()), everywhere)
 	}
 	view := o.Arbiter.Committed()
 	state := view.State()
@@ -100,11 +94,13 @@ func (o *Owner) ship(ctx context.Context, old []store.Record, record recovery.Re
 	}
 	bucket := store.LogBucket(o.Shard, len(old))
 	found := shipper.Found{Head: old[bucket].Head}
-	head, err := o.Shipper.Next(ctx, found, shipper.Facts{Record: record.String(), Counter: state.NextSerial(), Others: state.OthersMayHoldEarly(), Final: record.Final})
+	drafting, cancel := o.timeFor(ctx, 2) // That is enough for one segment and its witnesses, which the next round builds on.
+	defer cancel()
+	head, err := o.Shipper.Next(drafting, found, shipper.Facts{Record: record.String(), Counter: state.NextSerial(), Others: state.OthersMayHoldEarly(), Final: record.Final})
 	if err != nil {
 		return nil, err
 	}
-	written, err := write(ctx, o.Shard, old, head.Data)
+	written, err := o.put(ctx, old, head.Data, everywhere)
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +109,16 @@ func (o *Owner) ship(ctx context.Context, old []store.Record, record recovery.Re
 	defer o.mu.Unlock()
 	o.headAdmitsOthers = head.Others
 	return written, nil
+}
+
+func (o *Owner) put(ctx context.Context, old []store.Record, data []byte, everywhere bool) ([]store.Record, error) {
+	write, requests := o.Store.WriteHead, 1
+	if everywhere {
+		write, requests = o.Store.WriteRecords, len(old)
+	}
+	ctx, cancel := o.timeFor(ctx, requests)
+	defer cancel()
+	return write(ctx, o.Shard, old, data)
 }
 
 // AskForBase has the shard's log get a new base soon, after which no older object of it is needed. A nil owner has no log.

@@ -85,9 +85,10 @@ type Router struct {
 	// For each shard, leaderless has the calls that wait for it to have a leader. relaying has the
 	// relayed calls that have been slow, and that are cancelled if the leader changes.
 	leaderless, relaying [ids.MaxShards]waitList
-	called               atomic.Bool  // a call has come in since Called last looked
-	listed               atomic.Int32 // shard 0 has listed at least this many
-	peers                sync.Map     // URL → *peer
+	called               atomic.Bool   // a call has come in since Called last looked
+	listed               atomic.Int32  // shard 0 has listed at least this many
+	spreadHolders        atomic.Uint32 // other nodes know the holders up to this number
+	peers                sync.Map      // URL → *peer
 
 	anchors atomic.Uint32 // how many shards resolve the names of sandboxes; 0 until that is known
 

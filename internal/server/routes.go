@@ -61,7 +61,11 @@ func shardOf(request any) (uint32, error) {
 // The public calls.
 
 func (c calls) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
-	return via((*Local).RegisterHost, (*peer).RegisterHost).on(ctx, c, 0, req)
+	reply, err := via((*Local).RegisterHost, (*peer).RegisterHost).on(ctx, c, 0, req)
+	if err == nil && c.leads(0) {
+		c.spreadHolder(ctx, reply.Holder)
+	}
+	return reply, err
 }
 
 func (c calls) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {

@@ -94,7 +94,7 @@ func (c *sealing) Gather(ctx context.Context) error {
 	if c.uploaded {
 		ctx = store.AfterUpload(ctx)
 	}
-	c.storeErr = s.Owner.Outage()
+	c.storeErr = s.Owner.MaySeal()
 	if c.storeErr == nil {
 		c.found.verdicts, c.storeErr = s.verifyInTurn(ctx, c.caller, s.Arbiter.Committed().Unsealed(c.head))
 	}
@@ -104,7 +104,7 @@ func (c *sealing) Gather(ctx context.Context) error {
 func (c *sealing) StartGather(b *batch.Batch, next batch.Step) bool {
 	s := c.s
 	switch {
-	case s.Batches == nil, c.onlyRetry, s.Owner.Outage() != nil:
+	case s.Batches == nil, c.onlyRetry, s.Owner.MaySeal() != nil:
 		return false
 	}
 	hurry := new(batch.Hurry)

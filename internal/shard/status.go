@@ -6,10 +6,13 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
 )
 
 const (
@@ -21,6 +24,9 @@ const (
 
 // ReadReferences reads some layers and their references.
 func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesRequest) (*api.ReadReferencesResponse, error) {
+	if req.Subject != "" {
+		return s.lookUpSubject(ctx, req.Subject)
+	}
 	s.beforeShowingSnapshotsOf(req.Layers)
 	return lookForWhy(ctx, s, func(view catalog.Committed) (*api.ReadReferencesResponse, error) {
 		f := newForm("keepers")
@@ -36,11 +42,31 @@ func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesReque
 // lookForWhy is look, but in an outage it needs neither a record nor a lease, as status does not.
 // An operator needs `tidemark why` most when the store is failing.
 func lookForWhy[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
-	return lookAnd(ctx, s, read, func(tx *catalog.Tx) {
-		if s.Owner.Outage() != nil {
-			tx.AllowEarly()
-			tx.NeedsNoLease = true
+	reply, err := look(ctx, s, read)
+	if err != nil && s.Owner.Outage() != nil && !s.Owner.Superseded() {
+		return peek(ctx, s, read)
+	}
+	return reply, err
+}
+
+// lookUpSubject stands in for GetName and GetSnapshot when `tidemark why` gets no answer from those. It says nothing of what it does not find.
+func (s *Shard) lookUpSubject(ctx context.Context, subject string) (*api.ReadReferencesResponse, error) {
+	return ownership.Answer(ctx, s.Arbiter, nil, arbiter.Grant, func(tx *catalog.Tx) (*api.ReadReferencesResponse, error) {
+		reply := &api.ReadReferencesResponse{}
+		id, err := ids.ParseSnapshot(subject)
+		if err != nil {
+			if named := names.Resolve(tx, subject); named.Serial != 0 {
+				reply.LeadsTo = []string{named.String()}
+			}
+			return reply, nil
 		}
+		snapshot, err := tx.Snapshot(id)
+		if _, trashed := tx.Trashed(id.Serial); err == nil || trashed {
+			for _, layer := range sealedLayers(tx.Chain(snapshot.Head)) {
+				reply.LeadsTo = append(reply.LeadsTo, layer.ID.String())
+			}
+		}
+		return reply, nil
 	})
 }
 

@@ -37,7 +37,11 @@ func (s *Shipper) baseIsDue() bool {
 // outgrown reports whether the log since the newest base is larger than a new base would be. The caller has locked mu.
 func (s *Shipper) outgrown() bool {
 	base, _ := s.draft.head.Base()
-	return s.draft.head.SinceBase > max(base.Size, int64(s.Sizes.LeastLog))
+	least := s.Sizes.LeastLog
+	if s.Store.Full() { // The log then takes the place of the ballast, which may be smaller than that.
+		least = s.Sizes.Segment
+	}
+	return s.draft.head.SinceBase > max(base.Size, int64(least))
 }
 
 // keep returns how far back the log is to reach. In a full bucket it gives up its past, because no

@@ -252,6 +252,20 @@ func TestTheLogDoesNotKeepGrowingInAFullBucket(t *testing.T) {
 	}
 }
 
+// The logs of a few shards, each of the usual least size, would be more than all the ballast.
+func TestALogInAFullBucketStaysNearTheSizeOfItsRows(t *testing.T) {
+	w := newWorld(t)
+	l := w.elect()
+	l.run(100, 4)
+	before := len(w.Names())
+	w.full = true
+	l.run(300, 4)
+	if now := len(w.Names()); now > before {
+		t.Errorf("the log has %d objects, and had %d when the bucket filled", now, before)
+	}
+	w.wantEveryBase()
+}
+
 func TestNothingIsTrimmedForAHeadThatMayNotHaveLandedNorDuringAPause(t *testing.T) {
 	w := newWorld(t)
 	l := w.elect()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -34,13 +35,14 @@ type witnesses struct {
 	mu       sync.Mutex
 	troubled map[string]time.Time     // when a peer last did not simply agree
 	denied   map[string]time.Time     // when a peer last denied something
+	blind    map[string]time.Time     // when a peer said that it cannot look, unless it has looked since
 	speeds   map[string]*hedge.Hedger // how long a peer takes to agree
 }
 
 func newWitnesses(layers *Layers, peers Peers, doubt func()) *witnesses {
 	return &witnesses{
 		layers: layers, peers: peers, doubt: doubt,
-		troubled: map[string]time.Time{}, denied: map[string]time.Time{}, speeds: map[string]*hedge.Hedger{},
+		troubled: map[string]time.Time{}, denied: map[string]time.Time{}, blind: map[string]time.Time{}, speeds: map[string]*hedge.Hedger{},
 	}
 }
 
@@ -149,6 +151,12 @@ func (w *witnesses) quickest(urls []string) time.Duration {
 func (w *witnesses) note(answer testimony, took, lateAfter time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	switch {
+	case answer.err == nil:
+		delete(w.blind, answer.url)
+	case took < witnessTimeout && !errors.Is(answer.err, ErrBusy): // A late error may be from a store that stalls.
+		w.blind[answer.url] = time.Now()
+	}
 	if answer.agrees() {
 		if w.speeds[answer.url] == nil {
 			w.speeds[answer.url] = new(hedge.Hedger)
@@ -164,6 +172,14 @@ func (w *witnesses) note(answer testimony, took, lateAfter time.Duration) {
 		w.denied[answer.url] = time.Now()
 		w.doubt()
 	}
+}
+
+// cannotLook reports whether a peer is silent, or has lately said that it cannot use its buckets.
+func (w *witnesses) cannotLook(url string) bool {
+	w.mu.Lock()
+	said, known := w.blind[url]
+	w.mu.Unlock()
+	return known && time.Since(said) <= troubleLasts || w.peers.IsSilent(url)
 }
 
 func (w *witnesses) noteLate(urls []string) {

@@ -51,6 +51,8 @@ type guard struct {
 	// that the store answers for others. refusesLayers is why the last poll has not.
 	// doubtedPut and doubtedDelete are the same for an upload that has not arrived, and a DELETE that was denied.
 	doubtedKey, doubtedPut, doubtedDelete atomic.Pointer[string]
+	// doubtedWrite is a key to write to, after a write of the node's own has got no answer.
+	doubtedWrite atomic.Pointer[string]
 	// lastUpload is the key of the latest upload that was allowed.
 	lastUpload    atomic.Pointer[string]
 	refusesLayers fault
@@ -195,7 +197,7 @@ func (g *guard) notice(err error) error {
 }
 
 func (g *guard) Create(ctx context.Context, key string, data []byte) error {
-	create := func() error { return g.notice(g.Bucket.Create(ctx, key, data)) }
+	create := func() error { return g.noteWrite(g.Bucket.Create(ctx, key, data)) }
 	// It does no harm if a revocation is written twice, so that is still allowed in a bucket that is unfit.
 	if strings.HasPrefix(key, credentials.RevokedPrefix) {
 		if err := cmp.Or(g.layers.Checked(), g.layers.otherBuckets()); err != nil {
@@ -223,7 +225,7 @@ func (g *guard) Replace(ctx context.Context, key string, data []byte, version st
 	}
 	err = g.ballast.withRoom(ctx, func() (err error) {
 		newVersion, err = g.Bucket.Replace(ctx, key, data, version)
-		return g.notice(err)
+		return g.noteWrite(err)
 	})
 	return newVersion, err
 }

@@ -95,7 +95,7 @@ func (g *guard) racesDue() int {
 
 // Unusable returns an error once this node has for some seconds been unable to
 // use a bucket, for a reason that another node may not have: the bucket does not
-// answer, or not about layers, has not passed its check or is a copy, or the node's clock is so wrong that its
+// answer, or not about layers, takes no writes, has not passed its check or is a copy, or the node's clock is so wrong that its
 // requests would be refused. It does not use the network, and needs Monitor to run.
 func (l *Layers) Unusable() error {
 	for _, g := range l.guards {
@@ -251,7 +251,7 @@ func (m *monitor) checkUploadsCannotCopy(ctx context.Context) error {
 }
 
 // pollLayers finds out whether the store fails all of this node's requests for layers, as when its role has
-// lost their prefix. It asks only after such a request has failed, and then until it gets an answer.
+// lost their prefix, or all its writes. It asks only after such a request has failed, and then until it gets an answer.
 func (m *monitor) pollLayers(ctx context.Context) {
 	ask := func(doubted *atomic.Pointer[string], try func(context.Context, s3.Bucket, string) error) error {
 		key := doubted.Load()
@@ -267,7 +267,8 @@ func (m *monitor) pollLayers(ctx context.Context) {
 	reading := ask(&m.doubtedKey, askBeside)
 	storing := ask(&m.doubtedPut, putBeside)
 	deleting := ask(&m.doubtedDelete, deleteBeside)
-	m.refusesLayers.set(cmp.Or(reading, storing, deleting))
+	writing := ask(&m.doubtedWrite, tryWrite)
+	m.refusesLayers.set(cmp.Or(reading, storing, deleting, writing))
 }
 
 // pollRules reads the bucket's lifecycle rules now and then. A node's role need not allow that, so

@@ -188,11 +188,10 @@ func (p *poll) askFurther(n int) {
 	p.ask(n)
 }
 
-// liveCanMakeCommittee is false if, for example, the only other zone is down. Each poll must
+// liveCanMakeCommittee is false if, for example, the only other zone is down or has lost the store. Each poll must
 // then ask every peer before it can end, so a ration would stop nearly all seals and records.
 func (p *poll) liveCanMakeCommittee() bool {
-	peers := p.witnesses.peers
-	live := slices.DeleteFunc(peers.Others(), peers.IsSilent)
+	live := slices.DeleteFunc(p.witnesses.peers.Others(), p.witnesses.cannotLook)
 	return len(live) >= quorum && slices.ContainsFunc(live, p.isElsewhere)
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/store/s3"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A severedBucket answers for no layer once it is cut off.
@@ -26,7 +25,6 @@ func (b *severedBucket) Head(ctx context.Context, key string) (s3.Head, error) {
 }
 
 func TestTheRationStopsNoSealsWhileTheOtherZoneLacksTheStore(t *testing.T) {
-	bug := knownbug.Open(t, "zone-without-the-store-slows-seals")
 	onComparingCluster(t, func(t *testing.T, c *comparingCluster) {
 		c.names = strings.Split("abcdefgh", "")
 		c.setZones("xxxxyyyy")
@@ -49,7 +47,7 @@ func TestTheRationStopsNoSealsWhileTheOtherZoneLacksTheStore(t *testing.T) {
 			}
 		}
 		if took := time.Since(began); took > 3*time.Second || refused > 0 {
-			bug.Errorf("the seals took %v of virtual time, and %d were refused", took, refused)
+			t.Errorf("the seals took %v of virtual time, and %d were refused", took, refused)
 		}
 	})
 }

@@ -1,12 +1,15 @@
 package store
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/store/hedge"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // repeatPatience is how long a write that has failed waits to hear whether its own repeat has won instead.
@@ -22,6 +25,12 @@ func (l *Layers) replaceRecord(ctx context.Context, i int, key string, data []by
 			repeats.Add(1)
 		}
 		newVersion, err := l.buckets[i].Replace(ctx, key, data, version)
+		if errors.Is(err, s3.ErrStale) && hedge.IsRepeat(ctx) {
+			// An earlier request may have taken effect, and lost its reply. No other write has these bytes (G14).
+			if stored, storedVersion, readErr := l.buckets[i].Read(ctx, key); readErr == nil && bytes.Equal(stored, data) {
+				return storedVersion, nil
+			}
+		}
 		switch {
 		case err == nil:
 		case hedge.IsRepeat(ctx):

@@ -40,6 +40,12 @@ func (b *tardy) Replace(ctx context.Context, _ string, data []byte, version stri
 	return b.content, nil
 }
 
+func (b *tardy) Read(context.Context, string) ([]byte, string, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return []byte(b.content), b.content, nil
+}
+
 // The repeat is sent after a second, since no write has been timed yet.
 func TestALateWriteOfAHeadIsRepeatedUnderItsCondition(t *testing.T) {
 	const ms = time.Millisecond

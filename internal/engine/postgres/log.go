@@ -175,6 +175,8 @@ func (s *shard) View() (engine.View, error) {
 	}
 	var b pgx.Batch
 	b.Queue(`BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY`)
+	// A base's view idles while a part is uploaded, and the base would begin again if the database ended it.
+	b.Queue(`SET LOCAL idle_in_transaction_session_timeout = '15min'`)
 	var empty page
 	err = s.fetch(conn, &b, &empty)
 	switch {

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // The listener's connections are never accepted, like those of a host that is powered off.
@@ -32,7 +30,6 @@ func TestReadingTheShardsPassesASilentHost(t *testing.T) {
 
 // A base's view idles for as long as the store stalls.
 func TestAViewMayIdleThroughAStallOfTheStore(t *testing.T) {
-	bug := knownbug.Open(t, "stall-restarts-a-base")
 	d := startDatabase(t)
 	s := d.shard(d.options("a", 1), 0)
 	d.begin(s)
@@ -42,6 +39,6 @@ func TestAViewMayIdleThroughAStallOfTheStore(t *testing.T) {
 	var limitMs int
 	d.check(v.(*view).conn.QueryRow(t.Context(), `SELECT setting::int FROM pg_settings WHERE name = 'idle_in_transaction_session_timeout'`).Scan(&limitMs))
 	if limit := time.Duration(limitMs) * time.Millisecond; limit != 0 && limit < time.Minute {
-		bug.Errorf("the database ends the view after %v", limit)
+		t.Errorf("the database ends the view after %v", limit)
 	}
 }

@@ -77,6 +77,30 @@ func (o *Observer) subjects(ctx context.Context, req *api.ExplainLayerRequest) (
 		}
 		return []string{req.Layer}, nil
 	}
+	layers, err = o.chainOf(ctx, snapshot)
+	if err != nil && api.ReasonOf(err).Retryable() {
+		if layers := o.chainInOutage(ctx, snapshot); len(layers) > 0 {
+			return layers, nil
+		}
+	}
+	return layers, err
+}
+
+// chainInOutage is chainOf, but needs no bucket. It returns nil if it fails.
+func (o *Observer) chainInOutage(ctx context.Context, snapshot string) []string {
+	if ids.IsName(snapshot) {
+		named, _ := o.Cluster.ReadReferences(ctx, &api.ReadReferencesRequest{Subject: snapshot})
+		if len(named.GetLeadsTo()) == 0 {
+			return nil
+		}
+		snapshot = named.LeadsTo[0]
+	}
+	shard, _ := ids.ShardOf(snapshot)
+	chain, _ := o.Cluster.ReadReferences(ctx, &api.ReadReferencesRequest{Shard: uint32(shard), Subject: snapshot})
+	return chain.GetLeadsTo()
+}
+
+func (o *Observer) chainOf(ctx context.Context, snapshot string) (layers []string, err error) {
 	if ids.IsName(snapshot) {
 		name, err := o.Cluster.GetName(ctx, &api.GetNameRequest{Name: snapshot})
 		if err != nil {
