@@ -65,7 +65,7 @@ func TestWhyExplainsASnapshotWhileTheBucketIsDown(t *testing.T) {
 			}
 			w.awaitUnwrittenRecord()
 			for _, subject := range []string{s.Id, name, s.layers[0].Id} {
-				w.wantText(w.cli(0, "why", subject, "--timeout", "30s"), s.layers[0].Id)
+				w.wantText(w.cli(0, "why", subject, "--timeout", "30s"), s.Id, w.host.ID())
 			}
 		})
 	}

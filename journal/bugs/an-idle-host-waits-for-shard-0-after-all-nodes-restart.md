@@ -1,8 +1,8 @@
 # An idle host waits for shard 0 after all nodes restart
 
-- **Bugs:** idle-host-waits-for-shard-0
+- **Bugs:** idle-host-waits-for-shard-0, new-host-waits-for-shard-0
 - **Status:** fixed
-- **Tests:** `TestAnIdleHostIsServedAfterAllNodesRestartWithoutShardZero` in `test`
+- **Tests:** `TestAnIdleHostIsServedAfterAllNodesRestartWithoutShardZero` in `test`, `TestAHostThatHasJustRegisteredIsServedWithoutShardZero` in `test`
 - **Cost:** Nothing is lost. The host gets `unavailable` on the shards where it has no hold, until shard 0 is back.
 - **Found by:** The tester of the fix for a lost holder that passed while shard 0 was down.
 
@@ -31,4 +31,9 @@ A shard cannot tell such a holder from one that a rollback has lost. Two ways ou
 ## How it was fixed
 
 The first way was built after all. The file is in the node's directory, so it goes back in time with the node's replicas. It counts only until shard 0 has answered, and no other node copies it.
-So it can be wrong only where the list of a node that has run all along would be. A holder that registers in the half second before shard 0 goes down still waits.
+So it can be wrong only where the list of a node that has run all along would be.
+
+A holder that had registered in the half second before shard 0 went down still waited, since nodes only polled for the list. Now shard 0's leader has `replicas` other nodes fetch the list before it answers.
+That costs a registration two more round trips, or up to 1 s beside a node that has just frozen. A cluster with no more nodes than replicas skips it, because its shards go down together.
+
+A signed registration was proposed instead. But a holder's ID is signed already, and a signature cannot show that no rollback has given its number to another host.
