@@ -15,7 +15,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/security/certs"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestARevokedKeyTakesNoPlacesFromItsSuccessor(t *testing.T) {
