@@ -282,8 +282,8 @@ func TestSnapshotsThatDisplaceNothingHoldUpNoPass(t *testing.T) {
 		if err := c.worker(n, small).ApplyRules(t.Context()); err != nil {
 			t.Fatalf("%s: after %d listings: %v", kind, listings, err)
 		}
-		const mostListings = 2 + 102/5 + 1 // The large group takes one more for each five of its snapshots.
-		if left := len(c.live()); listings > mostListings || left != 102 {
+		const windows = 21 // Each has room for five of the large group's 101.
+		if left := len(c.live()); listings != 2+windows || left != 102 {
 			t.Fatalf("%s: the pass listed the namespace %d times, and left %d snapshots", kind, listings, left)
 		}
 
