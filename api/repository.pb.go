@@ -111,6 +111,58 @@ func (LayerState) EnumDescriptor() ([]byte, []int) {
 	return file_repository_proto_rawDescGZIP(), []int{0}
 }
 
+type CommandState int32
+
+const (
+	CommandState_COMMAND_STATE_UNSPECIFIED CommandState = 0
+	CommandState_COMMAND_STATE_RUNNING     CommandState = 1 // if this is not repeated while the holder has holds, status reports it
+	CommandState_COMMAND_STATE_ENDED       CommandState = 2
+	CommandState_COMMAND_STATE_LAST_ENDED  CommandState = 3 // the holder will take no more holds, and is fenced once it has none
+)
+
+// Enum value maps for CommandState.
+var (
+	CommandState_name = map[int32]string{
+		0: "COMMAND_STATE_UNSPECIFIED",
+		1: "COMMAND_STATE_RUNNING",
+		2: "COMMAND_STATE_ENDED",
+		3: "COMMAND_STATE_LAST_ENDED",
+	}
+	CommandState_value = map[string]int32{
+		"COMMAND_STATE_UNSPECIFIED": 0,
+		"COMMAND_STATE_RUNNING":     1,
+		"COMMAND_STATE_ENDED":       2,
+		"COMMAND_STATE_LAST_ENDED":  3,
+	}
+)
+
+func (x CommandState) Enum() *CommandState {
+	p := new(CommandState)
+	*p = x
+	return p
+}
+
+func (x CommandState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CommandState) Descriptor() protoreflect.EnumDescriptor {
+	return file_repository_proto_enumTypes[1].Descriptor()
+}
+
+func (CommandState) Type() protoreflect.EnumType {
+	return &file_repository_proto_enumTypes[1]
+}
+
+func (x CommandState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CommandState.Descriptor instead.
+func (CommandState) EnumDescriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{1}
+}
+
 type TrashMode int32
 
 const (
@@ -144,11 +196,11 @@ func (x TrashMode) String() string {
 }
 
 func (TrashMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_repository_proto_enumTypes[1].Descriptor()
+	return file_repository_proto_enumTypes[2].Descriptor()
 }
 
 func (TrashMode) Type() protoreflect.EnumType {
-	return &file_repository_proto_enumTypes[1]
+	return &file_repository_proto_enumTypes[2]
 }
 
 func (x TrashMode) Number() protoreflect.EnumNumber {
@@ -157,7 +209,7 @@ func (x TrashMode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TrashMode.Descriptor instead.
 func (TrashMode) EnumDescriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{1}
+	return file_repository_proto_rawDescGZIP(), []int{2}
 }
 
 // What a layer is, fixed before its bytes are uploaded.
@@ -1257,7 +1309,9 @@ type RegisterHostRequest struct {
 	Host   string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	BootId string                 `protobuf:"bytes,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// A new holder is refused with `quota_exceeded` once its machine has used half of its quota of holders.
-	LeaveRoom     bool `protobuf:"varint,3,opt,name=leave_room,json=leaveRoom,proto3" json:"leave_room,omitempty"`
+	LeaveRoom bool `protobuf:"varint,3,opt,name=leave_room,json=leaveRoom,proto3" json:"leave_room,omitempty"`
+	// The command line sends this in place of heartbeats, which would have a killed command's machine powered off.
+	Command       CommandState `protobuf:"varint,4,opt,name=command,proto3,enum=tidemark.v1.CommandState" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1313,10 +1367,18 @@ func (x *RegisterHostRequest) GetLeaveRoom() bool {
 	return false
 }
 
+func (x *RegisterHostRequest) GetCommand() CommandState {
+	if x != nil {
+		return x.Command
+	}
+	return CommandState_COMMAND_STATE_UNSPECIFIED
+}
+
 type RegisterHostResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	Fenced        bool                   `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"` // the holder is refused for good, so register with another `boot_id`
+	Fenced        bool                   `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"`                           // the holder is refused for good, so register with another `boot_id`
+	IntervalMs    int64                  `protobuf:"varint,3,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // when to repeat COMMAND_STATE_RUNNING
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1363,6 +1425,13 @@ func (x *RegisterHostResponse) GetFenced() bool {
 		return x.Fenced
 	}
 	return false
+}
+
+func (x *RegisterHostResponse) GetIntervalMs() int64 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
 }
 
 // Lists holders. A rebooted host uses this to find the holders of its earlier boots.
@@ -5453,15 +5522,18 @@ const file_repository_proto_rawDesc = "" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x12\n" +
 	"\x04read\x18\x04 \x03(\tR\x04read\x12\x14\n" +
 	"\x05write\x18\x05 \x03(\tR\x05write\x12!\n" +
-	"\fsigns_grants\x18\x06 \x01(\bR\vsignsGrants\"a\n" +
+	"\fsigns_grants\x18\x06 \x01(\bR\vsignsGrants\"\x96\x01\n" +
 	"\x13RegisterHostRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\tR\x06bootId\x12\x1d\n" +
 	"\n" +
-	"leave_room\x18\x03 \x01(\bR\tleaveRoom\"F\n" +
+	"leave_room\x18\x03 \x01(\bR\tleaveRoom\x123\n" +
+	"\acommand\x18\x04 \x01(\x0e2\x19.tidemark.v1.CommandStateR\acommand\"g\n" +
 	"\x14RegisterHostResponse\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
-	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"d\n" +
+	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x1f\n" +
+	"\vinterval_ms\x18\x03 \x01(\x03R\n" +
+	"intervalMs\"d\n" +
 	"\x12ListHoldersRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
@@ -5829,7 +5901,12 @@ const file_repository_proto_rawDesc = "" +
 	"\x10LAYER_STATE_OPEN\x10\x01\x12\x16\n" +
 	"\x12LAYER_STATE_SEALED\x10\x02\x12\x19\n" +
 	"\x15LAYER_STATE_CONDEMNED\x10\x03\x12\x17\n" +
-	"\x13LAYER_STATE_DELETED\x10\x04*X\n" +
+	"\x13LAYER_STATE_DELETED\x10\x04*\x7f\n" +
+	"\fCommandState\x12\x1d\n" +
+	"\x19COMMAND_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15COMMAND_STATE_RUNNING\x10\x01\x12\x17\n" +
+	"\x13COMMAND_STATE_ENDED\x10\x02\x12\x1c\n" +
+	"\x18COMMAND_STATE_LAST_ENDED\x10\x03*X\n" +
 	"\tTrashMode\x12\x1a\n" +
 	"\x16TRASH_MODE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15TRASH_MODE_WHILE_ROOM\x10\x01\x12\x14\n" +
@@ -5877,203 +5954,205 @@ func file_repository_proto_rawDescGZIP() []byte {
 	return file_repository_proto_rawDescData
 }
 
-var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_repository_proto_goTypes = []any{
 	(LayerState)(0),                  // 0: tidemark.v1.LayerState
-	(TrashMode)(0),                   // 1: tidemark.v1.TrashMode
-	(*LayerSpec)(nil),                // 2: tidemark.v1.LayerSpec
-	(*Layer)(nil),                    // 3: tidemark.v1.Layer
-	(*Transfer)(nil),                 // 4: tidemark.v1.Transfer
-	(*Holder)(nil),                   // 5: tidemark.v1.Holder
-	(*Hold)(nil),                     // 6: tidemark.v1.Hold
-	(*Snapshot)(nil),                 // 7: tidemark.v1.Snapshot
-	(*Mark)(nil),                     // 8: tidemark.v1.Mark
-	(*Terms)(nil),                    // 9: tidemark.v1.Terms
-	(*Actor)(nil),                    // 10: tidemark.v1.Actor
-	(*Caller)(nil),                   // 11: tidemark.v1.Caller
-	(*RegisterHostRequest)(nil),      // 12: tidemark.v1.RegisterHostRequest
-	(*RegisterHostResponse)(nil),     // 13: tidemark.v1.RegisterHostResponse
-	(*ListHoldersRequest)(nil),       // 14: tidemark.v1.ListHoldersRequest
-	(*ListHoldersResponse)(nil),      // 15: tidemark.v1.ListHoldersResponse
-	(*HeartbeatRequest)(nil),         // 16: tidemark.v1.HeartbeatRequest
-	(*HeartbeatCredential)(nil),      // 17: tidemark.v1.HeartbeatCredential
-	(*HeartbeatResponse)(nil),        // 18: tidemark.v1.HeartbeatResponse
-	(*FenceHostRequest)(nil),         // 19: tidemark.v1.FenceHostRequest
-	(*FenceHostResponse)(nil),        // 20: tidemark.v1.FenceHostResponse
-	(*FenceHostsRequest)(nil),        // 21: tidemark.v1.FenceHostsRequest
-	(*FenceHostsResponse)(nil),       // 22: tidemark.v1.FenceHostsResponse
-	(*PinRequest)(nil),               // 23: tidemark.v1.PinRequest
-	(*PinResponse)(nil),              // 24: tidemark.v1.PinResponse
-	(*Renewal)(nil),                  // 25: tidemark.v1.Renewal
-	(*PackedURLs)(nil),               // 26: tidemark.v1.PackedURLs
-	(*GetHoldRequest)(nil),           // 27: tidemark.v1.GetHoldRequest
-	(*GetHoldResponse)(nil),          // 28: tidemark.v1.GetHoldResponse
-	(*PackedChain)(nil),              // 29: tidemark.v1.PackedChain
-	(*ReleaseRequest)(nil),           // 30: tidemark.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),          // 31: tidemark.v1.ReleaseResponse
-	(*CancelPinsRequest)(nil),        // 32: tidemark.v1.CancelPinsRequest
-	(*CancelPinsResponse)(nil),       // 33: tidemark.v1.CancelPinsResponse
-	(*ListHoldsRequest)(nil),         // 34: tidemark.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),        // 35: tidemark.v1.ListHoldsResponse
-	(*AddLayersRequest)(nil),         // 36: tidemark.v1.AddLayersRequest
-	(*AddLayersResponse)(nil),        // 37: tidemark.v1.AddLayersResponse
-	(*SealRequest)(nil),              // 38: tidemark.v1.SealRequest
-	(*SealResponse)(nil),             // 39: tidemark.v1.SealResponse
-	(*GetLayerRequest)(nil),          // 40: tidemark.v1.GetLayerRequest
-	(*GetLayerResponse)(nil),         // 41: tidemark.v1.GetLayerResponse
-	(*PublishRequest)(nil),           // 42: tidemark.v1.PublishRequest
-	(*PublishResponse)(nil),          // 43: tidemark.v1.PublishResponse
-	(*SandboxCheckpoint)(nil),        // 44: tidemark.v1.SandboxCheckpoint
-	(*OpenedSandbox)(nil),            // 45: tidemark.v1.OpenedSandbox
-	(*DeleteSnapshotRequest)(nil),    // 46: tidemark.v1.DeleteSnapshotRequest
-	(*DeletionRefusal)(nil),          // 47: tidemark.v1.DeletionRefusal
-	(*DeleteSnapshotResponse)(nil),   // 48: tidemark.v1.DeleteSnapshotResponse
-	(*UndeleteSnapshotRequest)(nil),  // 49: tidemark.v1.UndeleteSnapshotRequest
-	(*UndeleteSnapshotResponse)(nil), // 50: tidemark.v1.UndeleteSnapshotResponse
-	(*GetSnapshotRequest)(nil),       // 51: tidemark.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),      // 52: tidemark.v1.GetSnapshotResponse
-	(*ListSnapshotsRequest)(nil),     // 53: tidemark.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 54: tidemark.v1.ListSnapshotsResponse
-	(*Name)(nil),                     // 55: tidemark.v1.Name
-	(*SetNameRequest)(nil),           // 56: tidemark.v1.SetNameRequest
-	(*SetNameResponse)(nil),          // 57: tidemark.v1.SetNameResponse
-	(*GetNameRequest)(nil),           // 58: tidemark.v1.GetNameRequest
-	(*GetNameResponse)(nil),          // 59: tidemark.v1.GetNameResponse
-	(*ListNamesRequest)(nil),         // 60: tidemark.v1.ListNamesRequest
-	(*ListNamesResponse)(nil),        // 61: tidemark.v1.ListNamesResponse
-	(*GetTopologyRequest)(nil),       // 62: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),      // 63: tidemark.v1.GetTopologyResponse
-	(*ErrorDetail)(nil),              // 64: tidemark.v1.ErrorDetail
-	nil,                              // 65: tidemark.v1.Transfer.HeadersEntry
-	nil,                              // 66: tidemark.v1.Snapshot.LabelsEntry
-	nil,                              // 67: tidemark.v1.Terms.LabelsEntry
-	nil,                              // 68: tidemark.v1.CancelPinsResponse.HoldsEntry
-	nil,                              // 69: tidemark.v1.PublishRequest.LabelsEntry
-	nil,                              // 70: tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	nil,                              // 71: tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	(*Settlement)(nil),               // 72: tidemark.v1.Settlement
-	(*TakeTicketRequest)(nil),        // 73: tidemark.v1.TakeTicketRequest
-	(*AnswerRollCallRequest)(nil),    // 74: tidemark.v1.AnswerRollCallRequest
-	(*ReturnTicketRequest)(nil),      // 75: tidemark.v1.ReturnTicketRequest
-	(*ConfirmGroupRequest)(nil),      // 76: tidemark.v1.ConfirmGroupRequest
-	(*TakeTicketResponse)(nil),       // 77: tidemark.v1.TakeTicketResponse
-	(*AnswerRollCallResponse)(nil),   // 78: tidemark.v1.AnswerRollCallResponse
-	(*ReturnTicketResponse)(nil),     // 79: tidemark.v1.ReturnTicketResponse
-	(*ConfirmGroupResponse)(nil),     // 80: tidemark.v1.ConfirmGroupResponse
+	(CommandState)(0),                // 1: tidemark.v1.CommandState
+	(TrashMode)(0),                   // 2: tidemark.v1.TrashMode
+	(*LayerSpec)(nil),                // 3: tidemark.v1.LayerSpec
+	(*Layer)(nil),                    // 4: tidemark.v1.Layer
+	(*Transfer)(nil),                 // 5: tidemark.v1.Transfer
+	(*Holder)(nil),                   // 6: tidemark.v1.Holder
+	(*Hold)(nil),                     // 7: tidemark.v1.Hold
+	(*Snapshot)(nil),                 // 8: tidemark.v1.Snapshot
+	(*Mark)(nil),                     // 9: tidemark.v1.Mark
+	(*Terms)(nil),                    // 10: tidemark.v1.Terms
+	(*Actor)(nil),                    // 11: tidemark.v1.Actor
+	(*Caller)(nil),                   // 12: tidemark.v1.Caller
+	(*RegisterHostRequest)(nil),      // 13: tidemark.v1.RegisterHostRequest
+	(*RegisterHostResponse)(nil),     // 14: tidemark.v1.RegisterHostResponse
+	(*ListHoldersRequest)(nil),       // 15: tidemark.v1.ListHoldersRequest
+	(*ListHoldersResponse)(nil),      // 16: tidemark.v1.ListHoldersResponse
+	(*HeartbeatRequest)(nil),         // 17: tidemark.v1.HeartbeatRequest
+	(*HeartbeatCredential)(nil),      // 18: tidemark.v1.HeartbeatCredential
+	(*HeartbeatResponse)(nil),        // 19: tidemark.v1.HeartbeatResponse
+	(*FenceHostRequest)(nil),         // 20: tidemark.v1.FenceHostRequest
+	(*FenceHostResponse)(nil),        // 21: tidemark.v1.FenceHostResponse
+	(*FenceHostsRequest)(nil),        // 22: tidemark.v1.FenceHostsRequest
+	(*FenceHostsResponse)(nil),       // 23: tidemark.v1.FenceHostsResponse
+	(*PinRequest)(nil),               // 24: tidemark.v1.PinRequest
+	(*PinResponse)(nil),              // 25: tidemark.v1.PinResponse
+	(*Renewal)(nil),                  // 26: tidemark.v1.Renewal
+	(*PackedURLs)(nil),               // 27: tidemark.v1.PackedURLs
+	(*GetHoldRequest)(nil),           // 28: tidemark.v1.GetHoldRequest
+	(*GetHoldResponse)(nil),          // 29: tidemark.v1.GetHoldResponse
+	(*PackedChain)(nil),              // 30: tidemark.v1.PackedChain
+	(*ReleaseRequest)(nil),           // 31: tidemark.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),          // 32: tidemark.v1.ReleaseResponse
+	(*CancelPinsRequest)(nil),        // 33: tidemark.v1.CancelPinsRequest
+	(*CancelPinsResponse)(nil),       // 34: tidemark.v1.CancelPinsResponse
+	(*ListHoldsRequest)(nil),         // 35: tidemark.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),        // 36: tidemark.v1.ListHoldsResponse
+	(*AddLayersRequest)(nil),         // 37: tidemark.v1.AddLayersRequest
+	(*AddLayersResponse)(nil),        // 38: tidemark.v1.AddLayersResponse
+	(*SealRequest)(nil),              // 39: tidemark.v1.SealRequest
+	(*SealResponse)(nil),             // 40: tidemark.v1.SealResponse
+	(*GetLayerRequest)(nil),          // 41: tidemark.v1.GetLayerRequest
+	(*GetLayerResponse)(nil),         // 42: tidemark.v1.GetLayerResponse
+	(*PublishRequest)(nil),           // 43: tidemark.v1.PublishRequest
+	(*PublishResponse)(nil),          // 44: tidemark.v1.PublishResponse
+	(*SandboxCheckpoint)(nil),        // 45: tidemark.v1.SandboxCheckpoint
+	(*OpenedSandbox)(nil),            // 46: tidemark.v1.OpenedSandbox
+	(*DeleteSnapshotRequest)(nil),    // 47: tidemark.v1.DeleteSnapshotRequest
+	(*DeletionRefusal)(nil),          // 48: tidemark.v1.DeletionRefusal
+	(*DeleteSnapshotResponse)(nil),   // 49: tidemark.v1.DeleteSnapshotResponse
+	(*UndeleteSnapshotRequest)(nil),  // 50: tidemark.v1.UndeleteSnapshotRequest
+	(*UndeleteSnapshotResponse)(nil), // 51: tidemark.v1.UndeleteSnapshotResponse
+	(*GetSnapshotRequest)(nil),       // 52: tidemark.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),      // 53: tidemark.v1.GetSnapshotResponse
+	(*ListSnapshotsRequest)(nil),     // 54: tidemark.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 55: tidemark.v1.ListSnapshotsResponse
+	(*Name)(nil),                     // 56: tidemark.v1.Name
+	(*SetNameRequest)(nil),           // 57: tidemark.v1.SetNameRequest
+	(*SetNameResponse)(nil),          // 58: tidemark.v1.SetNameResponse
+	(*GetNameRequest)(nil),           // 59: tidemark.v1.GetNameRequest
+	(*GetNameResponse)(nil),          // 60: tidemark.v1.GetNameResponse
+	(*ListNamesRequest)(nil),         // 61: tidemark.v1.ListNamesRequest
+	(*ListNamesResponse)(nil),        // 62: tidemark.v1.ListNamesResponse
+	(*GetTopologyRequest)(nil),       // 63: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),      // 64: tidemark.v1.GetTopologyResponse
+	(*ErrorDetail)(nil),              // 65: tidemark.v1.ErrorDetail
+	nil,                              // 66: tidemark.v1.Transfer.HeadersEntry
+	nil,                              // 67: tidemark.v1.Snapshot.LabelsEntry
+	nil,                              // 68: tidemark.v1.Terms.LabelsEntry
+	nil,                              // 69: tidemark.v1.CancelPinsResponse.HoldsEntry
+	nil,                              // 70: tidemark.v1.PublishRequest.LabelsEntry
+	nil,                              // 71: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	nil,                              // 72: tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	(*Settlement)(nil),               // 73: tidemark.v1.Settlement
+	(*TakeTicketRequest)(nil),        // 74: tidemark.v1.TakeTicketRequest
+	(*AnswerRollCallRequest)(nil),    // 75: tidemark.v1.AnswerRollCallRequest
+	(*ReturnTicketRequest)(nil),      // 76: tidemark.v1.ReturnTicketRequest
+	(*ConfirmGroupRequest)(nil),      // 77: tidemark.v1.ConfirmGroupRequest
+	(*TakeTicketResponse)(nil),       // 78: tidemark.v1.TakeTicketResponse
+	(*AnswerRollCallResponse)(nil),   // 79: tidemark.v1.AnswerRollCallResponse
+	(*ReturnTicketResponse)(nil),     // 80: tidemark.v1.ReturnTicketResponse
+	(*ConfirmGroupResponse)(nil),     // 81: tidemark.v1.ConfirmGroupResponse
 }
 var file_repository_proto_depIdxs = []int32{
-	2,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
+	3,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
-	4,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
-	65, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
-	4,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
-	10, // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
-	9,  // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
-	72, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
-	66, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
-	10, // 9: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
-	8,  // 10: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
-	67, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
-	5,  // 12: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
-	17, // 13: tidemark.v1.HeartbeatRequest.credential:type_name -> tidemark.v1.HeartbeatCredential
-	11, // 14: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
-	11, // 15: tidemark.v1.FenceHostsRequest.caller:type_name -> tidemark.v1.Caller
-	11, // 16: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 17: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
-	45, // 18: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	8,  // 19: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
-	3,  // 20: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
-	25, // 21: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
-	26, // 22: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
-	29, // 23: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
-	11, // 24: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 25: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
-	3,  // 26: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
-	25, // 27: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	72, // 28: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
-	68, // 29: tidemark.v1.CancelPinsResponse.holds:type_name -> tidemark.v1.CancelPinsResponse.HoldsEntry
-	6,  // 30: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	2,  // 31: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
-	11, // 32: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 33: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
-	3,  // 34: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	11, // 35: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
-	3,  // 36: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	69, // 37: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	8,  // 38: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
-	44, // 39: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
-	11, // 40: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
-	7,  // 41: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	45, // 42: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	72, // 43: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
-	11, // 44: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
-	1,  // 45: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
-	47, // 46: tidemark.v1.DeleteSnapshotResponse.uncited_refusal:type_name -> tidemark.v1.DeletionRefusal
-	7,  // 47: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	7,  // 48: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	3,  // 49: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	70, // 50: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	7,  // 51: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	55, // 52: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	71, // 53: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	12, // 54: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	14, // 55: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	16, // 56: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	19, // 57: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	21, // 58: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
-	23, // 59: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	27, // 60: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	30, // 61: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	32, // 62: tidemark.v1.RepositoryService.CancelPins:input_type -> tidemark.v1.CancelPinsRequest
-	34, // 63: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	73, // 64: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
-	74, // 65: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
-	75, // 66: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
-	76, // 67: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
-	36, // 68: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	38, // 69: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	40, // 70: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	42, // 71: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	46, // 72: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	49, // 73: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
-	51, // 74: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	53, // 75: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	56, // 76: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	58, // 77: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	60, // 78: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	62, // 79: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	13, // 80: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	15, // 81: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	18, // 82: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	20, // 83: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	22, // 84: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
-	24, // 85: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	28, // 86: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	31, // 87: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	33, // 88: tidemark.v1.RepositoryService.CancelPins:output_type -> tidemark.v1.CancelPinsResponse
-	35, // 89: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	77, // 90: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
-	78, // 91: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
-	79, // 92: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
-	80, // 93: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
-	37, // 94: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	39, // 95: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	41, // 96: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	43, // 97: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	48, // 98: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	50, // 99: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
-	52, // 100: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	54, // 101: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	57, // 102: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	59, // 103: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	61, // 104: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	63, // 105: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	80, // [80:106] is the sub-list for method output_type
-	54, // [54:80] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	5,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
+	66, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
+	5,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
+	11, // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
+	10, // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
+	73, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
+	67, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	11, // 9: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
+	9,  // 10: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
+	68, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
+	1,  // 12: tidemark.v1.RegisterHostRequest.command:type_name -> tidemark.v1.CommandState
+	6,  // 13: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
+	18, // 14: tidemark.v1.HeartbeatRequest.credential:type_name -> tidemark.v1.HeartbeatCredential
+	12, // 15: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
+	12, // 16: tidemark.v1.FenceHostsRequest.caller:type_name -> tidemark.v1.Caller
+	12, // 17: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
+	7,  // 18: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
+	46, // 19: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	9,  // 20: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
+	4,  // 21: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
+	26, // 22: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
+	27, // 23: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
+	30, // 24: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
+	12, // 25: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
+	7,  // 26: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
+	4,  // 27: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
+	26, // 28: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
+	73, // 29: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
+	69, // 30: tidemark.v1.CancelPinsResponse.holds:type_name -> tidemark.v1.CancelPinsResponse.HoldsEntry
+	7,  // 31: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	3,  // 32: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
+	12, // 33: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
+	7,  // 34: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
+	4,  // 35: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
+	12, // 36: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
+	4,  // 37: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	70, // 38: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	9,  // 39: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
+	45, // 40: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
+	12, // 41: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
+	8,  // 42: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	46, // 43: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	73, // 44: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
+	12, // 45: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
+	2,  // 46: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
+	48, // 47: tidemark.v1.DeleteSnapshotResponse.uncited_refusal:type_name -> tidemark.v1.DeletionRefusal
+	8,  // 48: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	8,  // 49: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	4,  // 50: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	71, // 51: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	8,  // 52: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	56, // 53: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	72, // 54: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	13, // 55: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	15, // 56: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	17, // 57: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	20, // 58: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	22, // 59: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
+	24, // 60: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	28, // 61: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	31, // 62: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	33, // 63: tidemark.v1.RepositoryService.CancelPins:input_type -> tidemark.v1.CancelPinsRequest
+	35, // 64: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	74, // 65: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
+	75, // 66: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
+	76, // 67: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
+	77, // 68: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
+	37, // 69: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	39, // 70: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	41, // 71: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	43, // 72: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	47, // 73: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	50, // 74: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
+	52, // 75: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	54, // 76: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	57, // 77: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	59, // 78: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	61, // 79: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	63, // 80: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	14, // 81: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	16, // 82: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	19, // 83: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	21, // 84: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	23, // 85: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
+	25, // 86: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	29, // 87: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	32, // 88: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	34, // 89: tidemark.v1.RepositoryService.CancelPins:output_type -> tidemark.v1.CancelPinsResponse
+	36, // 90: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	78, // 91: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
+	79, // 92: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
+	80, // 93: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
+	81, // 94: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
+	38, // 95: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	40, // 96: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	42, // 97: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	44, // 98: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	49, // 99: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	51, // 100: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
+	53, // 101: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	55, // 102: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	58, // 103: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	60, // 104: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	62, // 105: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	64, // 106: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	81, // [81:107] is the sub-list for method output_type
+	55, // [55:81] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -6094,7 +6173,7 @@ func file_repository_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -1,16 +1,18 @@
 package test
 
 import (
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // pushFrom runs a command as a container with that state directory does.
@@ -88,16 +90,51 @@ func TestStatusWarnsBeforeAHostsCredentialEnds(t *testing.T) {
 	isWarnedWith("8760h", false)
 }
 
+func quickSuspicion(_ int, c *config.Node) { c.Hosts.SuspectAfter = 2 * time.Second }
+
 func TestTheHoldsOfACommandThatDiedWithItsDirectoryAreReported(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "dead-command-unreported")
-	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1, Configure: quickSuspicion})
 	a := pushDisk(w)
 	a.launcher = []string{"env", "TIDEMARK_HOLDER=", "TIDEMARK_STATE=" + w.TempDir()}
 	a.start("--socket", w.socketPath()).crash()
 	holder := w.holdersOfCommands()[0]
-	w.expect(len(w.holds(w.sdk.Host(holder.Id))) == 1, holder)
-	if !holder.Watched {
-		bug.Errorf("the holder keeps its hold, and will never be a suspect")
+	w.run(w.handOverFromNewContainer(), 0) // Its hold is no leftover.
+	w.waitForStatus(1, "fallen silent", holder.Id)
+	left := w.holds(w.sdk.Host(holder.Id))
+	w.expect(len(left) == 1, left)
+	w.cli(0, "release", left[0])
+	w.waitForStatus(0, "All is well")
+}
+
+func (w *world) handOverFromNewContainer() *exec.Cmd {
+	cmd := w.command(localtest.Binary(w), "push", "--hold", "disk="+w.file([]byte("data")))
+	cmd.Env = append(cmd.Env, "TIDEMARK_HOLDER=", "TIDEMARK_STATE="+w.TempDir())
+	return cmd
+}
+
+func TestCommandsThatHandOverAHoldLeaveRoomForTheAgent(t *testing.T) {
+	t.Parallel()
+	const quota, lasting = 10, 5
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2, Configure: quickSuspicion})
+	w.run(w.handOverFromNewContainer(), 0)
+	machine, _, _ := strings.Cut(w.holdersOfCommands()[0].Host, "/")
+	w.setQuota(client.HostScope(machine), &api.Quota{Holders: new(int64(quota))})
+	for range quota - 2 {
+		w.run(w.handOverFromNewContainer(), 0)
 	}
+	refusal, _ := w.handOverFromNewContainer().CombinedOutput()
+	w.check(failure(w.sdk.Register(w.ctx, machine, "next-boot")))
+	w.wantText(string(refusal), "quota")
+
+	holders := w.holdersOfCommands()
+	w.expect(len(holders) == quota-1, holders)
+	slices.SortFunc(holders, func(a, b *api.Holder) int { return len(b.BootId) - len(a.BootId) }) // Those for one run come first.
+	for _, holder := range holders[1:] {
+		for _, hold := range w.holds(w.sdk.Host(holder.Id)) {
+			w.cli(0, "release", hold)
+		}
+	}
+	eventually(w, "the emptied holders for one run are fenced", func() bool { return len(w.holdersOfCommands()) == lasting+1 })
+	w.expect(len(w.holds(w.sdk.Host(holders[0].Id))) == 1, "a hold that was handed over to have ended")
 }

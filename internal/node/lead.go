@@ -211,8 +211,9 @@ func (n *node) writeFinalRecords(ctx context.Context, shards []ids.Shard) error 
 func (n *node) watchHosts(ctx context.Context, group *errgroup.Group, local *server.Local) {
 	hostList := n.config.Hosts
 	local.Detector = hosts.New(local.Arbiter, &n.clock, hostList, n.log)
+	local.Commands = hosts.NewCommands(local.Arbiter, local.Peers, &n.clock, hostList)
 	group.Go(func() error {
-		task.Run(ctx, n.log, local.Detector.Tasks())
+		task.Run(ctx, n.log, append(local.Detector.Tasks(), local.Commands.Task()))
 		return nil
 	})
 	if agent := hosts.NewAgent(hostList.FenceAgent); agent != nil {

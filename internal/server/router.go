@@ -52,6 +52,7 @@ type Local struct {
 	Accountant *quota.Accountant
 	Retention  *retention.Worker
 	Detector   *hosts.Detector // only on shard 0
+	Commands   *hosts.Commands // only on shard 0
 	Stalls     task.Stalls     // of the shard's tasks
 
 	shipping   batch.Waits[*ownership.Attempt]

@@ -238,6 +238,18 @@ func (c calls) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapsho
 	return via((*Local).ListShardSnapshots, (*peer).ListShardSnapshots).on(ctx, c, req.Shard, req)
 }
 
+// RegisterHost also hears what a command says of itself.
+func (l *Local) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
+	reply, err := l.Shard.RegisterHost(ctx, req)
+	if err != nil || reply.Fenced || req.Command == api.CommandState_COMMAND_STATE_UNSPECIFIED {
+		return reply, err
+	}
+	holder, _ := ids.ParseHolder(reply.Holder) // the shard has just made it
+	interval, err := l.Commands.Hear(ctx, holder.Number, req.Command)
+	reply.IntervalMs = interval.Milliseconds()
+	return reply, err
+}
+
 // Heartbeat notes that a holder lives. That needs no ownership record, but the news of a fence does (I15).
 func (l *Local) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
 	reply, err := l.Detector.Heartbeat(ctx, req)
@@ -282,6 +294,7 @@ func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*
 	status.Problems = append(status.Problems, l.DoubtProblems(&state)...)
 	if l.Detector != nil {
 		status.Problems = append(status.Problems, l.Detector.Problems()...)
+		status.Problems = append(status.Problems, l.Commands.Problems()...)
 	}
 	return status, nil
 }

@@ -25,10 +25,14 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 		return nil, f.err
 	}
 	return decide(ctx, s, early(func(tx *catalog.Tx) (*api.RegisterHostResponse, error) {
+		var err error
 		if req.LeaveRoom {
-			if err := registry.LeavesRoom(tx, host, boot); err != nil {
-				return nil, err
-			}
+			err = registry.LeavesRoom(tx, host, boot, 1)
+		} else if req.Command != api.CommandState_COMMAND_STATE_UNSPECIFIED {
+			err = registry.LeavesRoom(tx, host, boot, 9) // The last tenth is for the machine's agent.
+		}
+		if err != nil {
+			return nil, err
 		}
 		holder, err := registry.Register(tx, host, boot)
 		if err != nil {

@@ -1,8 +1,8 @@
-# A dead container's holds stay unreported
+# A dead container's holds stayed unreported
 
-- **Status:** open
-- **Tests:** `TestTheHoldsOfACommandThatDiedWithItsDirectoryAreReported` in `test`, which is expected to fail
-- **Cost:** None.
+- **Status:** fixed
+- **Tests:** `TestTheHoldsOfACommandThatDiedWithItsDirectoryAreReported` in `test`
+- **Cost:** A command that takes holds makes one more call to shard 0 when it ends, for at most 2 s, and one every 10 s.
 - **Found by:** A model that tested cb26539d.
 
 ## How it showed
@@ -17,4 +17,12 @@ Commands send no heartbeats, so their holders are never suspects.
 
 Nothing can end those holds by itself, since a dead container looks like a paused one (I9). The fence by hand is [now safe](containers-shared-the-holder-of-their-commands.md).
 
-Today's heartbeats cannot report them: a killed command would have the fence agent power its machine off, and a finished one would stay a suspect. That takes a watch which ends with a directory's last hold, and which the fence agent ignores. It was not built.
+Heartbeats cannot report them: a killed command would have the fence agent power its machine off, and a finished one would stay a suspect.
+
+## The fix
+
+A command says in `RegisterHost` that it runs, repeats that, and says when it has ended. Shard 0 keeps one row for the holder meanwhile. If the reports stop for `hosts.suspect_after` and the holder has holds, `status` shows `command_silent`.
+
+A field of `Heartbeat` would not do, since an earlier node would ignore it and run the fence agent. A row for each run would go on reporting a killed `attach` after it was started again.
+
+If a command's last report is lost and it has handed over a hold, `status` names its holder until that hold is released or another command ends there.

@@ -69,14 +69,14 @@ func Register(tx *catalog.Tx, host, bootID string) (ids.Holder, error) {
 	return id, nil
 }
 
-// LeavesRoom refuses a new holder of a machine that has used half of its quota of holders.
-func LeavesRoom(tx *catalog.Tx, host, bootID string) error {
+// LeavesRoom refuses a new holder unless its machine's quota then has room for one more holder for every so many that it has.
+func LeavesRoom(tx *catalog.Tx, host, bootID string, every int64) error {
 	if tx.Has(schema.Table(schema.TableBoot).Text(host).Text(bootID)) {
 		return nil
 	}
 	account := tenants.Host(host)
-	asManyAgain := tenants.Amounts{tenants.Holders: tx.Tenants().Used(account)[tenants.Holders] + 1}
-	return policy.WithinQuota(&tx.Tx, asManyAgain, account)
+	wanted := tenants.Amounts{tenants.Holders: tx.Tenants().Used(account)[tenants.Holders]/every + 1}
+	return policy.WithinQuota(&tx.Tx, wanted, account)
 }
 
 // homeOfMachine returns the home of an earlier holder of the same machine. They all share one,

@@ -80,6 +80,7 @@ const (
 	TableRoll     = '&' // tickets and roll calls; see TicketsKey
 	TableFenceLog = '=' // position → holder; the table's letter alone → the last position
 	TableUncopied = '>' // name, 0 → Uncopied
+	TableCommand  = '@' // holder → Command
 
 	// Only on the shards that keep copies of the names.
 	TableNameCopy = '<' // name, 0 → Name; the table's letter alone → the highest version that was withdrawn

@@ -34,6 +34,8 @@ export type Reason =
   | "volume_in_use"
   | "wrong_key"
 
+export type CommandState = "COMMAND_STATE_UNSPECIFIED" | "COMMAND_STATE_RUNNING" | "COMMAND_STATE_ENDED" | "COMMAND_STATE_LAST_ENDED";
+
 export type LayerState = "LAYER_STATE_UNSPECIFIED" | "LAYER_STATE_OPEN" | "LAYER_STATE_SEALED" | "LAYER_STATE_CONDEMNED" | "LAYER_STATE_DELETED";
 
 export type TrashMode = "TRASH_MODE_UNSPECIFIED" | "TRASH_MODE_WHILE_ROOM" | "TRASH_MODE_PURGE";
@@ -1512,12 +1514,16 @@ export interface RegisterHostRequest {
   bootId: string;
   /** A new holder is refused with `quota_exceeded` once its machine has used half of its quota of holders. */
   leaveRoom: boolean;
+  /** The command line sends this in place of heartbeats, which would have a killed command's machine powered off. */
+  command: CommandState;
 }
 
 export interface RegisterHostResponse {
   holder: string;
   /** the holder is refused for good, so register with another `boot_id` */
   fenced: boolean;
+  /** when to repeat COMMAND_STATE_RUNNING */
+  intervalMs: number;
 }
 
 /** Idempotent: releasing a released or forgotten hold succeeds. */

@@ -1100,10 +1100,12 @@ const schema: Schema = {
     host: { type: "string" },
     bootId: { type: "string" },
     leaveRoom: { type: "boolean" },
+    command: { type: "string", zero: "COMMAND_STATE_UNSPECIFIED" },
   },
   RegisterHostResponse: {
     holder: { type: "string" },
     fenced: { type: "boolean" },
+    intervalMs: { type: "number" },
   },
   ReleaseRequest: {
     hold: { type: "string" },

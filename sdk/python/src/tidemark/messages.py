@@ -7,6 +7,8 @@ import builtins
 from dataclasses import dataclass, field
 from typing import Literal
 
+CommandState = Literal["COMMAND_STATE_UNSPECIFIED", "COMMAND_STATE_RUNNING", "COMMAND_STATE_ENDED", "COMMAND_STATE_LAST_ENDED"]
+
 LayerState = Literal["LAYER_STATE_UNSPECIFIED", "LAYER_STATE_OPEN", "LAYER_STATE_SEALED", "LAYER_STATE_CONDEMNED", "LAYER_STATE_DELETED"]
 
 TrashMode = Literal["TRASH_MODE_UNSPECIFIED", "TRASH_MODE_WHILE_ROOM", "TRASH_MODE_PURGE"]
@@ -1617,6 +1619,8 @@ class RegisterHostRequest:
     boot_id: str = ""
     leave_room: bool = False
     """A new holder is refused with `quota_exceeded` once its machine has used half of its quota of holders."""
+    command: CommandState = "COMMAND_STATE_UNSPECIFIED"
+    """The command line sends this in place of heartbeats, which would have a killed command's machine powered off."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1624,6 +1628,8 @@ class RegisterHostResponse:
     holder: str = ""
     fenced: bool = False
     """the holder is refused for good, so register with another `boot_id`"""
+    interval_ms: int = 0
+    """when to repeat COMMAND_STATE_RUNNING"""
 
 
 @dataclass(frozen=True, kw_only=True)
