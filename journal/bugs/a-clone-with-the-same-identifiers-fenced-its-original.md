@@ -24,7 +24,14 @@ Commands made the same mistake with the journals of an earlier boot, whose holds
 
 ## What is left
 
-A copy of the whole disk that is newer than the last heartbeat which the catalog remembers, on a machine with the same UUID and cards, has exactly the state of a reboot. Only never fencing after a reboot would close that.
+A copy of the whole disk that is newer than the last heartbeat which the catalog remembers, on a machine with the same UUID and cards, has exactly the state of a reboot.
+
+No fix keeps both halves of the promise. Take a host that falls silent. In one history it has lost power, and boots again. In the other it is cut off, and such a copy of its disk boots.
+The new agent reads the same bytes in both, and the nodes get the same messages for as long as the cut lasts. So whatever fences in the first history also fences in the second. A longer wait only needs a longer cut.
+
+[Never fencing after a reboot](../../lab/alternatives/no-fence-after-a-reboot/README.md) was built. The clone's test then passed, and the three tests of a reboot's fence failed.
+Every reboot would keep its holds until an operator came, since the fence agent spares a machine that has a later boot. Its ticket would also stop the deletion of all older layers after the next crash of a shard.
+That would befall every fleet, whereas the loss needs two machines with one firmware UUID and the same network cards. So it was left out.
 
 ## Review
 

@@ -19,6 +19,9 @@ Each shard keeps its own tokens. For the second shard, this request is the same 
 Every request would have to be recorded on a shard that its token chooses, or be put to all shards. A pin would then be two commits on two shards, and would fail while an unrelated shard
 is down. Other promises forbid both, so no fix keeps them all. [The guarantees](../../docs/reference/guarantees.md) promise `token_mismatch` only on one shard. The SDKs never use a token twice.
 
+A token that names its shard would need no second commit. But released programs, curl and grants make tokens at random, and a pin by name does not know its shard in advance.
+Asking the other shards only when they answer in time would take silence for "unused". Neither was built.
+
 ## How it ended
 
 The promise is for one shard, and the guarantees assume one token for each request. The test now checks that promise.
