@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A restarted agent reads nothing from the bucket until its journal is recovered.
