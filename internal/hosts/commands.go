@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -44,17 +45,7 @@ func NewCommands(a arbiter.Arbiter, peers api.PeerServiceClient, c clock.Clock, 
 // Hear records what a command says of itself, and returns when it should say so again.
 func (c *Commands) Hear(ctx context.Context, holder uint32, state api.CommandState) (time.Duration, error) {
 	c.note(holder, "")
-	return c.interval, c.arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) {
-		tx.Housekeeping()
-		switch key := schema.CommandKey(holder); {
-		case state == api.CommandState_COMMAND_STATE_LAST_ENDED:
-			tx.PutRow(key, &schema.Command{Last: true})
-		case state == api.CommandState_COMMAND_STATE_ENDED:
-			tx.DeleteRow(key) // Any other command of the holder puts it back.
-		case !tx.Has(key):
-			tx.PutRow(key, &schema.Command{})
-		}
-	})
+	return c.interval, c.arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { registry.NoteCommand(tx, holder, state) })
 }
 
 // note puts off the next look at a holder. It is reported meanwhile if it has a description.
@@ -116,17 +107,11 @@ func (c *Commands) look(ctx context.Context, number uint32) error {
 	}
 	c.note(number, "")
 	return c.arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
-		_, isWatched := tx.Watched(number)
-		hasTicket := tx.Count(schema.TicketsKey().Holder(number), 1) > 0
-		switch {
-		case !row.Last:
-			tx.Housekeeping()
-		case isWatched, hasTicket: // Whoever was given its hold may pin again.
-			return
-		default:
-			tx.RecordFence(holder.ID, "its only command has ended, and its holds were released")
+		if row.Last {
+			registry.RetireCommands(tx, holder.ID)
+		} else {
+			registry.NoteCommand(tx, number, api.CommandState_COMMAND_STATE_ENDED)
 		}
-		tx.DeleteRow(schema.CommandKey(number))
 	})
 }
 
