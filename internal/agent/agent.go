@@ -259,6 +259,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	a.fs = volumefs.New(a.manager, volumefs.Options{
 		Mount: a.Mount, Device: a.device, Group: a.Group, Disk: a.State, StateFile: vmm.StateFile, ShowHoles: a.ShowHoles,
 		UnusedMount: supervisor.UnusedMount(a.State), Handles: handles, Notes: a.notes, Pusher: pusher, Observer: a.prefetcher, Log: a.Log,
+		PassesFlushes: a.passesFlushes,
 	})
 	for _, image := range a.manager.Images() {
 		a.prefetcher.Adopt(image)

@@ -42,6 +42,7 @@ func (a *agent) captureFirecracker(ctx context.Context, v *volume.Volume, where 
 	if err != nil {
 		return captured{}, err
 	}
+	a.fs.NoteSocket(v, capture.PID, where.Socket)
 	description, err := vmm.Describe("firecracker/" + capture.Version)
 	if err == nil {
 		err = description.Record(capture.Checkpoint)
@@ -70,4 +71,18 @@ func (a *agent) resumeFirecrackers(ctx context.Context) {
 			}
 		}()
 	}
+}
+
+// passesFlushes is volumefs.Options.PassesFlushes. It can ask only a Firecracker that is attached, or that a checkpoint has named.
+func (a *agent) passesFlushes(ctx context.Context, v *volume.Volume, pid int) (bool, error) {
+	_, attached := a.firecrackers().Attached(v)
+	socket := cmp.Or(attached.GetSocket(), a.fs.NotedSocket(v, pid))
+	if socket == "" {
+		return false, fmt.Errorf("the socket of process %d is unknown", pid)
+	}
+	passes, err := firecracker.PassesFlushes(ctx, socket, pid)
+	if err == nil && !passes {
+		a.Log.Warn("a drive offers its guest no flush, so every write is synced, which is slow; boot with the cache_type Writeback", "volume", v.Name())
+	}
+	return passes, err
 }

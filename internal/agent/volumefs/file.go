@@ -159,8 +159,8 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 		}
 		err = unix.ENOSPC
 	}
-	if err == nil && in.Flags&unix.O_DSYNC != 0 && !fs.isCached(f) {
-		err = f.content.Sync() // the kernel asks for that only if it caches the file
+	if err == nil && fs.mustSync(f, in) {
+		err = f.content.Sync()
 	}
 	status = fs.fileStatus(f, err)
 	if isWriteback {

@@ -7,6 +7,7 @@
 package volumefs
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -47,11 +48,13 @@ type Options struct {
 	ShowHoles bool
 	// StateFile names the file of a VM's state, which checkpoints replace without going through the mount.
 	StateFile string
-	Handles   *Handles
-	Notes     *Notes
-	Pusher    *fusedev.Pusher
-	Observer  Observer
-	Log       *slog.Logger
+	// PassesFlushes reports whether each writable drive of a volume's Firecracker passes its guest's flushes on.
+	PassesFlushes func(ctx context.Context, v *volume.Volume, pid int) (bool, error)
+	Handles       *Handles
+	Notes         *Notes
+	Pusher        *fusedev.Pusher
+	Observer      Observer
+	Log           *slog.Logger
 }
 
 // An Observer is told how volumes are used. Its methods must return at once.
@@ -107,6 +110,7 @@ type directory struct {
 	syncing chan struct{}
 	// accepting has an element while a loss is being accepted, so a file has one rescue at a time.
 	accepting chan struct{}
+	drives    driveKinds
 
 	mu    sync.Mutex
 	files map[string]*file // by name

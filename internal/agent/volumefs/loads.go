@@ -88,6 +88,9 @@ func identifyProcess(pid int) string {
 func (fs *FS) admit(f *file, pid int, flags uint32) fuse.Status {
 	v := f.directory.volume
 	isRecognised := isFirecracker(pid)
+	if isRecognised && fs.mayBeDrive(f, flags) {
+		f.directory.drives.forget()
+	}
 	if isRecognised {
 		err := fs.o.Notes.replace(firecrackerKey(v), identifyProcess(pid))
 		if err != nil {

@@ -1,0 +1,47 @@
+# Synced writes got no FSYNC
+
+- **Bugs:** H1, H2, syncfs-of-volumes
+- **Status:** H1 and H2 are fixed, and syncfs-of-volumes is open
+- **Tests:** `internal/agent/synced_writes_test.go`, `TestOnlyWritebackDrivesPassFlushes`
+- **Cost:** A Firecracker drive of the default type is about ten times slower; see below.
+- **Found by:** A model, as the tester of hosts.
+
+## How it showed
+
+A host crashed after a write had been confirmed as durable. The reboot dropped the write, and `close` needed no `--discard`.
+
+## What caused it
+
+The agent waited for an FSYNC that never came.
+
+- **H2:** Firecracker's default drive, which the guide used, offers no flush. A guest takes that for a disk with no cache, so its `fsync` sends nothing.
+- **H1:** The kernel sends no FSYNC after an asynchronous write with `O_DIRECT` and `O_DSYNC`.
+- **syncfs-of-volumes:** The kernel passes neither `sync` nor `syncfs` on to an ordinary FUSE mount.
+
+## How it was fixed
+
+`FS.mustSync` names the writes that the agent syncs before it answers. They include each write to a running Firecracker's drives, until its API has said that all are `Writeback`.
+The agent asks in the background, since the thread that would answer may be waiting for the write. The guide now gives that type.
+
+| Option, not built | Why it lost |
+|---|---|
+| Change only the guide | Saved VMs and users' programs keep the default. |
+| Refuse such drives | No VM that is already saved could be resumed. |
+| Flush every second | The last second's confirmed writes are lost. |
+| Only make `close` need `--discard` | The writes are lost all the same. |
+| Take a first FSYNC as a sign of `Writeback` | Firecracker syncs every drive when it saves a VM. |
+
+## The cost
+
+A small guest under Firecracker 1.16.2 kept 16 requests of 4 KiB under way, half of them writes. Each figure is from 3,072 requests, on a busy machine.
+
+| Drive | Requests a second: booted, after a checkpoint, resumed |
+|---|---|
+| `Writeback`, attached | 29,500, 49,400, 27,500 |
+| `Writeback`, not attached | 1,900, 25,600 |
+| The default | 2,500, 3,000, 2,500 |
+
+## Limits
+
+- Nothing tells the agent of a `syncfs`. The only fix would be to sync every write of every program.
+- A Firecracker in a PID namespace that the agent cannot see into is not recognised, and needs `Writeback`. QEMU's `cache=unsafe` drops flushes because its user has asked for that.
