@@ -294,6 +294,7 @@ type SandboxSource struct {
 	WrappedKey    []byte                 `protobuf:"bytes,3,opt,name=wrapped_key,json=wrappedKey,proto3" json:"wrapped_key,omitempty"`
 	Namespace     string                 `protobuf:"bytes,4,opt,name=namespace,proto3" json:"namespace,omitempty"` // empty if the source is unknown
 	Refusal       uint32                 `protobuf:"varint,5,opt,name=refusal,proto3" json:"refusal,omitempty"`    // why it cannot be used, as a schema.Refusal; only a caller who may read it is told
+	Missing       bool                   `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"`    // as in Snapshot
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +362,13 @@ func (x *SandboxSource) GetRefusal() uint32 {
 		return x.Refusal
 	}
 	return 0
+}
+
+func (x *SandboxSource) GetMissing() bool {
+	if x != nil {
+		return x.Missing
+	}
+	return false
 }
 
 // The second step of an open, if the sandbox's base is on another shard.
@@ -573,14 +581,15 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSandboxesRequestR\arequest\"-\n" +
 	"\x13LookUpSourceRequest\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\tR\x06source\"\x9a\x01\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\"\xb4\x01\n" +
 	"\rSandboxSource\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1f\n" +
 	"\vwrapped_key\x18\x03 \x01(\fR\n" +
 	"wrappedKey\x12\x1c\n" +
 	"\tnamespace\x18\x04 \x01(\tR\tnamespace\x12\x18\n" +
-	"\arefusal\x18\x05 \x01(\rR\arefusal\"\xe7\x01\n" +
+	"\arefusal\x18\x05 \x01(\rR\arefusal\x12\x18\n" +
+	"\amissing\x18\x06 \x01(\bR\amissing\"\xe7\x01\n" +
 	"\x0ePinBaseRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.tidemark.v1.PinRequestR\arequest\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1f\n" +

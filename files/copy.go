@@ -149,6 +149,7 @@ func (j *copyJob) download(ctx context.Context, index int, advance func(int64)) 
 		return client.Source{}, err
 	}
 	if source.Spec.Sha256 != l.Spec.Sha256 {
+		j.original.ReportDamage(ctx, index)
 		return client.Source{}, fmt.Errorf("reading layer %s: %w", l.Id, client.ErrCorrupt)
 	}
 	source.Spec.Spread = true

@@ -63,9 +63,9 @@ type PushOptions struct {
 	// chain. The default is layer.DefaultIndexBudget.
 	IndexBudget int64
 	// Cache, if set, keeps the indexes and sums of the chain, so that the next push
-	// fetches none of them again. Its GiveUpAfter says how long Push waits for a damaged parent.
+	// fetches no sums again. Its GiveUpAfter says how long Push waits for a damaged parent.
 	//
-	// A warm cache saves 236 requests at depth 60. A push then reads only the blocks that it leaves to an ancestor. It is
+	// With a warm cache, a push reads only what it relies on: each index, and the blocks that it leaves to an ancestor. It is
 	// off because the caller must choose a directory and own the cache. Set it if you push onto the same chain
 	// more than once, as `tidemark push` does. See journal/host-cache.md.
 	Cache *cache.Cache
@@ -113,7 +113,15 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 	defer func() { err = hold.ReleaseAfter(ctx, err) }()
 	j.host = host.Citing(hold.ID())
 	publish.Marks = hold.Marks()
-	kept, objects, err := j.buildOn(ctx, hold, o, inputs)
+	chain, cached, err := j.openChain(ctx, hold, layer.OpenOptions{IndexBudget: o.indexBudget()})
+	if err != nil {
+		return nil, err
+	}
+	kept, objects, err := j.buildOn(ctx, chain, o, inputs)
+	if err == nil && cached != nil {
+		// The caller may delete its files now, and the cache may have the only copy of an index.
+		err = cached.CheckIndexes(ctx, kept, func(int) bool { return true })
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -148,15 +156,11 @@ func (j *job) buildRoot(ctx context.Context, o PushOptions, inputs []layer.Input
 // buildOn makes the layers of a push onto a chain, and says how many of the
 // chain's layers they are to be stacked on. The others are replaced by a merged
 // copy, if the chain would be too deep or its indexes too large with them.
-func (j *job) buildOn(ctx context.Context, hold *client.Hold, o PushOptions, inputs []layer.Input) (kept int, objects []*layer.Object, err error) {
-	chain, err := j.openChain(ctx, hold, layer.OpenOptions{IndexBudget: o.indexBudget()})
-	if err != nil {
-		return 0, nil, err
-	}
+func (j *job) buildOn(ctx context.Context, chain *layer.Chain, o PushOptions, inputs []layer.Input) (kept int, objects []*layer.Object, err error) {
 	if err := o.placeOn(ctx, chain, inputs); err != nil {
 		return 0, nil, err
 	}
-	depth := len(hold.Chain())
+	depth := chain.Depth()
 	replaced := 0
 	if depth >= maxDepth {
 		replaced = depth - keptDepth
@@ -217,14 +221,16 @@ func (o PushOptions) placeOn(ctx context.Context, parent *layer.Chain, inputs []
 	return checkVMStillFits(ctx, parent, o.Files, inputs)
 }
 
-func (j *job) openChain(ctx context.Context, hold *client.Hold, o layer.OpenOptions) (*layer.Chain, error) {
+// openChain also returns the chain as the job's cache has it, or nil if there is no cache.
+func (j *job) openChain(ctx context.Context, hold *client.Hold, o layer.OpenOptions) (*layer.Chain, *cache.Chain, error) {
 	if j.cache == nil {
-		return openHedged(ctx, hold, o)
+		chain, err := openHedged(ctx, hold, o)
+		return chain, nil, err
 	}
 	o.Required = true // it is the only chain, and has a budget of its own
-	chain, err := j.cache.OpenChainWith(ctx, hold, o)
+	cached, err := j.cache.OpenChainWith(ctx, hold, o)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return chain.Layers(), nil
+	return cached.Layers(), cached, nil
 }

@@ -22,6 +22,7 @@ These were weighed and not built:
 | Keeping files open | Opening costs a few microseconds beside 69 for decoding, and a deleted file would keep its space. |
 
 A push with a warm cache now reads nothing from the store, and with a cold one makes one request for each layer that has few sums.
+A push has since gone back to [reading every index](bugs/known-damage-was-not-asked-about.md), because the cache may have the only copy.
 
 ## Sharing requests
 

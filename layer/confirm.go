@@ -85,6 +85,13 @@ func (job *buildJob) confirmRun(ctx context.Context, parent *Chain, run []*Chunk
 	}
 }
 
+// CheckIndex reads the index of layer i from the store, past any cache. Nobody can open a chain without
+// all its indexes, even those of layers from which it has no block.
+func (c *Chain) CheckIndex(ctx context.Context, i int) error {
+	d := c.indexes[i].descriptor
+	return c.uncached().readTail(ctx, i, d, make([]byte, d.tailSize))
+}
+
 // uncached returns a chain, without files, whose reads all go to the store.
 func (c *Chain) uncached() *Chain {
 	cache, isCached := c.source.(RetryingSource)

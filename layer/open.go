@@ -187,7 +187,11 @@ func (op *opener) readTail(ctx context.Context, i int, d descriptor) ([]byte, er
 		_, err = op.built.ReadAt(tail, op.built.Size-d.tailSize)
 		return tail, err
 	}
-	return tail, c.readVerified(ctx, i, tail, size-d.tailSize, func() error {
+	return tail, c.readTail(ctx, i, d, tail)
+}
+
+func (c *Chain) readTail(ctx context.Context, i int, d descriptor, tail []byte) error {
+	return c.readVerified(ctx, i, tail, c.source.Chain()[i].Spec.Size-d.tailSize, func() error {
 		if SumOf(tail) != d.tailSum {
 			return corrupt("its index does not match its checksum")
 		}

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 
 	"github.com/tidemark/tidemark/internal/catalog/policy"
@@ -34,10 +33,7 @@ type Publish struct {
 	After  int64            // the creation time of the one that it follows, or 0
 	CopyOf *policy.Original // nil unless it is a copy
 
-	// SaidToBeLost is whether another shard, or the store in its place, has just failed to vouch for a layer of the chain.
-	SaidToBeLost bool
-	// LostElsewhere, if set, reports whether another shard has said that a layer of a chain is missing.
-	LostElsewhere func(v *schema.View, head ids.Layer) bool
+	Hearsay
 }
 
 // Publish seals the head if need be, and makes a snapshot of it. The snapshot is a reference, so
@@ -58,7 +54,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 		if err := tx.Seal(req.Head, verdicts); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		if err := cmp.Or(tx.requireIntact(req), tx.MayIssue()); err != nil {
+		if err := cmp.Or(tx.RequireIntact(req.Head, req.Hearsay), tx.MayIssue()); err != nil {
 			return schema.TokenRecord{}, err
 		}
 		publication := policy.Publication{
@@ -103,18 +99,6 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 	s.Marks = today.Marks
 	s.CopiedWriter = today.CopiedWriter
 	return s, nil
-}
-
-// requireIntact is requireWhole for a snapshot, which promises that its chain can be restored. So
-// an alarm counts too.
-func (tx *Tx) requireIntact(req Publish) error {
-	if finding, found := tx.FindingIn(tx.State, req.Head); found {
-		return fmt.Errorf("layer %v: %w", finding.Layer, schema.ErrMissing)
-	}
-	if req.SaidToBeLost || req.LostElsewhere != nil && req.LostElsewhere(&tx.View, req.Head) {
-		return schema.ErrMissing
-	}
-	return nil
 }
 
 // PutSnapshot writes a snapshot and its reference. The caller has checked that the head is

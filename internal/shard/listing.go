@@ -107,7 +107,9 @@ func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query na
 	sizing := s.Arbiter.Committed() // It has its own error, since a chain may go while it is read.
 	for _, snapshot := range snapshots {
 		// A caller that keeps the newest of a listing must not count one that cannot be restored.
-		if !view.Whole(&state, snapshot.Head) && !req.GetWithMissing() {
+		_, missing := s.findingIn(view.View, &state, snapshot.Head)
+		isUnusable := !view.Whole(&state, snapshot.Head) || missing && req.GetOnlyIfIntact()
+		if isUnusable && !req.GetWithMissing() {
 			continue
 		}
 		if req.GetOnlyIfIntact() {
@@ -133,7 +135,7 @@ func (s *Shard) snapshotsReply(view catalog.Committed, find pageFinder, query na
 		if req.GetFindPushes() {
 			showFinishedPush(listed, view.View, snapshot)
 		}
-		_, listed.Missing = s.findingIn(view.View, &state, snapshot.Head)
+		listed.Missing = missing
 		listed.Size = size
 		listed.Depth = int32(depth)
 		reply.Snapshots = append(reply.Snapshots, listed)

@@ -73,9 +73,23 @@ func (s *Shard) RollBackSandbox(ctx context.Context, req *api.RollBackSandboxReq
 	if to == 0 {
 		f.reject("to_sequence", "give the number of a checkpoint; the first is 1")
 	}
+	others := s.askAboutCheckpoint(ctx, req.Sandbox, to)
 	return s.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
-		return sandbox.RollBack(tx, change, expected, to)
+		return sandbox.RollBack(tx, change, expected, to, others)
 	})
+}
+
+// askAboutCheckpoint asks the other shards about a checkpoint's chain, as a publish does. If there is no such checkpoint, the decision says so.
+func (s *Shard) askAboutCheckpoint(ctx context.Context, box string, sequence uint64) catalog.Hearsay {
+	others := catalog.Hearsay{LostElsewhere: s.lostElsewhere}
+	id, err := ids.ParseSandbox(box)
+	if err != nil {
+		return others
+	}
+	if checkpoint, err := sandbox.CheckpointAt(s.Arbiter.Committed().View, id, sequence); err == nil {
+		others.SaidToBeLost = s.askAboutLosses(ctx, checkpoint.Head)
+	}
+	return others
 }
 
 // SetSandboxExpiry changes the time after which a sandbox is deleted.

@@ -131,6 +131,7 @@ func (s *Shard) askForSource(ctx context.Context, req *api.CreateSandboxRequest,
 		Snapshot: field(f, "snapshot", found.Snapshot, ids.ParseSnapshot),
 		Layer:    field(f, "layer", found.Layer, ids.ParseLayer),
 		Key:      string(found.WrappedKey),
+		Missing:  found.Missing,
 	}
 	return source, f.err
 }
@@ -150,8 +151,10 @@ func (s *Shard) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) 
 		if refusal, refused := errors.AsType[schema.Refusal](err); refused {
 			return &api.SandboxSource{Namespace: source.Namespace, Refusal: uint32(refusal)}, nil
 		}
+		_, missing := s.findingIn(&tx.View, tx.State, source.Row)
 		return &api.SandboxSource{
 			Snapshot: source.Snapshot.String(), Layer: source.Layer.String(), WrappedKey: []byte(source.Key), Namespace: source.Namespace,
+			Missing: missing,
 		}, err
 	})
 }

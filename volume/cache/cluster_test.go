@@ -165,7 +165,7 @@ func BenchmarkFirstBlock(b *testing.B) {
 	}
 }
 
-func TestAPushWithACacheReadsNothingAgain(t *testing.T) {
+func TestAPushWithACacheReadsOnlyTheIndexesAgain(t *testing.T) {
 	var requests atomic.Int64
 	d := newDeep(t, 1, 1<<20, func(r *http.Request) {
 		if r.Method == http.MethodGet {
@@ -174,8 +174,8 @@ func TestAPushWithACacheReadsNothingAgain(t *testing.T) {
 	})
 	dir := t.TempDir()
 	o := files.PushOptions{Parent: d.snapshots[55], Files: []files.File{{Name: "disk", Path: filepath.Join(t.TempDir(), "disk")}}}
-	// The first push needs one request for each layer, which brings its sums too.
-	for i, want := range []int64{56, 0, 0} {
+	// The first push needs one request for each layer, which brings its sums too. Every push then checks each index.
+	for i, want := range []int64{56 + 56, 57, 58} {
 		must(t, os.WriteFile(o.Files[0].Path, bytes.Repeat([]byte{1, byte(i)}, 1<<19), 0o600))
 		var err error
 		o.Cache, err = cache.Open(dir, cache.Options{NoHedging: true}) // as a new process would

@@ -14,6 +14,10 @@ const maxDoubts = 1024
 
 var signsOfDamage = []error{layer.ErrCorrupt, client.ErrCorrupt, client.ErrMissing}
 
+func isSignOfDamage(err error) bool {
+	return slices.ContainsFunc(signsOfDamage, func(sign error) bool { return errors.Is(err, sign) })
+}
+
 // doubts has the layers of which the store has denied some bytes, or has given wrong ones. A read that
 // succeeds later ends no doubt, because it may be of other bytes. A needless doubt costs only space.
 type doubts struct {
@@ -23,7 +27,7 @@ type doubts struct {
 
 // note takes the error of a read from the store.
 func (d *doubts) note(id objectID, err error) {
-	if !slices.ContainsFunc(signsOfDamage, func(sign error) bool { return errors.Is(err, sign) }) {
+	if !isSignOfDamage(err) {
 		return
 	}
 	d.mu.Lock()

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -257,6 +258,13 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 	if record.Extension != nil {
 		v.extension = a.chain(*record.Extension)
 		v.extension.Retain()
+	}
+	if record.Rebooted != nil && record.Rebooted.Extension != nil {
+		earlier := a.chain(*record.Rebooted.Extension)
+		earlier.isOfEarlierBoot = true
+		earlier.Retain()
+		v.kept = append(v.kept, earlier.Release)
+		v.sponsorChains(cmp.Or(v.extension, earlier))
 	}
 	if record.Published != nil {
 		v.published = a.chain(*record.Published)

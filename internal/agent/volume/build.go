@@ -60,7 +60,7 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, err
 	if err != nil {
 		return nil, err
 	}
-	omitted, err := v.omittedImage(ctx)
+	omitted, err := v.omittedImage(ctx, c.omit)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +68,7 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, err
 	if memory := v.Mapped(); memory != nil && memory.Name() != c.omit {
 		difference.hotFile, difference.hot = memory.Name(), c.hot
 	}
-	return v.m.store(ctx, newLayer{
+	next, err := v.m.store(ctx, newLayer{
 		placement: v.placement,
 		cited:     cited,
 		relative:  p.chain,
@@ -99,6 +99,15 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, err
 			return object, v.overlay.Check()
 		},
 	})
+	if err != nil {
+		return nil, err
+	}
+	// This comes last, because a checkpoint does without the layers that the catalog has just refused to build on.
+	if err := p.chain.checkDoubtedIndexes(ctx, above); err != nil {
+		next.Release()
+		return nil, err
+	}
+	return next, nil
 }
 
 // checkRecordedFiles returns an error unless a chain has the files that its record says. A checkpoint

@@ -47,6 +47,8 @@ type chain struct {
 	foreignHold string
 	// sponsor is the extension of a recovered volume. A pin cites its hold too, since a fence may have ended foreignHold.
 	sponsor atomic.Pointer[chain]
+	// isOfEarlierBoot marks an extension that is kept only to cite its foreignHold.
+	isOfEarlierBoot bool
 	// standIn has the same layers under another hold, and is read instead (see rescue.go).
 	standIn atomic.Pointer[chain]
 

@@ -1,6 +1,9 @@
 package volume
 
-import "context"
+import (
+	"context"
+	"fmt"
+)
 
 // ReportDamage implements layer.ReportingSource.
 func (c *chain) ReportDamage(ctx context.Context, i int) {
@@ -9,4 +12,16 @@ func (c *chain) ReportDamage(ctx context.Context, i int) {
 	} else if hold := c.hold.Load(); hold != nil {
 		hold.ReportDamage(ctx, i)
 	}
+}
+
+// checkDoubtedIndexes fails if this host has had trouble with one of the chain's first layers, and nobody else could open it.
+func (c *chain) checkDoubtedIndexes(ctx context.Context, layers int) error {
+	opened, err := c.open(ctx)
+	if opened == nil {
+		return err
+	}
+	if err := opened.CheckIndexes(ctx, layers, opened.Doubts); err != nil {
+		return fmt.Errorf("its snapshot could not be restored; keep the volume open, and run tidemark fsck: %w", err)
+	}
+	return nil
 }

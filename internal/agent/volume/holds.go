@@ -137,6 +137,8 @@ func (h *holds) recover(path string, adopted map[string]*chain, unknown []chan s
 	for owner, c := range adopted {
 		if !found[owner] {
 			c.inherit(client.Kept{Lost: true})
+		}
+		if !found[owner] && !c.isOfEarlierBoot {
 			c.connect()
 		}
 	}

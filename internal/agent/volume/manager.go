@@ -237,7 +237,7 @@ func (m *Manager) Create(ctx context.Context, name string, sizes map[string]int6
 		if o.Grant == "" {
 			return m.newVolume(record, m.holds.empty(), sizes, o)
 		}
-		extension, err := m.holds.useGrant(ctx, o.Grant)
+		extension, err := m.holds.useGrant(ctx, o.Grant, m.holds.claim)
 		if err != nil {
 			return nil, err
 		}

@@ -93,9 +93,10 @@ func (v *Volume) OmittedFile() string {
 	return v.record.Base.Omits
 }
 
-// omittedImage returns the file that the volume reads from an earlier chain, or nil.
-func (v *Volume) omittedImage(ctx context.Context) (*layer.Image, error) {
-	if v.omitted == nil {
+// omittedImage returns the file that the volume reads from an earlier chain, or nil. A checkpoint that
+// omits the file again gets nil too, and so works even if that chain is gone.
+func (v *Volume) omittedImage(ctx context.Context, omit string) (*layer.Image, error) {
+	if v.omitted == nil || omit == v.record.Base.Omits {
 		return nil, nil
 	}
 	indexes, err := v.omitted.indexes(ctx)

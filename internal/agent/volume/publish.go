@@ -58,7 +58,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if err := v.settleExtension(ctx); err != nil {
 		return nil, err
 	}
-	v.holdUnderExtension(ctx)
+	_ = v.holdUnderExtension(ctx) // the upload asks again
 	to, err := v.destinationOf(ctx, o)
 	if err != nil {
 		return nil, err

@@ -1,13 +1,12 @@
 package volume
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
-	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/base/backoff"
-	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
 // A volume that had synced writes when its machine stopped is recovered: it has those writes, and new holds on
@@ -24,13 +23,17 @@ type rebootRecord struct {
 	Snapshot string `json:"snapshot,omitempty"`
 	// Unconfirmed is the generation of its base, if it was recovered because no snapshot was known to have that.
 	Unconfirmed uint64 `json:"unconfirmed,omitempty"`
+	// Extension is the hold of its latest grant, if no checkpoint had used that. Its new holds inherit those terms.
+	Extension *chainRecord `json:"extension,omitempty"`
 }
 
 // mayHoldOnlyCopy reports whether a volume of an earlier boot has saved work whose checkpoint the catalog does not confirm.
-// A sandbox keeps its own head.
 func (m *Manager) mayHoldOnlyCopy(ctx context.Context, r volumeRecord) bool {
-	if r.Sandbox != nil || r.Base.Generation == 0 {
+	if r.Base.Generation == 0 {
 		return false
+	}
+	if r.Sandbox != nil {
+		return errors.Is(askAboutSandbox(ctx, r.Work, r.lastReceipt(), m.confirm), client.ErrMissing)
 	}
 	return confirmWork(ctx, r.Work, r.lastReceipt(), m.confirm) != nil
 }
@@ -49,6 +52,10 @@ func (r volumeRecord) recovered(boot string) volumeRecord {
 		lost.Next = r.Next
 		lost.Snapshot = r.Snapshot
 		r.Snapshot = ""
+	}
+	lost.Extension = cmp.Or(r.Extension, lost.Extension)
+	if r.Base.Omits == r.Memory { // no checkpoint can have the memory now
+		r.Base.Omits, r.Omitted = "", nil
 	}
 	r.Rebooted = &lost
 	r.Boot = boot
@@ -89,8 +96,8 @@ func (v *Volume) rebootProblem() error {
 	} else if !v.HasChanges() {
 		return rebootError("the writes that were synced have been saved; close it, and open its last snapshot")
 	}
-	// Unlike --as-is, --no-vm looks for a saved VM. But it drops the file state, which only a lost memory makes useless.
-	keepsState := v.LostMemory() == "" && v.File("state") != nil
+	// Unlike --as-is, --no-vm looks for a saved VM. But it drops the file state, which is useless only in a VM that is lost or outdated.
+	keepsState := v.LostMemory() == "" && v.File("state") != nil && !v.hasOutdatedVM()
 	flags := "--no-vm"
 	if keepsState {
 		flags = "--as-is"
@@ -100,9 +107,9 @@ func (v *Volume) rebootProblem() error {
 	}
 	advice := fmt.Sprintf("%s; save them with `tidemark volume checkpoint %s %s` and close it, or close it with --discard", left, v.name, flags)
 	if keepsState {
-		advice += "; if its file state is a saved VM's, do not resume that, because the disks may be newer"
+		advice += "; if its file state is a saved VM's, give --no-vm instead, unless that VM was saved after the last write to its disks"
 	}
-	if v.LostMemory() == "" && !keepsState {
+	if v.LostMemory() == "" && v.File("state") == nil {
 		advice += "; --as-is saves them without looking for a saved VM"
 	}
 	var err error = rebootError(advice)
@@ -110,6 +117,16 @@ func (v *Volume) rebootProblem() error {
 		err = withUnknownOutcome(err, lost.Next, lost.Snapshot)
 	}
 	return err
+}
+
+// hasOutdatedVM reports whether other files have changed beside the memory and the state that the volume's snapshot has.
+func (v *Volume) hasOutdatedVM() bool {
+	contents, err := v.Contents()
+	if err != nil {
+		return false
+	}
+	defer contents.Release()
+	return v.HasChanges() && !contents.IsChanged("memory") && !contents.IsChanged("state")
 }
 
 // A rebootError is ErrRebooted with other advice.
@@ -135,51 +152,6 @@ func (v *Volume) checkRecovered(o PublishOptions) error {
 	hasStaleMemory := v.record.Memory != "" && o.Omit != v.record.Memory
 	if isForLostPlace || mayHaveSnapshot || hasStaleMemory {
 		return v.rebootProblem()
-	}
-	return nil
-}
-
-// AwaitRecoveredHolds waits until each recovered volume has its new holds, has been refused them, or is closed. The
-// earlier boot must not be fenced before that, because its holds may be all that keeps the layers under the synced writes.
-func (m *Manager) AwaitRecoveredHolds(ctx context.Context) {
-	wait := waits.For("new holds for the volumes of the last boot")
-	defer wait.End()
-	for _, v := range m.Volumes() {
-		if !v.IsRecovered() {
-			continue
-		}
-		ctx, cancel := within(ctx, v.ctx)
-		var pause backoff.Backoff
-		for {
-			err := v.holdChains(ctx)
-			if !api.ReasonOf(err).Retryable() || pause.Wait(ctx) != nil {
-				break
-			}
-			wait.Failed(err)
-		}
-		cancel()
-	}
-}
-
-// holdUnderExtension lets a new grant give a recovered volume the holds that it was refused. It needs the lock Volume.publishing.
-func (v *Volume) holdUnderExtension(ctx context.Context) {
-	if v.IsRecovered() && v.extension != nil {
-		v.base.sponsor.Store(v.extension)
-		_ = v.holdChains(ctx) // the upload tries to do without, and says why it cannot
-	}
-}
-
-func (v *Volume) holdChains(ctx context.Context) error {
-	v.mu.Lock()
-	chains := []*chain{v.base, v.omitted}
-	v.mu.Unlock()
-	for _, c := range chains {
-		if c == nil || c.depth() == 0 {
-			continue
-		}
-		if _, err := c.reader(ctx, nil); err != nil {
-			return err
-		}
 	}
 	return nil
 }

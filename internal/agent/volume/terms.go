@@ -44,7 +44,7 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 	case v.closed:
 		return ErrClosed
 	case present.GetToken() == g.Token:
-		return nil
+		return v.holdUnderExtension(ctx)
 	case g.Namespace == "":
 		return fmt.Errorf("%w: the grant names no namespace", api.InvalidArgument)
 	case present != nil && present.Namespace != g.Namespace:
@@ -58,7 +58,11 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 	if err := v.finishEarlier(ctx); err != nil {
 		return fmt.Errorf("the last checkpoint has no outcome yet: %w", err)
 	}
-	extension, err := v.m.holds.useGrant(ctx, grant)
+	claim := v.m.holds.claim
+	if v.needsSandboxForBase(ctx, g) {
+		claim = v.m.holds.claimThroughSandbox
+	}
+	extension, err := v.m.holds.useGrant(ctx, grant, claim)
 	if err != nil {
 		return explain(err)
 	}
@@ -67,7 +71,7 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 		return err
 	}
 	v.m.holds.rescue.Notify()
-	return nil
+	return v.holdUnderExtension(ctx) // the next grant takes the place of this one, and may name no snapshot
 }
 
 // checkNotOlder refuses a renewal that a later one has overtaken. A fork's first grant is exempt, because the
@@ -224,8 +228,8 @@ func (c *chain) terms() *api.Terms {
 
 // useGrant makes the hold that a grant allows. The chain that it returns is only for citing, and is
 // never read.
-func (h *holds) useGrant(ctx context.Context, grant string) (*chain, error) {
-	kept, err := outlastRecovery(ctx, h, func() (client.Kept, error) { return h.claim(ctx, grant) })
+func (h *holds) useGrant(ctx context.Context, grant string, claim func(context.Context, string) (client.Kept, error)) (*chain, error) {
+	kept, err := outlastRecovery(ctx, h, func() (client.Kept, error) { return claim(ctx, grant) })
 	if err != nil {
 		return nil, err
 	}

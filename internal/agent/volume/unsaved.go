@@ -98,6 +98,9 @@ func (v *Volume) confirmForClose(ctx context.Context, suspendedIn string) error 
 		_, err := v.Confirm(ctx, last)
 		return err
 	}
+	if err := v.checkSandboxIsWhole(ctx); err != nil {
+		return err
+	}
 	return confirmWork(ctx, v.workToConfirm(), last, v.Confirm)
 }
 
@@ -113,7 +116,7 @@ func confirmWork(ctx context.Context, work, last *receipt.Receipt, confirm func(
 	return err
 }
 
-// workToConfirm returns the receipt of the snapshot on which the volume's saved changes depend, or nil if nobody need be asked.
+// workToConfirm returns the receipt of the snapshot on which the volume's saved changes depend, or nil if that needs no confirmation.
 // A sandbox keeps its head until somebody moves it or deletes the sandbox, so only the loss of a hold or a layer puts that in doubt.
 func (v *Volume) workToConfirm() *receipt.Receipt {
 	v.mu.Lock()
@@ -127,7 +130,7 @@ func (v *Volume) workToConfirm() *receipt.Receipt {
 
 // NeedsCheckpoint reports whether the volume has changes that are in no snapshot, or only in one that will expire.
 func (v *Volume) NeedsCheckpoint(ctx context.Context) (bool, error) {
-	if v.HasChanges() {
+	if v.HasChanges() || v.checkSandboxIsWhole(ctx) != nil {
 		return true, nil
 	}
 	work := v.workToConfirm()

@@ -118,7 +118,7 @@ func ForeignLosses(v *schema.View, after ids.Layer, limit int) (lost []ids.Layer
 }
 
 // dismissAlarms lets deletion go on in spite of the alarms. Their layers stay missing, until they
-// are seen again or given up.
+// are seen again or given up. Nothing else changes: what could be listed and read still can.
 func dismissAlarms(tx *catalog.Tx) {
 	const page = 1024
 	for after := (ids.Layer{}); tx.State.Losses.Alarms > 0; {
@@ -130,7 +130,7 @@ func dismissAlarms(tx *catalog.Tx) {
 			var f schema.Finding
 			found := tx.Get(schema.MissingKey(id), &f)
 			if found && f.Alarm {
-				f.Alarm = false
+				f.Alarm, f.Dismissed = false, true
 				tx.PutRow(schema.MissingKey(id), &f)
 				tx.State.Losses.Alarms--
 				tx.State.Losses.Missing++

@@ -20,12 +20,16 @@ type Source struct {
 	Namespace string
 	// Gone is the refusal for a snapshot that is deleted or unknown. Only its ID is known then.
 	Gone error
+	// Row is where its chain begins on the shard that has read it: at Layer, or at a link to Layer.
+	Row ids.Layer
+	// Missing says that a layer of its chain is known to be missing or damaged, so that no checkpoint could be confirmed on it.
+	Missing bool
 }
 
 // SourceOfSnapshot reads a snapshot as a Source.
 func SourceOfSnapshot(v *schema.View, id ids.Snapshot) (Source, error) {
 	s, err := v.Snapshot(id)
-	return Source{Snapshot: id, Layer: s.Head, Key: s.Key, Namespace: s.Namespace}, err
+	return Source{Snapshot: id, Layer: s.Head, Row: s.Head, Key: s.Key, Namespace: s.Namespace}, err
 }
 
 // SourceOfFork reads a sandbox's head as a Source.
@@ -43,6 +47,7 @@ func headOf(v *schema.View, box schema.Sandbox) (Source, error) {
 		return head, schema.SandboxEmpty
 	}
 	if box.Sequence == 0 {
+		head.Row = ids.Layer{Shard: box.ID.Shard, Serial: box.Base.Row}
 		return head, nil
 	}
 	checkpoint, err := SourceOfSnapshot(v, box.Head)
@@ -94,6 +99,9 @@ func create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (ids.Sandbo
 	}
 	if err := cmp.Or(req.Source.Gone, tx.MayIssue()); err != nil {
 		return ids.Sandbox{}, err
+	}
+	if req.Source.Missing {
+		return ids.Sandbox{}, schema.ErrMissing
 	}
 	if err := policy.WithinQuota(&tx.Tx, policy.OneSnapshot, tenants.Namespace(req.Name.Namespace)); err != nil {
 		return ids.Sandbox{}, err

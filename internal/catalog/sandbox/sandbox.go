@@ -92,7 +92,7 @@ func Checkpoints(v *schema.View, id ids.Sandbox, after uint64, limit int) (page 
 	keys := v.Keys(from, schema.CheckpointsKey(id.Serial).End(), limit)
 	labelBytes := 0
 	for i, k := range keys {
-		if s, gone := checkpointAt(v, id, k.LastSerial()); gone == nil {
+		if s, gone := CheckpointAt(v, id, k.LastSerial()); gone == nil {
 			page = append(page, s)
 			for _, l := range s.Labels {
 				labelBytes += len(l.Name) + len(l.Value)
@@ -105,7 +105,8 @@ func Checkpoints(v *schema.View, id ids.Sandbox, after uint64, limit int) (page 
 	return page, 0
 }
 
-func checkpointAt(v *schema.View, id ids.Sandbox, sequence uint64) (schema.Snapshot, error) {
+// CheckpointAt returns the checkpoint of a sandbox that has a sequence.
+func CheckpointAt(v *schema.View, id ids.Sandbox, sequence uint64) (schema.Snapshot, error) {
 	var snapshot schema.Pointer
 	listed := v.Get(schema.CheckpointKey(schema.Checkpoint{Sandbox: id.Serial, Sequence: sequence}), &snapshot)
 	if !listed {

@@ -201,7 +201,7 @@ func dateOfHead(v *schema.View, box schema.Sandbox) int64 {
 }
 
 // RollBack publishes the layers of an earlier checkpoint again under the next sequence, and deposes the writer.
-func RollBack(tx *catalog.Tx, req Change, expected Expected, to uint64) (schema.Sandbox, error) {
+func RollBack(tx *catalog.Tx, req Change, expected Expected, to uint64, others catalog.Hearsay) (schema.Sandbox, error) {
 	return decideOnce(tx, req.Request, func() (ids.Sandbox, error) {
 		box, err := Live(&tx.View, req.Sandbox, req.Access)
 		if err != nil {
@@ -210,12 +210,12 @@ func RollBack(tx *catalog.Tx, req Change, expected Expected, to uint64) (schema.
 		if err := cmp.Or(expected.check(box), tx.MayIssue()); err != nil {
 			return box.ID, err
 		}
-		target, err := checkpointAt(&tx.View, box.ID, to)
+		target, err := CheckpointAt(&tx.View, box.ID, to)
 		if err != nil {
 			return box.ID, err
 		}
-		if _, lost := tx.FindingIn(tx.State, target.Head); lost {
-			return box.ID, schema.ErrMissing
+		if err := tx.RequireIntact(target.Head, others); err != nil {
+			return box.ID, err
 		}
 		again := schema.Snapshot{
 			Head: target.Head, Namespace: target.Namespace, Labels: target.Labels, PublishedBy: tx.Actor, Token: req.Token,

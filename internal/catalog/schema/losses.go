@@ -13,7 +13,7 @@ var ErrMissing = errors.New("a layer of this chain is missing or damaged; see ti
 // Losses counts the findings that wait for an operator.
 type Losses struct {
 	// Missing layers were found by a salvage, which expects some, or an operator has
-	// dismissed their alarm. They and their descendants get no new reference.
+	// dismissed their alarm. A salvage's, and their descendants, get no new reference.
 	Missing int64
 	// Alarms are missing layers that were found at any other time. They mean a
 	// bug or an intruder, so deletion stops while there is one.
@@ -39,6 +39,8 @@ type Finding struct {
 	Damaged bool // its bytes could not be read, so a HEAD cannot clear it
 	// Unanswered says that the store kept failing for this layer alone, and never said that it is missing.
 	Unanswered bool
+	// Dismissed says that it was an alarm, in spite of which an operator has let deletion go on.
+	Dismissed bool
 	// Layer is not stored. FindingIn sets it.
 	Layer ids.Layer
 }
@@ -46,8 +48,10 @@ type Finding struct {
 func (f *Finding) fields(c *codec) {
 	number(c, &f.FoundAt)
 	number(c, &f.Size)
-	c.flags(&f.Alarm, &f.Damaged, &f.Unanswered) // Formats 9 and 10 had a fifth, which is ignored.
+	c.flags(&f.Alarm, &f.Damaged, &f.Unanswered, new(bool), new(bool), &f.Dismissed) // Earlier formats used the two that are ignored.
 }
+
+func (f Finding) isOfSalvage() bool { return !f.Alarm && !f.Dismissed }
 
 // CountOf returns the counter that a missing layer's finding belongs to.
 func (l *Losses) CountOf(f Finding) *int64 {
@@ -71,7 +75,8 @@ func (tx *Tx) UnmarkMissing(id ids.Layer) {
 }
 
 // Whole reports whether a chain may be pinned: no layer of it is missing, or has
-// just been given up. An alarm does not count, so that a false one stops no VM from starting.
+// just been given up. An alarm does not count even once it is dismissed, because it may
+// be false, or about bytes that the chain never reads.
 func (v *View) Whole(s *State, head ids.Layer) bool {
 	if s.Losses.Missing == 0 && !s.Drop.UnderWay {
 		return true
@@ -101,7 +106,7 @@ func (v *View) findIn(head ids.Layer, withAlarms bool) (_ Finding, found bool) {
 		}
 		var f Finding
 		missing := v.Get(MissingKey(id), &f)
-		if missing && (withAlarms || !f.Alarm) {
+		if missing && (withAlarms || f.isOfSalvage()) {
 			f.Layer = id
 			return f, true
 		}

@@ -1,0 +1,93 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/base/waits"
+)
+
+// AwaitRecoveredHolds waits until each recovered volume has its new holds, has been refused them, or is closed. The
+// earlier boot must not be fenced before that, because its holds may be all that keeps the layers under the synced writes.
+func (m *Manager) AwaitRecoveredHolds(ctx context.Context) {
+	wait := waits.For("new holds for the volumes of the last boot")
+	defer wait.End()
+	for _, v := range m.Volumes() {
+		if !v.IsRecovered() {
+			continue
+		}
+		ctx, cancel := within(ctx, v.ctx)
+		var pause backoff.Backoff
+		for {
+			err := v.holdChains(ctx)
+			if !api.ReasonOf(err).Retryable() || pause.Wait(ctx) != nil {
+				break
+			}
+			wait.Failed(err)
+		}
+		cancel()
+	}
+}
+
+// holdUnderExtension lets a new grant give a recovered volume the holds that it was refused. It needs the lock of lockTerms.
+// It fails only if the catalog does not answer. After a refusal, the upload tries to do without, and says why it cannot.
+func (v *Volume) holdUnderExtension(ctx context.Context) error {
+	extension := cmp.Or(v.renewal, v.extension)
+	if !v.IsRecovered() || extension == nil {
+		return nil
+	}
+	v.sponsorChains(extension)
+	if err := v.holdChains(ctx); api.ReasonOf(err).Retryable() {
+		return fmt.Errorf("the volume has its new grant, but no hold on its layers yet: %w", err)
+	}
+	return nil
+}
+
+// needsSandboxForBase reports whether a grant is for the sandbox whose source a recovered volume lies on, and
+// has been refused a hold on. That source may be deleted, and then no grant for a snapshot reaches its layers.
+func (v *Volume) needsSandboxForBase(ctx context.Context, g client.Grant) bool {
+	if !v.IsRecovered() || v.rebooted.Sandbox == nil || v.rebooted.Sandbox.ID != g.Sandbox {
+		return false
+	}
+	return v.record.Base.Generation == 0 && v.holdChains(ctx) != nil
+}
+
+// claimThroughSandbox is claim for a hold on the head of the grant's sandbox. It opens the sandbox, and frees that place again.
+func (h *holds) claimThroughSandbox(ctx context.Context, grant string) (client.Kept, error) {
+	g, err := client.ParseGrant(grant)
+	if err != nil {
+		return client.Kept{}, err
+	}
+	kept, err := h.openSandbox(ctx, g.Sandbox, 0, grant)
+	if err == nil {
+		h.closeUnclaimed(kept)
+	}
+	return kept, err
+}
+
+// sponsorChains has the volume's chains cite an extension's hold first, when they are pinned again.
+func (v *Volume) sponsorChains(extension *chain) {
+	v.base.sponsor.Store(extension)
+	if v.omitted != nil {
+		v.omitted.sponsor.Store(extension)
+	}
+}
+
+func (v *Volume) holdChains(ctx context.Context) error {
+	v.mu.Lock()
+	chains := []*chain{v.base, v.omitted}
+	v.mu.Unlock()
+	for _, c := range chains {
+		if c == nil || c.depth() == 0 {
+			continue
+		}
+		if _, err := c.reader(ctx, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
