@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -70,6 +71,45 @@ func TestAFullBucketIsEmptied(t *testing.T) {
 	w.waitUntilGone(draft.Layers()...)
 	w.restore(w.publish("", 1))
 	w.statusSays("All is well")
+}
+
+func TestTheLastBallastIsKeptForDeletions(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 3, 2, time.Hour))
+	kept := w.publish("", 1)
+	draft := w.add("", client.Bytes("disk", make([]byte, 4<<20)))
+	snapshot, err := draft.Publish(w.ctx, w.namespace(), nil)
+	w.check(err)
+	name := w.namespace() + ":big"
+	w.name(name, saved{Snapshot: snapshot})
+	eventually(w, "the ballast is there", func() bool {
+		_, err := os.Stat(objectPath(w.store, "tidemark/ballast/whole"))
+		return err == nil
+	})
+	w.cluster.Stores()[0].Stop()
+	for piece := 1; piece <= 12; piece++ { // A load would take minutes to use up twelve. The first stays, since it can go at once.
+		rows, err := filepath.Glob(objectPath(w.store, fmt.Sprintf("tidemark/ballast/%02d-*", piece)))
+		w.check(err)
+		for _, row := range rows {
+			w.check(os.Remove(row))
+		}
+	}
+	w.check(os.Remove(objectPath(w.store, "tidemark/ballast/whole")))
+	w.fillBucket()
+
+	for what, call := range map[string]func() error{
+		"pins":  func() error { return w.pinOnce(kept.Id) },
+		"names": func() error { return failure(w.sdk.SetName(w.within(2*time.Second), w.namespace()+":new", kept.Id)) },
+	} {
+		eventually(w, what+" are refused", func() bool {
+			err := call()
+			return err != nil && strings.Contains(err.Error(), "kept for deletions")
+		})
+	}
+	w.check(draft.Release(w.ctx))
+	w.cli(0, "rm", name, "--now", "--yes")
+	w.waitUntilGone(draft.Layers()...)
+	w.restore(kept)
 }
 
 func TestTheMarkerIsPutBack(t *testing.T) {

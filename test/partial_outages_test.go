@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
@@ -47,6 +51,27 @@ func TestAShardAnswersButDeletesNothingWhileAFurtherBucketIsDown(t *testing.T) {
 	further.heal()
 	w.waitUntilGone(doomed.layers...)
 	w.restore(w.publish("", 2))
+}
+
+// Each request outlasts the lease, so each answer needs a write of its own.
+func TestAStoreThatIsSlowerThanTheLeaseIsNotDown(t *testing.T) {
+	t.Parallel()
+	w, ways := startWithAilingStores(t, 3)
+	s := w.publish("", 1)
+	var headReads atomic.Int32
+	for i := range ways {
+		ways[i].set(func(reply http.ResponseWriter, r *http.Request, bucket http.Handler) {
+			if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/owners/") {
+				headReads.Add(1)
+			}
+			if clock.Sleep(r.Context(), 3*time.Second) {
+				bucket.ServeHTTP(reply, r)
+			}
+		})
+		defer ways[i].heal()
+	}
+	eventually(w, "the late polls have started some rounds", func() bool { return headReads.Load() > 2 })
+	w.check(failure(w.sdk.Raw().Pin(w.within(time.Minute), w.barePin(s.Id))))
 }
 
 func TestWhyExplainsASnapshotWhileTheBucketIsDown(t *testing.T) {

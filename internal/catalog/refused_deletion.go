@@ -20,6 +20,7 @@ func (tx *Tx) RecordRefusal(id ids.Snapshot) error {
 	if _, gone := tx.Snapshot(id); gone != nil {
 		return gone
 	}
+	tx.WaitsForRoom = true
 	tx.PutRow(schema.RefusedDeletionKey(id.Serial), &schema.RefusedDeletion{Serial: tx.NewSerial(), Uptime: tx.Env.Uptime})
 	return nil
 }

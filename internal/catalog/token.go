@@ -119,7 +119,17 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 	rec.Fingerprint = fingerprint
 	rec.Holder = req.Holder.Number
 	tx.PutToken(id, rec)
+	tx.WaitsForRoom = tx.WaitsForRoom || canWaitForRoom(req, rec)
 	return rec, err
+}
+
+// canWaitForRoom reports whether a new outcome is a grant or a refusal on which no deletion depends.
+func canWaitForRoom(req Request, rec schema.TokenRecord) bool {
+	cancelsPin := rec.Refusal == schema.TokenMismatch
+	if req.ofLink || req.hasReceipt || cancelsPin { // A link repeats its pin to release it, and receipts end a doubt.
+		return false
+	}
+	return rec.Outcome == schema.OutcomeHeld || rec.Outcome == schema.OutcomeForwarded || rec.Outcome == schema.OutcomeRefused
 }
 
 // findRecord reads the holder's record of a token, if it has one, and identifies that record.

@@ -116,6 +116,12 @@ func isFinal(err error) bool {
 func (o *Owner) recordFor(tx *catalog.Tx, stamp uint64) recovery.RecordWrite {
 	o.shipped.Store(tx.State.Shipping.Below) // An earlier epoch may have committed this.
 	o.group.Store(tx.State.Doubt.Group)
+	if tx.WaitsForRoom && !tx.StandsInOutage && o.LacksRoom != nil {
+		if err := o.LacksRoom(); err != nil {
+			tx.Abort(err)
+			return recovery.RecordWrite{}
+		}
+	}
 	record := recovery.RecordForAnswer(tx, o.writer(), stamp)
 	if record.Number == 0 || tx.StandsInOutage {
 		return record

@@ -103,6 +103,8 @@ type Options struct {
 	AskQuestion func(ctx context.Context) error
 	// Claimed says that the last cold start began with a claim, which has left an original its time to object (G3).
 	Claimed bool
+	// LacksRoom is store.Log.LacksRoom. It may be nil.
+	LacksRoom func() error
 	// AddsInOutage lets an epoch that cannot claim a block go on in its predecessor's.
 	AddsInOutage bool
 	// FirstBlock is the repository's first block of serials. The default is 1.

@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
@@ -54,6 +55,9 @@ func (o *Owner) write(ctx context.Context, old []store.Record, record recovery.R
 	written, err := o.ship(ctx, old, record.Record, everywhere)
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(written, func(r store.Record) bool { return r.Data == nil }) {
+		written = nil // Only the head was read (G23), so the next write needs a round.
 	}
 	if err := o.noteShipped(ctx, record); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/store/s3"
@@ -17,6 +18,8 @@ import (
 const (
 	ballastPrefix = s3.OwnPrefix + "ballast/"
 	ballastPieces = 16
+	// lastPieces is how many are kept for deletions.
+	lastPieces = ballastPieces / 4
 	// maxRows keeps all the ballast on one page of a listing.
 	maxRows = 60
 	// wholeKey marks the ballast as complete. It is deleted with the first piece, and written after
@@ -42,6 +45,8 @@ type ballast struct {
 	// full begins when the store refuses a write for lack of room, and lasts
 	// until the ballast is whole again.
 	full fault
+	// scarce says that the bucket is full, and that only lastPieces are left.
+	scarce atomic.Bool
 
 	mu sync.Mutex
 	// awaited is the size of the largest upload that was allowed and has not been seen to arrive.
@@ -88,6 +93,9 @@ func (b *ballast) withRoom(ctx context.Context, write func() error) error {
 		if b.full.after(pieceDelay(piece)) == nil {
 			break
 		}
+		if left := ballastPieces - 1 - piece; left <= lastPieces {
+			b.scarce.Store(true)
+		}
 		// Errors are ignored, because the next write shows whether this has made room.
 		b.bucket.Delete(ctx, append(pieceKeys(piece), wholeKey, trialKey))
 		err = b.notice(write())
@@ -129,6 +137,15 @@ func rowsIn(listed []s3.Object) (rows int) {
 	return min(rows, maxRows)
 }
 
+func piecesIn(listed []s3.Object) (pieces int) {
+	for piece := range ballastPieces {
+		if hasKey(listed, ballastKey(piece, 0)) {
+			pieces++
+		}
+	}
+	return pieces
+}
+
 // refill writes what is missing of a ballast with rows of this size. It declares the ballast whole
 // only if there is room beside it, so that a bucket at its quota does not keep switching between
 // accepting and refusing uploads.
@@ -138,6 +155,7 @@ func (b *ballast) refill(ctx context.Context, size int64) error {
 		return err
 	}
 	wasFull := b.full.err() != nil
+	b.scarce.Store(wasFull && piecesIn(listed) <= lastPieces)
 	if wasFull {
 		if err := b.tryRoom(ctx, headroom(size)); err != nil {
 			return err
@@ -170,6 +188,7 @@ func (b *ballast) refill(ctx context.Context, size int64) error {
 		return err
 	}
 	b.full.set(nil)
+	b.scarce.Store(false)
 	return nil
 }
 

@@ -110,6 +110,16 @@ func (g *guard) createIfRoom(ctx context.Context, key string, data []byte) error
 // Full reports whether the log's bucket has been full for longer than a passing fault would last.
 func (l Log) Full() bool { return l.guard.ballast.full.after(10*time.Second) != nil }
 
+var errLastRoom = errors.New("the bucket is full, and its last room is kept for deletions; delete snapshots with tidemark rm --now, or raise its quota")
+
+// LacksRoom returns an error once the log must take only the entries that help to make room. It does not block.
+func (l Log) LacksRoom() error {
+	if l.guard.ballast.scarce.Load() {
+		return errLastRoom
+	}
+	return nil
+}
+
 // Confirm has the witnesses look for objects that this node has created.
 func (l Log) Confirm(ctx context.Context, names []string) error {
 	for some := range slices.Chunk(l.keys(names), maxSought) {

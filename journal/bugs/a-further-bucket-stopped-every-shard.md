@@ -20,3 +20,5 @@ Rule G23. If only a further bucket fails, the round judges and replaces the head
 A task of its own watches for the bucket to return, so that no answer waits for one that hangs.
 
 Seals stay refused, because only a recent record betrays a copy of that bucket which lacks a layer. And an epoch that has found a stale or missing record does not go by the head alone.
+
+The simulation was run once with such rounds. It found a final record that was created in a bucket which had not been read. The real store hid that, so the rule moved from there into `ownership`.

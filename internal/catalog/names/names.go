@@ -51,6 +51,7 @@ type Prepared struct {
 // zero. It runs on shard 0.
 func Set(tx *catalog.Tx, req Request, prepared Prepared) (ids.Snapshot, error) {
 	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
+		tx.WaitsForRoom = req.To.Serial != 0 && !req.Restores
 		if _, moving := unshippedMove(tx, req.Name); moving {
 			return schema.TokenRecord{}, ErrMoving
 		}

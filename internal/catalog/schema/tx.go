@@ -49,6 +49,8 @@ type Tx struct {
 	StandsInOutage bool
 	// NeedsNoLease says that nobody relies on the answer, so a deposed leader may give it too (G22).
 	NeedsNoLease bool
+	// WaitsForRoom undoes a decision that would take the last room of a full bucket, which deletions need.
+	WaitsForRoom bool
 
 	Env    Env
 	writes Rows
