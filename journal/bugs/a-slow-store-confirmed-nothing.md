@@ -2,7 +2,7 @@
 
 - **Bugs:** slow-store-confirms-nothing
 - **Status:** fixed
-- **Tests:** `TestAStoreThatTakesSecondsForEachRequestStillConfirms` in `test`
+- **Tests:** `TestAStoreThatTakesSecondsForEachRequestStillConfirms` in `test`, `TestAStoreThatIsSlowerThanTheLeaseIsNotDown` in `test`
 - **Cost:** A round with several buckets can take longer to fail: 5 s for each.
 - **Found by:** A model that tested cb26539d.
 
