@@ -362,9 +362,10 @@ func TestADeletedRecordStopsDeletionUntilASalvage(t *testing.T) {
 func TestPinsGoOnAfterAFailoverWithTheBucketDown(t *testing.T) {
 	t.Parallel()
 	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 1, Configure: neverWaitForStore})
-	kept := w.publish("", 1)
+	kept, other := w.publish("", 1), w.publish("", 1)
 	bucket := w.cluster.Stores()[0]
 	bucket.Kill()
+	before := w.add(kept.Head, client.Bytes("disk", []byte("before")))
 	leader := w.leaderOf(0)
 	for _, node := range w.cluster.Nodes() {
 		if node.URL == leader {
@@ -372,9 +373,13 @@ func TestPinsGoOnAfterAFailoverWithTheBucketDown(t *testing.T) {
 		}
 	}
 	hold := w.pin(kept.Id)
-	_, err := w.host.AddLayers(w.within(time.Second), kept.Head, client.Bytes("disk", []byte("x")))
-	w.wantError(err, api.Unavailable)
+	after := w.add(kept.Head, client.Bytes("disk", []byte("after")))
+	w.expect(after.Layers()[0].Key != before.Layers()[0].Key, "two leaders to give out one key")
+	w.wantError(w.sdk.DeleteSnapshot(w.within(time.Second), other.Id), api.Unavailable)
 	w.restart(bucket)
+	for _, draft := range []*client.Draft{before, after} {
+		w.check(failure(draft.Publish(w.ctx, w.namespace(), nil)))
+	}
 	w.check(errors.Join(readAll(w.ctx, hold), hold.Release(w.ctx)))
 	w.restore(w.publish(kept.Head, 1))
 }
