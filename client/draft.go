@@ -188,6 +188,7 @@ func (d *Draft) Open(ctx context.Context) (*Hold, error) {
 // If ctx ends first, the snapshot may or may not exist. Calling Publish again
 // with the same arguments repeats the token, and so never makes a second one.
 // The same holds for ErrMissing, which it returns once a layer of the chain has been missing or damaged for 30 s.
+// api.TokenExpired means that it made none, or that one has been deleted or squashed since. The next call makes a new one.
 func (d *Draft) Publish(ctx context.Context, namespace string, labels map[string]string) (*api.Snapshot, error) {
 	return d.PublishWith(ctx, PublishOptions{Namespace: namespace, Labels: labels})
 }
