@@ -42,7 +42,7 @@ func NewQueue(limits Limits, governor *Governor) *Queue {
 // A Turn represents the places that one call occupies or is waiting for. A nil Turn has none.
 type Turn struct {
 	share *share
-	cost  int
+	cost  int // as it was asked for, and from its beginning as the governor has priced it
 	// The turn occupies its places from began until ends. Both fields are guarded by Queue.mu.
 	began, ends time.Time
 	// ready is closed when a turn that has waited begins.
@@ -54,8 +54,7 @@ func (q *Queue) Enter(ctx context.Context, caller string, cost int) (*Turn, erro
 	if q == nil || caller == "" {
 		return nil, nil
 	}
-	cost = q.governor.weigh(caller, cost)
-	turn := q.join(caller, min(cost, q.limits.Places))
+	turn := q.join(caller, cost)
 	if turn == nil {
 		return nil, api.Errorf(api.Overloaded, "too many calls of %.64s are waiting; back off and retry with the same token", caller)
 	}

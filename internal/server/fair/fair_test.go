@@ -134,3 +134,37 @@ func TestTheGovernorSparesACallerWithinItsShare(t *testing.T) {
 		}
 	}
 }
+
+func (g *Governor) weigh(caller string, cost int) int {
+	g.note(caller, cost)
+	return g.price(caller, cost)
+}
+
+func TestACallerThatIsAloneIsNeverSlowed(t *testing.T) {
+	for perStep := range 100 {
+		g := NewGovernor(Allowance{PlacesPerSecond: 500})
+		for range 50 {
+			for range perStep {
+				if cost := g.weigh("alone", 1); cost != 1 {
+					t.Fatalf("at %d calls in each step, one costs %d", perStep, cost)
+				}
+			}
+			g.step(true)
+		}
+	}
+}
+
+func TestRefusedCallsDoNotKeepACallerSlowed(t *testing.T) {
+	g := NewGovernor(Allowance{PlacesPerSecond: 500})
+	q := NewQueue(Limits{Places: 1, MaxCalls: 1, LongestTurn: time.Hour}, g)
+	for range 10 {
+		for range 1000 {
+			_, _ = q.Enter(t.Context(), "retrying", 1) // all but the first are refused
+		}
+		g.weigh("light", 1)
+		g.step(true)
+	}
+	if cost := g.weigh("retrying", 1); cost != 1 {
+		t.Errorf("after one call was served, the next costs %d", cost)
+	}
+}

@@ -2,6 +2,7 @@ package fair
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -49,14 +50,24 @@ func NewGovernor(allowance Allowance) *Governor {
 	return &Governor{allowance: allowance, use: map[string]float64{}, factor: 1}
 }
 
-// weigh records a call, and returns its cost, which is multiplied if the caller is heavy.
-func (g *Governor) weigh(caller string, cost int) int {
+// note records a call that has got its places. One that waits or is refused does not count, or
+// the retries of a caller that is being slowed would keep it heavy, however little it was served.
+func (g *Governor) note(caller string, cost int) {
+	if g == nil {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.use[caller] += float64(cost)
+}
+
+// price returns what a call costs now, which is more if its caller is heavy.
+func (g *Governor) price(caller string, cost int) int {
 	if g == nil {
 		return cost
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.use[caller] += float64(cost)
 	if g.use[caller] < g.heavy {
 		return cost
 	}
@@ -78,8 +89,9 @@ func (g *Governor) step(congested bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	var most, total float64
+	least := math.Inf(1)
 	for caller, use := range g.use {
-		most = max(most, use)
+		least, most = min(least, use), max(most, use)
 		total += use
 		if use < forgotten {
 			delete(g.use, caller)
@@ -89,10 +101,7 @@ func (g *Governor) step(congested bool) {
 	}
 	leastHeavy := max(g.allowance.PlacesPerSecond*usePerRate, g.allowance.Share*total)
 	g.heavy = max(most*decay/2, leastHeavy)
-	someoneIsLight := false
-	for _, use := range g.use {
-		someoneIsLight = someoneIsLight || use < g.heavy
-	}
+	someoneIsLight := least < max(most/2, leastHeavy)
 	if congested && someoneIsLight && most >= leastHeavy {
 		g.factor = min(2*g.factor, maxFactor)
 	} else {

@@ -32,15 +32,14 @@ func newShare(q *Queue, name string) *share {
 
 // add returns a turn that has begun or is waiting, or nil if there are too many.
 func (s *share) add(cost int, now time.Time) *Turn {
-	if !s.fits(cost) {
+	if !s.fits(s.price(cost)) {
 		s.takeBack(now)
 	}
 	if len(s.begun)+len(s.waiting) >= s.queue.limits.MaxCalls {
 		return nil
 	}
 	turn := &Turn{share: s, cost: cost}
-	if len(s.waiting) == 0 && s.fits(cost) {
-		s.begin(turn, now)
+	if len(s.waiting) == 0 && s.tryToBegin(turn, now) {
 		return turn
 	}
 	turn.ready = make(chan struct{})
@@ -51,11 +50,22 @@ func (s *share) add(cost int, now time.Time) *Turn {
 
 func (s *share) fits(cost int) bool { return s.taken+cost <= s.queue.limits.Places }
 
-func (s *share) begin(turn *Turn, now time.Time) {
+func (s *share) price(cost int) int {
+	return min(s.queue.governor.price(s.name, cost), s.queue.limits.Places)
+}
+
+func (s *share) tryToBegin(turn *Turn, now time.Time) bool {
+	price := s.price(turn.cost)
+	if !s.fits(price) {
+		return false
+	}
+	s.queue.governor.note(s.name, turn.cost)
+	turn.cost = price
 	turn.began = now
 	turn.ends = now.Add(s.queue.limits.LongestTurn)
 	s.begun = append(s.begun, turn)
 	s.taken += turn.cost
+	return true
 }
 
 // takeBack frees the places of the turns that have ended.
@@ -70,8 +80,7 @@ func (s *share) takeBack(now time.Time) {
 // advance begins the waiting turns that fit, in order. If any are left, it sets the timer for the next turn that ends.
 func (s *share) advance(now time.Time) {
 	s.takeBack(now)
-	for len(s.waiting) > 0 && s.fits(s.waiting[0].cost) {
-		s.begin(s.waiting[0], now)
+	for len(s.waiting) > 0 && s.tryToBegin(s.waiting[0], now) {
 		close(s.waiting[0].ready)
 		s.waiting = s.waiting[1:]
 	}
