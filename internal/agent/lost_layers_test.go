@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // loseSandboxHead returns a host whose cache has the only copy of what its volume "vm" has saved in a sandbox.
@@ -58,4 +59,13 @@ func TestACheckpointFailsOnAnAncestorThatItHasFoundUnreadable(t *testing.T) {
 	w.check(os.WriteFile(path, object, 0))
 	w.run("fsck", "--whole")
 	w.wantSnapshot(h.checkpoint("vm"), content)
+}
+
+func TestASandboxsLostHeadKeepsItsVolumeThroughAnOutage(t *testing.T) {
+	bug := knownbug.Open(t, "sandbox-closes-in-silence")
+	h, _ := loseSandboxHead(t)
+	h.w.cluster.Nodes()[0].Kill()
+	if h.closeIfSaved("vm") == nil {
+		bug.Errorf("the close has dropped the only copy")
+	}
 }
