@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -129,4 +130,39 @@ func TestAFencedHostsSandboxIsSavedThoughItsTemplateIsDeleted(t *testing.T) {
 	h.volume("extend", "vm", grant("ml/new"))
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--as-is", "--save-as", "ml/new"), content)
 	w.eventually("the old sandbox is free", func() bool { return w.sandbox("ml/old").Writer == "" })
+}
+
+// The checkpoints are sent while the agent starts, so that they race with the volumes' new pins.
+func TestACheckpointJustAfterARebootHasTheRenewedTerms(t *testing.T) {
+	s := newScheduler(t)
+	w, h := s.w, s.host
+	template := w.push(files{"disk": noise(page)})
+	names := strings.Fields("a b c d e f g h")
+	for _, name := range names {
+		h.volume("open", name, "--grant", s.grant(template, "first"))
+		h.volume("extend", name, s.grant("", "renewed"))
+		disk, err := os.OpenFile(h.Path(name, "disk"), os.O_WRONLY|os.O_SYNC, 0)
+		w.check(err)
+		_, err = disk.Write(noise(page))
+		w.check(errors.Join(err, disk.Close()))
+	}
+	h.KillAll()
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	for _, name := range names {
+		saving.Go(func() {
+			for {
+				saved, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: name, AsIs: true})
+				if api.ReasonOf(err).Retryable() && w.ctx.Err() == nil {
+					time.Sleep(time.Millisecond)
+					continue
+				}
+				if saved.GetSnapshot().GetLabels()["session"] != "renewed" {
+					t.Errorf("the checkpoint of %s gave %v, %v", name, saved, err)
+				}
+				return
+			}
+		})
+	}
+	h.boot(recoveredCard)
 }

@@ -17,6 +17,7 @@ Each showed after a crash of the host, when the guide's steps were followed to s
 | H3 | The agent advised `--as-is`, which saved an old VM beside a newer disk. | It did so whenever no memory was mapped. | It advises `--no-vm` if `memory` and `state` are unchanged and another file is not. |
 
 Keeping the renewal as the volume's extension would not have fixed H11. A renewal names no snapshot, so its hold is on an empty layer, which cannot be pinned again.
+The first fix still failed the tester's script in two runs of nine. A checkpoint just after the boot overtook the pin, and cited the base's old hold. A recovered volume's checkpoint now waits for its new holds.
 
 ## Limits
 

@@ -33,14 +33,16 @@ func (m *Manager) AwaitRecoveredHolds(ctx context.Context) {
 	}
 }
 
-// holdUnderExtension lets a new grant give a recovered volume the holds that it was refused. It needs the lock of lockTerms.
+// holdUnderExtension gives a recovered volume its new holds, with the terms of its latest grant. Until then, a
+// checkpoint would cite a hold of the earlier boot, whose terms may be older. It needs the lock of lockTerms.
 // It fails only if the catalog does not answer. After a refusal, the upload tries to do without, and says why it cannot.
 func (v *Volume) holdUnderExtension(ctx context.Context) error {
-	extension := cmp.Or(v.renewal, v.extension)
-	if !v.IsRecovered() || extension == nil {
+	if !v.IsRecovered() {
 		return nil
 	}
-	v.sponsorChains(extension)
+	if extension := cmp.Or(v.renewal, v.extension); extension != nil {
+		v.sponsorChains(extension)
+	}
 	if err := v.holdChains(ctx); api.ReasonOf(err).Retryable() {
 		return fmt.Errorf("the volume has its new grant, but no hold on its layers yet: %w", err)
 	}
