@@ -1,7 +1,7 @@
 # Known damage was not asked about
 
-- **Bugs:** H5, H6, H8, H9, H10
-- **Status:** fixed
+- **Bugs:** H5, H6, H8, H9, H10, sandbox-closes-in-silence
+- **Status:** fixed but for the last, which is the first of the limits below
 - **Tests:** `test/known_damage_test.go`, `internal/agent/lost_layers_test.go`
 - **Cost:** A push with a cache makes one more request for each ancestor: 57 and not 0 at that depth. Closing a sandbox's volume that has saved work takes a request, or 5 s while the catalog is down. A rollback asks the other shards. A false alarm holds up new sandboxes on its chain.
 - **Found by:** A model, as the tester of hosts.
