@@ -14,13 +14,10 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestATenantThatFillsTheRowsIsStoppedAlone(t *testing.T) {
 	t.Parallel()
-	stopsOthers := knownbug.Open(t, "one-tenant-fills-the-rows")
-	growsOn := knownbug.Open(t, "full-rows-take-sandboxes")
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) { c.RowsMiB = 8 }}))
 	source := w.publish("", 1)
 	labels := map[string]string{}
@@ -41,11 +38,12 @@ func TestATenantThatFillsTheRowsIsStoppedAlone(t *testing.T) {
 	_, created := w.sdk.Raw().CreateSandbox(w.ctx, &api.CreateSandboxRequest{Token: token(), Name: "greedy/box", Source: source.Id})
 	_, published := w.trySave("", 1, client.PublishOptions{Namespace: "greedy"})
 	if created == nil && errors.Is(published, api.QuotaExceeded) {
-		growsOn.Errorf("a sandbox is created, although a save gets: %v", published)
+		t.Errorf("a sandbox is created, although a save gets: %v", published)
 	}
 	if _, err := w.trySave("", 1, client.PublishOptions{Namespace: "other"}); err != nil {
-		stopsOthers.Errorf("another namespace's first save: %v", err)
+		t.Errorf("another namespace's first save: %v", err)
 	}
+	w.check(w.sdk.SetRetention(w.ctx, "other", &api.RetentionRule{KeepLast: 1}))
 }
 
 func TestKeepLastDeletesOverAThousandThatOneSnapshotDisplaces(t *testing.T) {

@@ -57,7 +57,7 @@ func (tx *Tx) putTrashed(t schema.Trashed) {
 	for _, k := range t.Keys() {
 		tx.PutKey(k)
 	}
-	policy.ChargeSnapshots(&tx.Tx, t.Snapshot.Namespace, 1)
+	policy.CountSnapshot(&tx.Tx, &t.Snapshot)
 }
 
 func (tx *Tx) deleteTrashed(t schema.Trashed) {
@@ -66,7 +66,7 @@ func (tx *Tx) deleteTrashed(t schema.Trashed) {
 	for _, k := range t.Keys() {
 		tx.DeleteRow(k)
 	}
-	policy.ChargeSnapshots(&tx.Tx, t.Snapshot.Namespace, -1)
+	policy.UncountSnapshot(&tx.Tx, &t.Snapshot)
 }
 
 // Undelete brings a snapshot back from the trash, and returns it. One that is not deleted is returned as it is.

@@ -2,14 +2,11 @@ package engine
 
 import "github.com/tidemark/tidemark/internal/engine/raft/cluster"
 
-// Crowding says how near the rows have come to their limit in memory.
-type Crowding = cluster.Crowding
+// Crowding says how much room the memory of a shard's replicas has for more rows.
+type Crowding = cluster.ShardCrowding
 
-// From these levels on, a shard takes no new layers, and then no new snapshots either.
-const (
-	NoNewLayers    = cluster.NoNewLayers
-	NoNewSnapshots = cluster.NoNewSnapshots
-)
+// FullPercent is the part of their limit at which the rows count as full.
+const FullPercent = int64(cluster.Full)
 
 // A Crowdable is a shard whose rows must fit in the memory of all its replicas.
 type Crowdable interface {

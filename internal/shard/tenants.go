@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ownership"
@@ -204,7 +205,10 @@ func (s *Shard) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.Se
 		f.see(name)
 	}
 	setting := catalog.Setting("quota " + account)
-	return &api.SetQuotaResponse{}, s.changePolicy(ctx, f, req.Token, setting, func(tx *catalog.Tx) { tx.Tenants().SetQuota(account, req.Quota, req.Only...) })
+	return &api.SetQuotaResponse{}, s.changePolicy(ctx, f, req.Token, setting, func(tx *catalog.Tx) error {
+		tx.Tenants().SetQuota(account, req.Quota, req.Only...)
+		return nil
+	})
 }
 
 // SetRetention records a namespace's rule. The other shards hear of it with their next report.
@@ -217,16 +221,24 @@ func (s *Shard) SetRetention(ctx context.Context, req *api.SetRetentionRequest) 
 	if req.SkipTrash {
 		f.see("skip_trash")
 	}
-	return &api.SetRetentionResponse{}, s.changePolicy(ctx, f, req.Token, setting, func(tx *catalog.Tx) { expiry.SetRule(tx, namespace, encoded, req.SkipTrash) })
+	return &api.SetRetentionResponse{}, s.changePolicy(ctx, f, req.Token, setting, func(tx *catalog.Tx) error {
+		if req.Rule != nil {
+			if err := policy.AdmitRule(&tx.Tx, namespace); err != nil {
+				return err
+			}
+		}
+		expiry.SetRule(tx, namespace, encoded, req.SkipTrash)
+		return nil
+	})
 }
 
-func (s *Shard) changePolicy(ctx context.Context, f *form, token string, setting catalog.Setting, change func(*catalog.Tx)) error {
+func (s *Shard) changePolicy(ctx context.Context, f *form, token string, setting catalog.Setting, change func(*catalog.Tx) error) error {
 	request := f.fingerprint(token)
 	if f.err != nil {
 		return f.err
 	}
 	_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) {
-		return struct{}{}, registry.ChangePolicy(tx, request, setting, func(tenants.Tx) { change(tx) })
+		return struct{}{}, registry.ChangePolicy(tx, request, setting, change)
 	})
 	return err
 }

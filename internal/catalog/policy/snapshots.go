@@ -3,7 +3,6 @@ package policy
 import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
-	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -37,9 +36,6 @@ func AdmitSnapshot(tx *schema.Tx, s *schema.Snapshot, req Publication) error {
 	if err != nil {
 		return err
 	}
-	if tx.Env.Crowding >= engine.NoNewSnapshots {
-		return schema.CatalogFull
-	}
 	if err := WithinQuota(tx, OneSnapshot, tenants.Namespace(req.Namespace)); err != nil {
 		return err
 	}
@@ -62,7 +58,7 @@ func ListSnapshot(tx *schema.Tx, s *schema.Snapshot) {
 	}
 	IndexExpiry(tx, s)
 	tx.State.Counts.Snapshots++
-	tx.Tenants().Charge(tenants.Namespace(s.Namespace), OneSnapshot)
+	CountSnapshot(tx, s)
 }
 
 // UnlistSnapshot undoes ListSnapshot, for a snapshot that is being deleted.
@@ -76,7 +72,7 @@ func UnlistSnapshot(tx *schema.Tx, s *schema.Snapshot) {
 	UnindexExpiry(tx, s)
 	tx.ForgetReleased(s)
 	tx.State.Counts.Snapshots--
-	tx.Tenants().Charge(tenants.Namespace(s.Namespace), OneSnapshot.Negated())
+	UncountSnapshot(tx, s)
 }
 
 // IndexExpiry lists a snapshot under its time of expiry, if it has one.

@@ -6,15 +6,20 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
-	"github.com/tidemark/tidemark/internal/engine"
 )
 
 // This file tells package tenants what the rules have added and removed. A quota can
 // only refuse a new layer, snapshot, name or holder, so no invariant depends on any of it.
 
-// WithinQuota returns a refusal, or nil. It may also leave the request undecided, with a *tenants.NeedRoom.
-func WithinQuota(tx *schema.Tx, asked tenants.Amounts, accounts ...tenants.Account) error {
-	return quotaAnswer(tx.Tenants().Admit(asked, accounts...))
+// WithinQuota returns a refusal unless an account's quota has room, and for a namespace the memory too.
+// It may also leave the request undecided, with a *tenants.NeedRoom.
+func WithinQuota(tx *schema.Tx, asked tenants.Amounts, account tenants.Account) error {
+	if !account.IsHost() { // A host needs a holder even to read.
+		if err := AdmitRows(tx, account); err != nil {
+			return err
+		}
+	}
+	return quotaAnswer(tx.Tenants().Admit(asked, account))
 }
 
 func quotaAnswer(err error) error {
@@ -27,8 +32,8 @@ func quotaAnswer(err error) error {
 
 // AdmitUploads checks that memory and the payer's quotas have room for new layers, which count as uploads until they are sealed.
 func AdmitUploads(tx *schema.Tx, specs []schema.Spec, payer schema.Payer, merge bool) error {
-	if tx.Env.Crowding >= engine.NoNewLayers {
-		return schema.CatalogFull
+	if err := AdmitRows(tx, tenants.Namespace(payer.Namespace)); err != nil {
+		return err
 	}
 	var sum tenants.Amounts
 	for _, spec := range specs {
@@ -37,7 +42,7 @@ func AdmitUploads(tx *schema.Tx, specs []schema.Spec, payer schema.Payer, merge 
 	if merge {
 		return quotaAnswer(tx.Tenants().AdmitMerge(sum, payer.Accounts()...))
 	}
-	return WithinQuota(tx, sum, payer.Accounts()...)
+	return quotaAnswer(tx.Tenants().Admit(sum, payer.Accounts()...))
 }
 
 // UncountHolder ends a host's charge for a holder that has been fenced, after a delay.
@@ -68,7 +73,7 @@ func CountLayer(tx *schema.Tx, l *schema.Layer) {
 	tx.State.Counts.Layers++
 	tx.State.Counts.Bytes += StoredBytes(l)
 	for _, a := range l.Payer.Accounts() {
-		tx.Tenants().Charge(a, LayerCharge(l))
+		tx.Tenants().ChargeWithBulk(a, LayerCharge(l), layerBulk(l))
 	}
 }
 
@@ -85,7 +90,7 @@ func CountSealing(tx *schema.Tx, l *schema.Layer) {
 	l.NeverSealed = false
 	l.Payer = schema.Payer{Namespace: l.Payer.Namespace}
 	tx.State.Counts.Bytes += l.Spec.Size
-	tx.Tenants().Charge(namespace, LayerCharge(l).Minus(upload))
+	tx.Tenants().ChargeWithBulk(namespace, LayerCharge(l).Minus(upload), layerBulk(l))
 }
 
 // UncountLayer ends the charge for a layer that is deleted. An abandoned upload goes on
@@ -98,7 +103,7 @@ func UncountLayer(tx *schema.Tx, l *schema.Layer) {
 		if l.NeverSealed && l.Spec.Size > 0 {
 			tx.Tenants().LingerUnlessRevoked(a, LayerCharge(l), l.Payer.Credential)
 		} else {
-			tx.Tenants().Charge(a, LayerCharge(l).Negated())
+			tx.Tenants().ChargeWithBulk(a, LayerCharge(l).Negated(), -layerBulk(l))
 		}
 	}
 }
@@ -106,6 +111,16 @@ func UncountLayer(tx *schema.Tx, l *schema.Layer) {
 // ChargeSnapshots changes how many snapshots count against a namespace's quota.
 func ChargeSnapshots(tx *schema.Tx, namespace string, change int64) {
 	tx.Tenants().Charge(tenants.Namespace(namespace), tenants.Amounts{tenants.Snapshots: change})
+}
+
+// CountSnapshot charges for a snapshot, whether it is listed or in the trash.
+func CountSnapshot(tx *schema.Tx, s *schema.Snapshot) {
+	tx.Tenants().ChargeWithBulk(tenants.Namespace(s.Namespace), OneSnapshot, labelBulk(s))
+}
+
+// UncountSnapshot undoes CountSnapshot.
+func UncountSnapshot(tx *schema.Tx, s *schema.Snapshot) {
+	tx.Tenants().ChargeWithBulk(tenants.Namespace(s.Namespace), OneSnapshot.Negated(), -labelBulk(s))
 }
 
 // These are what a snapshot, a name and a holder count as.

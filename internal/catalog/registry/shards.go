@@ -3,7 +3,6 @@ package registry
 import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -50,12 +49,14 @@ func Join(tx *catalog.Tx, secret string, shards int, horizon int64) {
 
 // ChangePolicy changes a quota or a retention rule, once for each token. A request that comes
 // late must not undo a later change. It runs on shard 0.
-func ChangePolicy(tx *catalog.Tx, req catalog.Request, setting catalog.Setting, change func(tenants.Tx)) error {
+func ChangePolicy(tx *catalog.Tx, req catalog.Request, setting catalog.Setting, change func(*catalog.Tx) error) error {
 	return tx.ChangeOnce(req, setting, func() error {
 		if err := tx.MayIssue(); err != nil { // A rule's version must be as unique as an ID.
 			return err
 		}
-		change(tx.Tenants())
+		if err := change(tx); err != nil {
+			return err
+		}
 		tx.NotePolicyChanged()
 		return nil
 	})

@@ -28,8 +28,10 @@ type balance struct {
 	// full has a bit for each resource whose total was at its limit when shard 0 last answered.
 	full   uint64
 	policy policy // a copy of shard 0's
-	// leastTrash is a copy of shard 0's too. It is stored only if it is not 0.
+	// leastTrash is a copy of shard 0's too.
 	leastTrash int64
+	// bulk is the part of the account's Weight that used does not show.
+	bulk int64
 }
 
 func (b *balance) fields(c *codec) {
@@ -37,8 +39,12 @@ func (b *balance) fields(c *codec) {
 	c.amounts(&b.counted)
 	c.unsigned(&b.full)
 	b.policy.fields(c)
-	if b.leastTrash != 0 || c.hasMore() {
+	// Zeros at the end are left out.
+	if b.leastTrash != 0 || b.bulk != 0 || c.hasMore() {
 		c.signed(&b.leastTrash)
+	}
+	if b.bulk != 0 || c.hasMore() {
+		c.signed(&b.bulk)
 	}
 }
 
@@ -105,9 +111,13 @@ func (v View) NamespacesWithRules(after string, limit int) (found []string, next
 }
 
 // Charge adds to what an account uses. It never refuses: Admit comes first where a quota applies.
-func (tx Tx) Charge(a Account, change Amounts) {
+func (tx Tx) Charge(a Account, change Amounts) { tx.ChargeWithBulk(a, change, 0) }
+
+// ChargeWithBulk also counts bytes of rows that the amounts do not show: those of sealed layers and of labels.
+func (tx Tx) ChargeWithBulk(a Account, change Amounts, bulk int64) {
 	tx.changeBalance(a, func(b balance) balance {
 		b.used = b.used.Plus(change)
+		b.bulk = max(b.bulk+bulk, 0) // What was made before format 12 has not been counted.
 		return b
 	})
 	tx.Changed.add(a, false)

@@ -115,7 +115,7 @@ func (w *writer) countMirror() error {
 	m := &w.mirror
 	if time.Since(m.limitAt) > time.Second {
 		m.limitAt = time.Now()
-		m.limit = int64(engine.DivideMemory(ram.Room(), w.Config.CacheMiB, w.Config.RowsMiB).Rows) / 100 * int64(engine.NoNewLayers)
+		m.limit = int64(engine.DivideMemory(ram.Room(), w.Config.CacheMiB, w.Config.RowsMiB).Rows) / 100 * engine.FullPercent
 	}
 	size := m.rows.Bytes() + m.waitingBytes
 	all := w.mirrored.Add(size - m.counted)

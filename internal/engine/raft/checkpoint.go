@@ -69,7 +69,7 @@ func (n need) logPerByte() float64 {
 		return least
 	}
 	// About a fifth of the log stays in memory as ended rows. They may fill half of what is left.
-	mayGrow := float64(cluster.NoNewLayers)/max(n.percentOfMemory, 1) - 1
+	mayGrow := float64(cluster.Full)/max(n.percentOfMemory, 1) - 1
 	return min(max(2.5*mayGrow, least), 1)
 }
 
@@ -101,7 +101,7 @@ func (r *replica) checkpointIfDue(ctx context.Context) error {
 	n := need{
 		grown: raftlog.Size{Bytes: written - t.flushedBytes, Entries: r.rows.Applied() - t.flushedIndex},
 		size:  size, percentOfMemory: e.percentOfLimit(e.memory.used.Load()), shortOfDisk: e.usable.Load() < 2*size,
-		refusesLayers: e.crowding() >= cluster.NoNewLayers,
+		refusesLayers: e.crowding() >= cluster.Full,
 	}
 	t.noRoom.Store(e.usable.Load() < size)
 	if t.noRoom.Load() || !t.isDue(time.Now(), n, e.tuning) {

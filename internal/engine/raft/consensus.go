@@ -364,10 +364,12 @@ func (r *replica) apply(stop <-chan struct{}) error {
 		r.toApply = empty
 		r.mu.Unlock()
 		for _, t := range tasks {
+			used, _ := r.rows.Memory()
 			result, err := r.applyEntry(t.entry)
 			if err != nil {
 				return err
 			}
+			r.noteGrowth(used)
 			if t.done != nil {
 				t.done <- result
 			}

@@ -348,8 +348,10 @@ func (k *supervisor) addTo(report cluster.Report) {
 
 // nodeReport returns a report with no replicas yet.
 func (e *Engine) nodeReport() cluster.Report {
+	crowding := e.ownCrowding()
 	report := cluster.Report{
-		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low, Crowding: e.crowding(), Format: e.opts.Format,
+		Crowding: crowding.Level, Allowance: crowding.Allowance,
+		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low, Format: e.opts.Format,
 		Stopping: e.stopping.Load(), Failing: e.failing(), Zone: e.opts.Config.Zone, Apart: e.opts.Apart, Hosted: map[ids.Shard]cluster.Replica{},
 	}
 	e.mu.Lock()

@@ -23,8 +23,10 @@ type memory struct {
 	room        atomic.Uint64 // see ram.Room
 	used, spare atomic.Uint64 // by the rows of all replicas
 	crowding    atomic.Uint32
-	roomAt      time.Time  // only measureMemory uses it
-	reserving   sync.Mutex // held to raise a supervisor's loading
+	fullAt      atomic.Uint64 // the use at which it is cluster.Full, or 0 before the first measurement
+	allowance   atomic.Int64  // see cluster.Allowance
+	roomAt      time.Time     // only measureMemory uses it
+	reserving   sync.Mutex    // held to raise a supervisor's loading
 }
 
 func (e *Engine) memoryBudget() engine.MemoryBudget {
@@ -43,8 +45,34 @@ func (e *Engine) percentOfLimit(bytes uint64) float64 {
 
 func (e *Engine) crowding() cluster.Crowding { return cluster.Crowding(e.memory.crowding.Load()) }
 
+// ownCrowding does not wait for the next measurement to say that the node is full. One busy
+// namespace could use up the room of all others by then.
+func (e *Engine) ownCrowding() engine.Crowding {
+	own := engine.Crowding{Level: e.crowding()}
+	if fullAt := e.memory.fullAt.Load(); fullAt != 0 && e.memory.used.Load() >= fullAt {
+		own.Level = max(own.Level, cluster.Full)
+	}
+	if own.Level == cluster.Full {
+		own.Allowance = e.memory.allowance.Load()
+	}
+	return own
+}
+
+// noteGrowth counts what a replica's rows have gained since they used some bytes, until the next measurement.
+func (r *replica) noteGrowth(before uint64) {
+	if used, _ := r.rows.Memory(); used > before {
+		r.k.e.memory.used.Add(used - before)
+	}
+}
+
 // Crowding implements engine.Crowdable.
-func (s *shard) Crowding() engine.Crowding { return engine.Crowding(s.r.crowding.Load()) }
+func (s *shard) Crowding() engine.Crowding {
+	own := s.r.k.e.ownCrowding()
+	if gossiped := s.r.crowding.Load(); gossiped != nil {
+		return own.With(*gossiped)
+	}
+	return own
+}
 
 // rowsMemory counts rows that are being loaded in full.
 func (k *supervisor) rowsMemory() (used, spare uint64) {
@@ -75,6 +103,9 @@ func (e *Engine) measureMemory() {
 		u, s := k.rowsMemory()
 		used, spare = used+u, spare+s
 	}
+	_, limit := e.RowsMemory()
+	m.allowance.Store(cluster.Allowance(limit, len(*e.supervisors.Load())))
+	m.fullAt.Store(limit / 100 * uint64(cluster.Full))
 	m.used.Store(used)
 	m.spare.Store(spare)
 	previous := e.crowding()
@@ -84,8 +115,8 @@ func (e *Engine) measureMemory() {
 	if next == previous {
 		return
 	}
-	if _, limit := e.RowsMemory(); max(next, previous) >= cluster.Warned {
-		e.opts.Log.Warn("memory for rows", "used_mib", used>>20, "limit_mib", limit>>20, "accepts_layers", next < cluster.NoNewLayers)
+	if max(next, previous) >= cluster.Warned {
+		e.opts.Log.Warn("memory for rows", "used_mib", used>>20, "limit_mib", limit>>20, "full", next >= cluster.Full)
 	}
 	e.peers.Announce()
 }
@@ -106,9 +137,9 @@ func (e *Engine) reportMemory() {
 	switch crowding {
 	case cluster.Warned:
 		problem.Kind = "memory_low"
-		problem.What += fmt.Sprintf("and at %d%% its shards will refuse new layers", cluster.NoNewLayers)
-	case cluster.NoNewLayers:
-		problem.What += "so its shards refuse new layers"
+		problem.What += fmt.Sprintf("and at %d%% its shards will refuse the saves of large namespaces", cluster.Full)
+	case cluster.Full:
+		problem.What += "so its shards refuse the saves of large namespaces"
 	default:
 		problem.What += "so its shards refuse new layers and snapshots"
 	}
@@ -137,7 +168,7 @@ func (r *replica) fitsInMemory(bytes uint64) bool {
 	if r.k.members().Voters[r.id] != "" {
 		return percent <= 100
 	}
-	return percent < float64(cluster.NoNewLayers)
+	return percent < float64(cluster.Full)
 }
 
 // returnSpareMemory gives back some of the pages that deletions have freed, if other replicas may need them.

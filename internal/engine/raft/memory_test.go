@@ -37,7 +37,7 @@ func (c *testCluster) awaitCrowding(want cluster.Crowding) {
 	c.Helper()
 	c.eventually(func() error {
 		for _, n := range c.up() {
-			if r := n.engine.Load().running(0); r == nil || (&shard{r: r}).Crowding() != want {
+			if r := n.engine.Load().running(0); r == nil || (&shard{r: r}).Crowding().Level != want {
 				return fmt.Errorf("%s does not have the crowding %d", n.url, want)
 			}
 		}
@@ -56,11 +56,11 @@ func TestTheSmallestNodeSaysHowCrowdedAShardIs(t *testing.T) {
 	c.awaitCrowding(cluster.Warned)
 	c.writeMiB(engine.Put, 8)
 	small.awaitProblem("memory_full")
-	c.awaitCrowding(cluster.NoNewLayers)
+	c.awaitCrowding(cluster.Full)
 	c.writeMiB(engine.Delete, 8)
 	c.awaitCrowding(cluster.Roomy)
 	c.writeMiB(engine.Put, 9)
-	c.awaitCrowding(cluster.NoNewSnapshots)
+	c.awaitCrowding(cluster.Exhausted)
 	small.stop()
 	c.awaitCrowding(cluster.Roomy)
 }

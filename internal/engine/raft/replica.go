@@ -42,12 +42,12 @@ type replica struct {
 	leaderless   atomic.Bool // it has had no leader for consentAfter
 	compared     atomic.Bool // see mayFollow
 	leading      atomic.Pointer[shard]
-	crowding     atomic.Uint32 // see engine.Crowdable
-	resign       atomic.Uint64 // a term in which it was asked to step down
-	welcomed     atomic.Uint64 // the last replica that it welcomed (see welcome); IDs only grow
-	elected      chan struct{} // wakes follow
-	nudged       chan struct{} // wakes run
-	committed    chan struct{} // wakes apply
+	crowding     atomic.Pointer[engine.Crowding] // as gossiped; see engine.Crowdable
+	resign       atomic.Uint64                   // a term in which it was asked to step down
+	welcomed     atomic.Uint64                   // the last replica that it welcomed (see welcome); IDs only grow
+	elected      chan struct{}                   // wakes follow
+	nudged       chan struct{}                   // wakes run
+	committed    chan struct{}                   // wakes apply
 
 	digestCheck digestCheck
 	retention   retention
@@ -187,7 +187,7 @@ func (r *replica) tend(ctx context.Context) error {
 			return err
 		}
 		r.watchForStall(view, now)
-		r.crowding.Store(uint32(view.Crowding(r.k.shard)))
+		r.crowding.Store(new(view.Crowding(r.k.shard)))
 		r.k.kept.note(r.log)
 		belowFloor := r.log.Status().BelowFloor
 		if belowFloor || now.Sub(heard) > readyAfter || r.lags(view) || r.stall.stalled.Load() {

@@ -214,6 +214,7 @@ type Report struct {
 	Apart            int      `json:",omitempty"` // see View.apart
 	Full             bool     `json:",omitempty"` // its disk is nearly full
 	Crowding         Crowding `json:",omitempty"`
+	Allowance        int64    `json:",omitempty"` // see Allowance; 0 unless its memory is Full
 	Stopping         bool     `json:",omitempty"` // it has begun a clean stop
 	Fitness          Fitness  `json:",omitzero"`
 	Speed            Speed    `json:",omitzero"`

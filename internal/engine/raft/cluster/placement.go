@@ -111,7 +111,7 @@ func (v View) bestHome(shard ids.Shard, spares, others []string, l loads) string
 func (v View) spares(members Members) []string {
 	return slices.DeleteFunc(sortedKeys(v.Nodes), func(url string) bool {
 		node := v.Nodes[url]
-		able := node.Live && !node.Failing && node.Crowding < NoNewLayers
+		able := node.Live && !node.Failing && node.Crowding < Full
 		return !able || !v.willing(url) || members.At(url) != 0
 	})
 }
