@@ -2488,6 +2488,7 @@ type GetHoldRequest struct {
 	Ticket        []byte                 `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"`                              // as in PinRequest
 	Receipt       []byte                 `protobuf:"bytes,72,opt,name=receipt,proto3" json:"receipt,omitempty"`                            // restores the hold, if its shard has lost it
 	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                              // set by nodes
+	ProvenLayer   string                 `protobuf:"bytes,4,opt,name=proven_layer,json=provenLayer,proto3" json:"proven_layer,omitempty"`  // set by nodes: the hold's layer, by its proof
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2569,6 +2570,13 @@ func (x *GetHoldRequest) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *GetHoldRequest) GetProvenLayer() string {
+	if x != nil {
+		return x.ProvenLayer
+	}
+	return ""
 }
 
 type GetHoldResponse struct {
@@ -5620,7 +5628,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x06places\x18\x03 \x03(\rR\x06places\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x04 \x01(\fR\n" +
-	"signatures\"\xd6\x01\n" +
+	"signatures\"\xf9\x01\n" +
 	"\x0eGetHoldRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +
@@ -5628,7 +5636,8 @@ const file_repository_proto_rawDesc = "" +
 	"\adurable\x18F \x01(\bR\adurable\x12\x16\n" +
 	"\x06ticket\x18G \x01(\fR\x06ticket\x12\x18\n" +
 	"\areceipt\x18H \x01(\fR\areceipt\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xce\x02\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12!\n" +
+	"\fproven_layer\x18\x04 \x01(\tR\vprovenLayer\"\xce\x02\n" +
 	"\x0fGetHoldResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12.\n" +

@@ -53,33 +53,48 @@ func TestAClientSendsNoKeyToARevokedNode(t *testing.T) {
 	}
 }
 
-func TestAReleasedHoldGivesItsHostNoMoreAccess(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "released-hold-still-reads")
-	w := enter(t, startClusterWithGrants(t, 1))
+// releasedHold returns a host, and what it was told of a hold that an operator has released since.
+func (w *world) releasedHold() (machine, *api.GetHoldResponse) {
 	owner, host := w.newTenant(), w.newMachine()
 	hold, _ := w.schedule(owner, host, w.publishAs(owner))
 	held := ask(w, host.sdk.Raw().GetHold, &api.GetHoldRequest{Hold: hold.ID()})
 	ask(w, w.sdk.Raw().Release, &api.ReleaseRequest{Hold: hold.ID(), Durable: true})
 	w.check(hold.Release(w.ctx))
+	return host, held
+}
 
-	w.check(os.Remove(objectPath(w.store, w.publish("", 1).layers[0].Key)))
+func TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startClusterWithGrants(t, 1))
+	host, held := w.releasedHold()
+	lost := w.publish("", 1).layers[0]
+	w.check(os.Remove(objectPath(w.store, lost.Key)))
 	w.expect(!w.exitsWell("fsck"), "fsck to miss a lost layer")
 	w.cli(0, "gc", "accept-loss", "--yes")
 	_, err := host.sdk.Raw().Pin(w.ctx, &api.PinRequest{
-		Token: token(), Holder: host.Host.ID(), Target: &api.PinRequest_Layer{Layer: hold.Head()},
-		LostHold: hold.ID(), LostProof: held.Renewal.Proof, EncryptionKey: held.EncryptionKey,
+		Token: token(), Holder: host.Host.ID(), Target: &api.PinRequest_Layer{Layer: held.Hold.Layer},
+		LostHold: held.Hold.Id, LostProof: held.Renewal.Proof, EncryptionKey: held.EncryptionKey,
 	})
-	if err == nil {
-		bug.Errorf("after an unrelated loss was accepted, the host got a new hold with no grant")
+	if !errors.Is(err, api.NotGranted) {
+		t.Errorf("a pin with no grant got: %v", err)
 	}
+	renewed := ask(w, host.sdk.Raw().GetHold, &api.GetHoldRequest{Hold: held.Hold.Id, Proof: held.Renewal.Proof, ProvenLayer: lost.Id})
+	if !renewed.Hold.Released || len(renewed.Chain) > 0 {
+		t.Errorf("the released hold got %d fresh URLs", len(renewed.Chain))
+	}
+}
 
+func TestAReleasedHoldGetsNoURLsWhileItsShardIsDown(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "released-hold-still-reads")
+	w := enter(t, startClusterWithGrants(t, 1))
+	host, held := w.releasedHold()
 	for _, node := range w.cluster.Nodes()[1:] {
 		node.Kill()
 	}
 	survivor := api.NewRepositoryServiceClient(host.http, w.cluster.Nodes()[0].URL)
 	if comesTrueWithin(10*time.Second, func() bool {
-		renewed, _ := survivor.GetHold(w.within(10*time.Second), &api.GetHoldRequest{Hold: hold.ID(), Proof: held.Renewal.Proof})
+		renewed, _ := survivor.GetHold(w.within(10*time.Second), &api.GetHoldRequest{Hold: held.Hold.Id, Proof: held.Renewal.Proof})
 		return len(renewed.GetChain()) > 0
 	}) {
 		bug.Errorf("while its shard was down, the released hold got fresh URLs")

@@ -12,7 +12,7 @@ var ErrHoldInDoubt = errors.New("the shard has gone back in time and has no such
 
 // existingHold reads a hold so that its URLs can be renewed. A hold that has no row counts as
 // released, unless the shard may have lost the row.
-func (tx *Tx) existingHold(id ids.Hold) (schema.Hold, error) {
+func (tx *Tx) existingHold(id ids.Hold, layer ids.Layer) (schema.Hold, error) {
 	// A history that does not own the bucket may lack the hold, or have one that has ended.
 	if err := tx.State.Serving(); err != nil {
 		return schema.Hold{}, err
@@ -20,27 +20,36 @@ func (tx *Tx) existingHold(id ids.Hold) (schema.Hold, error) {
 	if h, live := tx.LiveHold(id); live {
 		return h, nil
 	}
-	if mayHaveLost(&tx.View, tx.State, id) || restorable(&tx.View, tx.State, id) {
+	if mayHaveLost(&tx.View, tx.State, id, layer) || restorable(&tx.View, tx.State, id) {
 		return schema.Hold{}, ErrHoldInDoubt
 	}
 	return schema.Hold{ID: id, Released: true}, nil
 }
 
 // MayHaveLost reports whether a hold that has no row may have been lost, and not ended.
-func (c Committed) MayHaveLost(id ids.Hold) bool {
+func (c Committed) MayHaveLost(id ids.Hold, layer ids.Layer) bool {
 	state := c.State()
-	lost := mayHaveLost(c.View, &state, id) || restorable(c.View, &state, id)
+	lost := mayHaveLost(c.View, &state, id, layer) || restorable(c.View, &state, id)
 	return lost && c.Err() == nil
 }
 
 // mayHaveLost is false for a fenced holder, because a fence ends the holds that were lost too (I9).
-func mayHaveLost(v *schema.View, s *schema.State, id ids.Hold) bool {
-	return s.MayLackHolds() && !v.Has(schema.Table(schema.TableFenced).Holder(id.Holder))
+// The hold's layer is zero if it is not known.
+func mayHaveLost(v *schema.View, s *schema.State, id ids.Hold, layer ids.Layer) bool {
+	if !s.MayLackHolds() || v.Has(schema.Table(schema.TableFenced).Holder(id.Holder)) {
+		return false
+	}
+	if s.Pauses.Has(schema.PausedBySalvage | schema.PausedByEarlierVersion) {
+		return true
+	}
+	// An accepted loss ends only the holds on the layers that it drops, and those stay until the pause ends.
+	return layer.Serial == 0 || v.IsDropped(layer.Serial)
 }
 
 // SealedHold reads a hold on a sealed layer, to renew its download URLs. It never makes a hold.
-func (tx *Tx) SealedHold(id ids.Hold) (schema.Hold, error) {
-	h, err := tx.existingHold(id)
+// The layer is the one that the caller is known to have held, or zero.
+func (tx *Tx) SealedHold(id ids.Hold, layer ids.Layer) (schema.Hold, error) {
+	h, err := tx.existingHold(id, layer)
 	if err == nil && !h.Released {
 		_, err = tx.SealedLayer(h.Layer)
 	}
@@ -48,8 +57,8 @@ func (tx *Tx) SealedHold(id ids.Hold) (schema.Hold, error) {
 }
 
 // ShowHold is SealedHold for a caller that may want to know whether the hold is shipped, or to wait for that.
-func (tx *Tx) ShowHold(id ids.Hold, caller Caller) (schema.Hold, error) {
-	h, err := tx.SealedHold(id)
+func (tx *Tx) ShowHold(id ids.Hold, layer ids.Layer, caller Caller) (schema.Hold, error) {
+	h, err := tx.SealedHold(id, layer)
 	if err != nil || h.Released {
 		return h, err
 	}
@@ -65,7 +74,7 @@ func (tx *Tx) ShowHold(id ids.Hold, caller Caller) (schema.Hold, error) {
 // AddedUnder reads the hold and the layers that req was granted, to renew their upload URLs.
 // Unlike a retry of Add, it makes no new ones if the shard has lost them.
 func (tx *Tx) AddedUnder(id ids.Hold, req Add) (Added, error) {
-	h, err := tx.existingHold(id)
+	h, err := tx.existingHold(id, ids.Layer{})
 	if err != nil || h.Released {
 		return Added{Hold: h}, err
 	}

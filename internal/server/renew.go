@@ -45,11 +45,15 @@ func (c calls) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHo
 	return reply, nil
 }
 
-// askHoldsShard sends only the proof's receipt, so that no node to which the call is relayed answers on the proof.
+// askHoldsShard sends only the proof's layer and receipt, so that no node to which the call is relayed answers on the proof.
 func (c calls) askHoldsShard(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
+	layer := shard.ProvenLayer(c.Proofs, req.Hold, req.Proof)
 	ask := func(receipt []byte) (*api.GetHoldResponse, error) {
 		asked := proto.CloneOf(req)
 		asked.Proof = nil
+		if layer.Serial != 0 {
+			asked.ProvenLayer = layer.String()
+		}
 		asked.Receipt = receipt
 		return via((*Local).GetHold, (*peer).GetHold).byID(ctx, c, "hold", req.Hold, asked)
 	}

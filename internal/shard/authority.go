@@ -59,11 +59,8 @@ var finalDenials = map[api.Reason]schema.Refusal{
 // have lost. The guard has checked that the hold was the caller's. A hold is on the shard of its layer.
 func (s *Shard) replacesLostHold(req *api.PinRequest, layer ids.Layer) bool {
 	hold, err := ids.ParseHold(req.LostHold)
-	if err != nil || s.Proofs == nil || !s.Arbiter.Committed().MayHaveLost(hold) {
-		return false
-	}
-	chain, err := s.Proofs.Check(hold, req.LostProof)
-	return err == nil && len(chain) > 0 && chain[len(chain)-1].ID == layer
+	isProven := layer.Serial != 0 && ProvenLayer(s.Proofs, req.LostHold, req.LostProof) == layer
+	return err == nil && isProven && s.Arbiter.Committed().MayHaveLost(hold, layer)
 }
 
 // forwardPermit sends the result of authorisation along with a forwarded request.

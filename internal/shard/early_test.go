@@ -80,7 +80,7 @@ func TestReceipts(t *testing.T) {
 	present := func(s earlyShard) (live, settled bool) {
 		s.commit(func(tx *catalog.Tx) {
 			tx.Restore(receipt)
-			hold, err := tx.ShowHold(lost, catalog.Caller{HasTicket: true})
+			hold, err := tx.ShowHold(lost, ids.Layer{}, catalog.Caller{HasTicket: true})
 			live = err == nil && !hold.Released
 			settled = tx.State.Shipped(hold.Stamp)
 		})

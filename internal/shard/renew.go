@@ -20,10 +20,11 @@ import (
 func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
 	f := newForm("get")
 	id := field(f, "hold", req.Hold, ids.ParseHold)
+	layer := optional(f, "proven_layer", req.ProvenLayer, ids.ParseLayer)
 	if f.err != nil {
 		return nil, f.err
 	}
-	hold, err := s.showHold(ctx, id, req)
+	hold, err := s.showHold(ctx, id, layer, req)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +61,7 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 }
 
 // showHold reads a hold, after restoring it if the request has its receipt.
-func (s *Shard) showHold(ctx context.Context, id ids.Hold, req *api.GetHoldRequest) (schema.Hold, error) {
+func (s *Shard) showHold(ctx context.Context, id ids.Hold, layer ids.Layer, req *api.GetHoldRequest) (schema.Hold, error) {
 	caller, err := s.callerOf(id.Holder, req)
 	if err != nil {
 		return schema.Hold{}, err
@@ -73,7 +74,7 @@ func (s *Shard) showHold(ctx context.Context, id ids.Hold, req *api.GetHoldReque
 		if receipt != nil {
 			tx.Restore(*receipt)
 		}
-		hold, err := tx.ShowHold(id, caller)
+		hold, err := tx.ShowHold(id, layer, caller)
 		confirmEnd(tx, hold, caller)
 		return hold, err
 	}))
@@ -105,6 +106,19 @@ func (s *Shard) machineOf(holder uint32) string {
 	host, _ := s.KnownHosts.Known(holder)
 	machine, _, _ := strings.Cut(host, "/")
 	return machine
+}
+
+// ProvenLayer returns the layer that a proof shows a hold to have had, or zero.
+func ProvenLayer(proofs *proof.Signer, hold string, evidence []byte) ids.Layer {
+	id, err := ids.ParseHold(hold)
+	if err != nil || proofs == nil {
+		return ids.Layer{}
+	}
+	chain, err := proofs.Check(id, evidence)
+	if err != nil || len(chain) == 0 {
+		return ids.Layer{}
+	}
+	return chain[len(chain)-1].ID
 }
 
 // GetHoldOnProof stands in for GetHold on any node while the shard does not

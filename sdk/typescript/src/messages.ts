@@ -606,6 +606,8 @@ export interface GetHoldRequest {
   receipt: Uint8Array;
   /** set by nodes */
   caller?: Caller;
+  /** set by nodes: the hold's layer, by its proof */
+  provenLayer: string;
 }
 
 export interface GetHoldResponse {

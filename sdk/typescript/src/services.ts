@@ -601,6 +601,7 @@ const schema: Schema = {
     ticket: { type: "Uint8Array" },
     receipt: { type: "Uint8Array" },
     caller: { type: "Caller", shape: "optional" },
+    provenLayer: { type: "string" },
   },
   GetHoldResponse: {
     hold: { type: "Hold", shape: "optional" },

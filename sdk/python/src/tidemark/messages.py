@@ -633,6 +633,8 @@ class GetHoldRequest:
     """restores the hold, if its shard has lost it"""
     caller: Caller | None = None
     """set by nodes"""
+    proven_layer: str = ""
+    """set by nodes: the hold's layer, by its proof"""
 
 
 @dataclass(frozen=True, kw_only=True)
