@@ -21,7 +21,7 @@ type heads struct {
 	*node // its router is made after the engine
 }
 
-// ReadHead takes a head that is damaged, or is of a cluster from before or after a salvage, for none.
+// ReadHead takes a head that is damaged, is under a lost root key, or is of a cluster from before or after a salvage, for none.
 // The shard then starts from all its disks, and its ownership record decides whether it may serve.
 func (h heads) ReadHead(ctx context.Context, shard ids.Shard) (raft.StoredHead, error) {
 	archive := h.archive(shard)
@@ -31,7 +31,7 @@ func (h heads) ReadHead(ctx context.Context, shard ids.Shard) (raft.StoredHead, 
 		return nil, fmt.Errorf("%w (%s: %w)", raft.ErrNoHead, archive.Bucket.Key(bucketlog.HeadName), bucketlog.ErrMissing)
 	case errors.Is(err, bucketlog.ErrNoHead):
 		return nil, raft.ErrNoHead
-	case errors.Is(err, bucketlog.ErrCorrupt), errors.Is(err, bucketlog.ErrMisplaced):
+	case errors.Is(err, bucketlog.ErrCorrupt), errors.Is(err, bucketlog.ErrMisplaced), errors.Is(err, bucketlog.ErrLaterKey):
 		return nil, fmt.Errorf("%w: %w", raft.ErrNoHead, err)
 	case err != nil:
 		return nil, err

@@ -30,6 +30,8 @@ func (s *Shipper) baseIsDue() bool {
 	switch {
 	case !found, base.At.Index < s.baseWanted, s.outgrown(), s.finding.affects(d.head):
 		return true
+	case !base.IsUnder(s.Archive.CurrentKey()): // A recovery must not need a key that the bucket has lost.
+		return true
 	}
 	return s.Now().Sub(time.UnixMilli(base.Taken)) >= s.BaseEvery
 }

@@ -1,7 +1,6 @@
 package shipper
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
@@ -13,14 +12,22 @@ func KeysOf(ring *keyring.Ring) bucketlog.Keys { return ringKeys{ring} }
 
 type ringKeys struct{ ring *keyring.Ring }
 
-// Current is always the first root key, which every copy of the keyring has. Under a later one, the
-// loss of that key would stop the shard and lose its whole log, and not only the snapshots under it.
-func (k ringKeys) Current() uint32 { return 1 }
+// Current is the newest root key, so that an earlier one which has leaked reads nothing new. While the
+// bucket lacks that key it is the first, which every keyring has, since the log must outlast the nodes' disks.
+func (k ringKeys) Current() uint32 {
+	if k.ring.BucketLacksNewest() {
+		return bucketlog.FirstKey
+	}
+	return uint32(k.ring.Current())
+}
 
 func (k ringKeys) Key(version uint32) ([32]byte, error) {
-	key, err := k.ring.Subkey(keyring.Logs, keyring.Version(version))
-	if errors.Is(err, keyring.ErrUnknownVersion) {
-		err = fmt.Errorf("%w: %w", bucketlog.ErrKey, err)
+	err := k.ring.CheckVersion(keyring.Version(version))
+	switch {
+	case err == nil:
+		return k.ring.Subkey(keyring.Logs, keyring.Version(version))
+	case k.ring.Learns() && keyring.MayYetOpen(err): // Another node may just have been first to hear of it.
+		return [32]byte{}, err
 	}
-	return key, err
+	return [32]byte{}, fmt.Errorf("%w: %w", bucketlog.ErrKey, err)
 }

@@ -29,6 +29,8 @@ var (
 	ErrMisplaced = errors.New("it belongs to another repository, shard or key")
 	ErrFormat    = errors.New("its format is from a later version")
 	ErrKey       = errors.New("the repository's root keys do not open it")
+	// ErrLaterKey comes with ErrKey if the object is under another key than FirstKey.
+	ErrLaterKey = errors.New("look for a copy of keyring.json that has its root key")
 )
 
 // A DamageError says that an object of the log cannot be used. Any other error says nothing about the log.
@@ -54,6 +56,9 @@ type Bucket interface {
 	// Key returns the key by which an operator finds an object.
 	Key(name string) string
 }
+
+// FirstKey is the version that every copy of a repository's keyring has.
+const FirstKey = 1
 
 // Keys are those with which a log is encrypted. Their versions count from 1.
 type Keys interface {

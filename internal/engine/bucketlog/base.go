@@ -21,7 +21,12 @@ type Base struct {
 	Rows    int64           `json:"rows"`
 	Size    int64           `json:"size"`   // of the rows, before they are compressed
 	Stored  int64           `json:"stored"` // the size of the parts in the bucket
+	// Key is the version of the key with which it was begun. It is 0 for one from before row format 12, which is under FirstKey.
+	Key uint32 `json:"key,omitempty"`
 }
+
+// IsUnder reports whether a base was begun with a version of the key.
+func (b Base) IsUnder(key uint32) bool { return max(b.Key, FirstKey) == max(key, FirstKey) }
 
 type manifest struct {
 	Version int          `json:"version"`
@@ -42,7 +47,7 @@ type BaseWriter struct {
 func (a Archive) NewBase(lineage uint64, unique string, point engine.Point, taken int64) *BaseWriter {
 	return &BaseWriter{
 		archive: a, unique: unique,
-		base:     Base{Lineage: lineage, At: point.At, Taken: taken},
+		base:     Base{Lineage: lineage, At: point.At, Taken: taken, Key: a.CurrentKey()},
 		manifest: manifest{Version: baseVersion, Point: point, Taken: taken},
 	}
 }

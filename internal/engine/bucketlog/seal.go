@@ -49,8 +49,9 @@ func (a Archive) place(name string) string {
 }
 
 // SealOther puts the contents of an object that is no part of the log into the same envelope.
+// It uses FirstKey, because no base would replace the object if a later key were lost.
 func (a Archive) SealOther(name string, contents []byte) ([]byte, error) {
-	return a.seal(name, "", contents)
+	return a.sealUnder(min(a.CurrentKey(), FirstKey), name, "", contents)
 }
 
 // OpenOther undoes SealOther.
@@ -59,13 +60,21 @@ func (a Archive) OpenOther(name string, data []byte) (contents []byte, err error
 	return contents, err
 }
 
+// CurrentKey returns the version of the key for the log's new objects, or 0 if nothing is encrypted.
+func (a Archive) CurrentKey() uint32 {
+	if a.Keys == nil {
+		return 0
+	}
+	return a.Keys.Current()
+}
+
 func (a Archive) seal(name, note string, contents []byte) ([]byte, error) {
+	return a.sealUnder(a.CurrentKey(), name, note, contents)
+}
+
+func (a Archive) sealUnder(version uint32, name, note string, contents []byte) ([]byte, error) {
 	if len(contents) > maxContents || strings.Contains(note, "\n") {
 		return nil, fmt.Errorf("the log's object %s could not be read back: it has %d bytes, and the note %q", name, len(contents), note)
-	}
-	var version uint32
-	if a.Keys != nil {
-		version = a.Keys.Current()
 	}
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
@@ -141,6 +150,9 @@ func (a Archive) open(name string, data []byte) (note string, contents []byte, e
 	salt, body := e.rest[4:keyingSize], e.rest[keyingSize:]
 	body, err = a.decrypt(version, salt, body, data[:len(data)-crc32.Size-len(body)])
 	if errors.Is(err, ErrKey) {
+		if version > FirstKey {
+			err = fmt.Errorf("%w; %w", err, ErrLaterKey)
+		}
 		return "", nil, a.damage(name, err)
 	}
 	if err != nil {

@@ -104,15 +104,43 @@ func (r *Ring) CheckShared() error {
 	return nil
 }
 
+// BucketLacksNewest reports whether the bucket's keyring was last seen without the current root key.
+func (r *Ring) BucketLacksNewest() bool {
+	doubt := r.CheckShared()
+	return doubt != nil && doubt != errNotCompared
+}
+
+// CheckVersion returns ErrUnknownVersion or ErrLostVersion if the ring lacks a root key.
+func (r *Ring) CheckVersion(version Version) error {
+	lastRead := r.lastRead.Load() // before the lookup, so that the ring has what that read found
+	if version >= 1 && version <= r.Current() {
+		return nil
+	}
+	missedAt, _ := r.missed.LoadOrStore(version, r.readsBegun.Load())
+	if lastRead > missedAt.(uint64) {
+		return fmt.Errorf("%w: version %d", ErrLostVersion, version)
+	}
+	r.readSoon()
+	return fmt.Errorf("%w: version %d", ErrUnknownVersion, version)
+}
+
+// Learns reports whether a Cache adds new root keys to the ring.
+func (r *Ring) Learns() bool { return r.hurry != nil }
+
+// readSoon ends the rest of the ring's Cache.
+func (r *Ring) readSoon() {
+	select {
+	case r.hurry <- struct{}{}:
+	default:
+	}
+}
+
 // AwaitNewest waits until the ring has every root key that the bucket had when it was called.
 func (r *Ring) AwaitNewest(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*refreshTimeout)
 	defer cancel()
-	for before := r.readsBegun.Load(); r.hurry != nil && r.lastRead.Load() <= before; {
-		select {
-		case r.hurry <- struct{}{}:
-		default:
-		}
+	for before := r.readsBegun.Load(); r.Learns() && r.lastRead.Load() <= before; {
+		r.readSoon()
 		if !clock.Sleep(ctx, 20*time.Millisecond) {
 			return errors.New("this node cannot tell which root key is the newest; see tidemark status")
 		}

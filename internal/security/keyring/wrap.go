@@ -57,14 +57,10 @@ func (r *Ring) Unwrap(wrapped []byte) ([]byte, error) {
 	if n <= 0 || version == 0 || version > math.MaxUint32 || len(wrapped) < n+chacha20poly1305.NonceSizeX {
 		return nil, ErrBadWrap
 	}
-	lastRead := r.lastRead.Load() // before the lookup, so that the ring has what that read found
-	aead, err := r.layerAEAD(Version(version))
-	if errors.Is(err, ErrUnknownVersion) {
-		missedAt, _ := r.missed.LoadOrStore(Version(version), r.readsBegun.Load())
-		if lastRead > missedAt.(uint64) {
-			return nil, fmt.Errorf("%w: version %d", ErrLostVersion, version)
-		}
+	if err := r.CheckVersion(Version(version)); err != nil {
+		return nil, err
 	}
+	aead, err := r.layerAEAD(Version(version))
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +72,7 @@ func (r *Ring) Unwrap(wrapped []byte) ([]byte, error) {
 	return key, nil
 }
 
-// MayYetOpen reports whether an error from Unwrap may only mean that this node is about to learn
+// MayYetOpen reports whether an error from Unwrap or CheckVersion may only mean that this node is about to learn
 // of a new root key. It then proves nothing about the wrapped key.
 func MayYetOpen(err error) bool {
 	return errors.Is(err, ErrUnknownVersion) && !errors.Is(err, ErrLostVersion)
