@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
@@ -35,7 +36,20 @@ func (n *node) loadCredential(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	n.credential.SetVet(vetByNotesIn(n.config.Dir))
 	return n.credential.Serves(n.config.Host())
+}
+
+// vetByNotesIn refuses the peers whose revocation a node has noted on its disk. It serves until the
+// node has a guard, which needs the engine, although the check of an upgrade calls peers before that.
+func vetByNotesIn(dir string) func(*certs.Identity) error {
+	revoked := auth.RevokedIn(dir)
+	return func(peer *certs.Identity) error {
+		if peer == nil || slices.Contains(revoked, peer.ID) {
+			return errors.New("the other node's credential is revoked")
+		}
+		return nil
+	}
 }
 
 // secure puts TLS and the guard in front of s, if the node has a credential. It returns the
