@@ -63,6 +63,26 @@ func TestATenantKeepsNoMoreInTheBucketThanItsQuota(t *testing.T) {
 	}
 }
 
+func TestAFalseMergeGetsNoMoreThanTheQuota(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "false-merge-passes-the-quota")
+	const quota, size = 1 << 20, 900 << 10
+	w := enter(t, startClusterWithGrants(t, 1))
+	tenant := w.newTenant()
+	w.cli(0, "quota", "set", "--namespace", tenant.namespace, "--bytes", "1MiB")
+	add := func(merge bool) error {
+		return failure(tenant.sdk.Raw().AddLayers(w.ctx, &api.AddLayersRequest{
+			Token: token(), Holder: tenant.host.ID(), Presign: true, Merge: merge,
+			Layers: []*api.LayerSpec{{Kind: "disk", Size: size, Sha256: strings.Repeat("ab", sha256.Size)}},
+		}))
+	}
+	w.check(add(false))
+	w.wantError(add(false), api.QuotaExceeded)
+	if add(true) == nil {
+		bug.Errorf("a tenant with a quota of %d bytes may upload %d", quota, 2*size)
+	}
+}
+
 // A grant's token is no secret. Another tenant that sends it first, in whatever call, takes nothing from
 // the grant's host. The grant still makes only one hold, and a retry still needs no grant.
 func TestAnotherTenantCannotUseUpAGrant(t *testing.T) {

@@ -26,3 +26,10 @@ Even that is not enough. A store looks at the expiry only when a request begins,
 Two more ideas were dropped unbuilt. Leaving an empty object in a deleted layer's place blocks the URL, but writes something else under a layer's key, which is what destroyed a snapshot before.
 Charging a tenant for the orphans that a scan finds comes after the bytes are there, and an honest late PUT looks the same. Only a proxy for all uploads closes it, and layer bytes never pass through a node.
 So [the guarantees](../../docs/reference/guarantees.md#where-it-ends) state it as a limit.
+
+## A false merge
+
+A model that read cb26539d suspected a twin, and `TestAFalseMergeGetsNoMoreThanTheQuota` in `test` confirms it. A tenant sets `merge` on a plain upload, and stores twice its quota. Those bytes are charged, and twice is the most.
+
+It is open too, and no fix was built. An honest namespace at its quota must store the merged layer before the old ones can go, and that layer may be nearly as large as they are. The hostile tenant sends the same request, and a node cannot read its encrypted bytes.
+They differ only later, when the hostile one keeps the old layers, and no quota may delete those. Demanding a hold on a chain as large as the merge would stop nobody, since a tenant that has filled its quota has one.

@@ -1,8 +1,8 @@
 # Clients believe a revoked node that still has its address
 
 - **Bugs:** K58
-- **Status:** an assumption of the guarantees
-- **Tests:** `TestAClientTellsARevokedNodeNoSecret` in `test`
+- **Status:** open
+- **Tests:** `TestAClientSendsNoKeyToARevokedNode` in `test`, which is expected to fail
 - **Cost:** Less than a loss or a wrong answer of Tidemark's: a thief who keeps a node's address is told API keys, and can answer as it likes.
 - **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
@@ -25,6 +25,10 @@ It could demand a fresh statement from the authority, but then that key would be
 A node's certificate lasts ten years unless `certs issue --valid` says less, which bounds the time. Sending the revocations with the topology would protect only a client that happens to call an honest node first.
 The guide's first step is therefore to take the address away, or to make a new authority.
 
-## How it ended
+## What could still be built
 
-No design can close it, for the reason above. Its test could never pass, and is gone.
+No design protects a client that reaches only the thief. The test shows a narrower case, in which the client also has an honest node's address. Neither fix for that has been tried.
+
+- The client could ask its other nodes whether a certificate is revoked, before it sends its key there. That needs a call that takes no key, and a look at the peer's certificate in each of the three SDKs.
+  A silent node would have to count as a yes, which stops the client, or as a no, which a thief with a flood can bring about.
+- The client could prove its key without sending it, by signing a value of its TLS session. The thief would then learn no key, though it could still answer as it likes. That is a new way to authenticate, and `curl` and browsers would need the old one.
