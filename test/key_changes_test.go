@@ -3,13 +3,15 @@ package test
 import (
 	"net/http"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
+	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 func TestAKeyThatIsMadeAfterANewRootOutlivesTheOldRoot(t *testing.T) {
@@ -57,9 +59,15 @@ func TestNoRootKeyIsAddedThatMostNodesCannotOpen(t *testing.T) {
 
 func TestTheRevocationOfACertificateThatNobodyHasIsRefused(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "revoking-an-unknown-certificate")
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
 	if w.exitsWell("certs", "revoke", "host-9f2c41d07be35a6c88d1", "--yes") {
-		bug.Errorf("the revocation was confirmed")
+		t.Errorf("the revocation was confirmed")
 	}
+
+	host := w.issue(certs.Order{Role: certs.Host, Name: "web-17"})
+	noList := filepath.Join(t.TempDir(), certs.IssuedFile)
+	w.wantText(w.cli(2, "certs", "revoke", host.ID, "--yes", "--issued", noList), "is revoked, but")
+	w.wantError(failure(host.sdk.Raw().GetTopology(w.ctx, &api.GetTopologyRequest{})), api.Unauthenticated)
+	w.cli(0, "certs", "revoke", host.ID, "--yes", "--issued", noList, "--unlisted")
+	w.cli(0, "certs", "revoke", host.ID, "--yes")
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -73,15 +74,45 @@ host name or address in its URL, and a host's is what it registers as.`,
 }
 
 func certsRevoke() *cobra.Command {
-	return revokeCommand("Make every node refuse a credential, for ever", "certs revoke host-9f2c41d07be35a6c88d1",
+	var issued string
+	var unlisted bool
+	check := func(r *remote, id string) error {
+		if unlisted || !certs.IsID(id) {
+			return nil
+		}
+		own := cmp.Or(r.credentialFile, os.Getenv("TIDEMARK_CREDENTIAL"))
+		return checkIssued(cmp.Or(issued, filepath.Join(filepath.Dir(own), certs.IssuedFile)), id)
+	}
+	cmd := checkedRevokeCommand("Make every node refuse a credential, for ever", "certs revoke host-9f2c41d07be35a6c88d1",
 		`Revoke needs an admin's credential. The authority's issued.txt has the IDs. It fences
 nobody: a host's holds stay until it releases them with a new credential, or is fenced.
-A node that cannot be reached learns of it from the bucket, within seconds of its return.`)
+A node that cannot be reached learns of it from the bucket, within seconds of its return.
+An ID that is not in issued.txt is revoked too, but the command fails, as it may be mistyped.`, check)
+	cmd.Flags().StringVar(&issued, "issued", "", "the authority's list, or a copy of that `file` (default issued.txt beside your credential)")
+	cmd.Flags().BoolVar(&unlisted, "unlisted", false, "succeed without checking that a credential has the ID")
+	return cmd
+}
+
+// checkIssued fails unless an authority's list has an ID. No node can tell, since credentials are made without the cluster.
+func checkIssued(list, id string) error {
+	listed, err := certs.IsListed(list, id)
+	if err != nil {
+		return fmt.Errorf("%w: %s is revoked, but whether a credential has that ID is unknown: %v; give --issued, or --unlisted if you are sure", ErrUsage, id, err)
+	}
+	if !listed {
+		return fmt.Errorf("%w: %s has no credential %s, so the one that you mean may still work", api.NotFound, list, id)
+	}
+	return nil
 }
 
 // revokeCommand returns the command that revokes certificates, API keys or grants. All three are on
 // one list.
 func revokeCommand(short, example, long string) *cobra.Command {
+	return checkedRevokeCommand(short, example, long, func(*remote, string) error { return nil })
+}
+
+// checkedRevokeCommand runs a check after the revocation, so that a lost record keeps no credential alive.
+func checkedRevokeCommand(short, example, long string, check func(r *remote, id string) error) *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke ID", Short: short, Long: long, Example: "  tidemark " + example, Args: cobra.ExactArgs(1)}
 	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		nodes, err := r.accessNodes(ctx)
@@ -92,7 +123,10 @@ func revokeCommand(short, example, long string) *cobra.Command {
 			return fmt.Errorf("%w: that is a secret or a grant; give its ID", ErrUsage)
 		}
 		return r.confirmed(cmd, args[0]+" will never work again.", func(ctx context.Context) error {
-			return r.revoke(ctx, nodes, args[0])
+			if err := r.revoke(ctx, nodes, args[0]); err != nil {
+				return err
+			}
+			return check(r, args[0])
 		})
 	})
 	r.addYesFlag(cmd)

@@ -102,6 +102,12 @@ func Issue(dir string, o Order, path string) (*Identity, error) {
 	return who, write(path, os.O_EXCL, slices.Concat(certificate, encode("CERTIFICATE", authority.Leaf.Raw), key))
 }
 
+// IsListed reports whether an IssuedFile has a credential.
+func IsListed(file, id string) (bool, error) {
+	text, err := os.ReadFile(file)
+	return strings.Contains("\n"+string(text), "\n"+id+"\t"), err
+}
+
 func (o Order) template() *x509.Certificate {
 	subject := pkix.Name{CommonName: o.Name, OrganizationalUnit: []string{string(o.Role)}, Organization: o.Namespaces}
 	if o.Role != Node {
