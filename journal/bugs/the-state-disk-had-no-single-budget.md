@@ -36,7 +36,12 @@ Each segment of a new layer has a recipe, so its scratch file may refuse it or d
 
 The first version kept only 64 MiB for checkpoints. Four greedy volumes, each with half of what the others left, would then leave a sixteenth of the disk for all captures. So shares also leave room for the largest VM.
 
+A later trial found another gap. Three volumes grew to 450 MiB each in 90 checkpoints, on one disk of 40 MiB that had the cache too, and a write of sums got `ENOSPC`.
+The likely cause is that the ring was granted 4 MiB at a time and wrote them later, when others had taken that room. It now allocates them at once, and a write that meets a full disk makes room again.
+The two changes were not tried apart. The trial then passed three times. In the run whose figures were kept, all bytes were right, and the slowest checkpoint took 41 s on four cores.
+
 ## Limits
 
 - A VM whose changed memory is larger than what is free cannot be captured. At most half of the disk is kept for that, and for one capture at a time. Each volume's first 64 MiB may take from it.
+- A merge with no room reads its data from the store several times, and other checkpoints may wait for its memory. Its sums, 0.4% of its data, must fit on the disk.
 - An import does not make the cache give way. It still takes at most half of what is free.

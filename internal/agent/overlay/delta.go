@@ -206,7 +206,7 @@ func (d *delta) writeMap(step string, p []byte, offset int64, sum uint32) error 
 		if err := d.dir.fault(step); err != nil {
 			return err
 		}
-		_, err := d.mapFile.WriteAt(p, offset)
+		_, err := d.dir.budget.disk.Disk().WriteAt(d.mapFile, p, offset)
 		return err
 	})
 	if err == nil {
@@ -335,7 +335,7 @@ func (d *delta) writeData(p []byte, offset int64) error {
 	if err := d.dir.fault("write data"); err != nil {
 		return err
 	}
-	_, err := d.data.WriteAt(p, offset)
+	_, err := d.dir.budget.disk.Disk().WriteAt(d.data, p, offset)
 	d.hasUnflushedData.Store(true)
 	return err
 }

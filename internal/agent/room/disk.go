@@ -10,7 +10,9 @@
 package room
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"sync"
@@ -104,11 +106,30 @@ func (d *Disk) Take(bytes int64) {
 	_ = d.admit(bytes) // they may use the reserve, and the write itself tells of a full disk
 }
 
+// WriteAt writes bytes for which room has been made. Writes that were under way then may have taken that room
+// since, so if the disk is full, it makes room again.
+func (d *Disk) WriteAt(file io.WriterAt, p []byte, offset int64) (n int, err error) {
+	const tries = 4
+	for range tries {
+		n, err = file.WriteAt(p, offset)
+		if !errors.Is(err, syscall.ENOSPC) {
+			break
+		}
+		_ = d.makeRoom(int64(len(p))) // as in Take
+	}
+	return n, err
+}
+
 // admit makes room for bytes that are about to be written. It returns an error if they would use the reserve.
 func (d *Disk) admit(bytes int64) error {
 	if bytes == 0 || d.credit.Add(-bytes) >= 0 {
 		return nil
 	}
+	return d.makeRoom(bytes)
+}
+
+// makeRoom is admit with a new look at the disk.
+func (d *Disk) makeRoom(bytes int64) error {
 	d.looking.Lock()
 	defer d.looking.Unlock()
 	l, err := d.shedCache(bytes)

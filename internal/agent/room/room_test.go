@@ -107,3 +107,13 @@ func TestScratchFilesGiveWayToGuests(t *testing.T) {
 		t.Errorf("a read of what was given up got the error %v", err)
 	}
 }
+
+func TestAWriteTakesItsRoomBackFromOneThatWasUnderWay(t *testing.T) {
+	d := newSmallDisk(t, 8*mib)
+	racing := newFile(t, d)
+	d.NewScratch(racing)
+	d.Take(mib)
+	must(t, syscall.Fallocate(int(racing.Fd()), 0, 0, 8*mib))
+	_, err := d.WriteAt(newFile(t, d), make([]byte, mib), 0)
+	must(t, err)
+}

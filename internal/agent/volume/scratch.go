@@ -69,5 +69,5 @@ type neededScratch struct {
 
 func (s neededScratch) WriteAt(p []byte, offset int64) (int, error) {
 	s.room.Take(int64(len(p)))
-	return s.File.WriteAt(p, offset)
+	return s.room.WriteAt(s.File, p, offset)
 }
