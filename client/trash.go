@@ -23,6 +23,7 @@ type Deletion struct {
 }
 
 // Delete is DeleteSnapshot with options. It returns the time until which the snapshot is in the trash, or zero if it is gone for good.
+// It also returns zero for an ID that is unknown or not the caller's to read, which Snapshot tells by api.NotFound.
 func (c *Client) Delete(ctx context.Context, id string, how Deletion) (trashedUntil time.Time, _ error) {
 	deleted, err := c.deleteSnapshot(ctx, &api.DeleteSnapshotRequest{
 		Snapshot: id, TrashForMs: milliseconds(how.TrashFor), TrashMode: how.Mode, Names: how.Names, Undeletions: how.Undeletions,

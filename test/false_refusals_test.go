@@ -77,3 +77,16 @@ func TestATenantMayRepeatADeletionThatIsForgotten(t *testing.T) {
 	}
 	w.check(err)
 }
+
+func TestRmDoesNotCallASnapshotDeletedThatItsKeyCannotRead(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	s, other := w.publishAs(w.newTenant()), w.newTenant()
+	rm := func(flags ...string) string {
+		cmd := w.command(localtest.Binary(t), append([]string{"rm", s.Id, "--yes"}, flags...)...)
+		cmd.Env = append(cmd.Env, "TIDEMARK_CREDENTIAL=", "TIDEMARK_API_KEY="+other.secret, "TIDEMARK_AUTHORITY="+w.authorityFile())
+		return w.run(cmd, 0)
+	}
+	w.wantText(rm(), "nothing to delete")
+	w.wantText(rm("--json"), `"unknown":true`)
+}

@@ -92,6 +92,8 @@ type deletion struct {
 	names []string
 	// namespace is empty if the snapshot is gone already.
 	namespace string
+	// unknown says that the ID is forgotten, names nothing, or is not the user's to read.
+	unknown bool
 	// undeletions is the snapshot's count when the user was asked.
 	undeletions uint64
 	// sandbox is set if the ID is a sandbox's, and is as the user was shown it.
@@ -111,10 +113,14 @@ func (d deletion) remove(ctx context.Context, r *remote, how client.Deletion) er
 		return fmt.Errorf("deleting %s: %w", d.id, err)
 	}
 	reply := &api.DeleteSnapshotResponse{}
-	if !until.IsZero() {
+	switch {
+	case !until.IsZero():
 		reply.TrashedUntilUnixMs = until.UnixMilli()
 		r.row(fmt.Sprintf("deleted %s; it is in the trash until %s", d.id, timeOf(reply.TrashedUntilUnixMs)))
-	} else {
+	case d.unknown:
+		reply.Unknown = true
+		r.row("nothing to delete: " + d.id + " " + isUnknown)
+	default:
 		r.row("deleted " + d.id)
 	}
 	return r.object(reply, map[string]any{"snapshot": d.id})
@@ -129,11 +135,16 @@ func (r *remote) evenIfTrashed(ctx context.Context, arg string) (*api.GetSnapsho
 	return r.Raw().GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: arg, OrTrashed: true})
 }
 
+const isUnknown = "never existed, was deleted long ago, or is not yours to read"
+
 func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string, error) {
 	found, err := r.evenIfTrashed(ctx, arg)
-	if gone := errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound); gone && !client.IsName(arg) {
+	switch isID := !client.IsName(arg); {
+	case isID && errors.Is(err, api.SnapshotDeleted):
 		return deletion{id: arg}, arg + ", which is gone already", nil
-	} else if err != nil {
+	case isID && errors.Is(err, api.NotFound):
+		return deletion{id: arg, unknown: true}, arg + ", which " + isUnknown, nil
+	case err != nil:
 		return deletion{}, "", err
 	}
 	s := found.Snapshot

@@ -18,8 +18,7 @@ func (s *selector) noteSignOfLife(c *candidate) {
 			s.signsWeight += weight(c) - weight(last)
 		}
 	case s.signsWeight+weight(c) > s.memory/4:
-		s.partial = true
-		s.tooLarge.allValues = true
+		s.leaveToWindows()
 	default:
 		s.signsOfLife[writer] = c
 		s.signsWeight += weight(c)

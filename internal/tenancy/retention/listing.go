@@ -127,10 +127,7 @@ func (l *listing) runInParts(ctx context.Context, sources []source, v visitor, b
 		begin()
 		var err error
 		for part := uint64(0); part < parts && err == nil; part++ {
-			err = l.runPart(ctx, sources, v, func(s *api.Snapshot) bool {
-				isInPart := parts == 1 || l.hash(familyOf(l.rule, s))%parts == part
-				return isInPart && wanted(s)
-			})
+			err = l.runPart(ctx, sources, v, wanted, part, parts)
 		}
 		if !errors.Is(err, errTooMany) || parts == mostParts {
 			return err
@@ -144,11 +141,20 @@ func (l *listing) hash(f family) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-func (l *listing) runPart(ctx context.Context, sources []source, v visitor, inPart func(*api.Snapshot) bool) error {
+func (l *listing) runPart(ctx context.Context, sources []source, v visitor, wanted func(*api.Snapshot) bool, part, parts uint64) error {
 	selector := newSelector(l.rule, l.now, l.sizes.Memory)
 	selector.tooLarge = l.tooLarge
+	dividesAGroup := parts > 1 && goesByAllLabels(l.rule)
+	border := newBorder(l.sizes.Memory / 4)
 	take := func(s *api.Snapshot) error {
-		if !inPart(s) {
+		if !wanted(s) {
+			return nil
+		}
+		isInPart := parts == 1 || l.hash(familyOf(l.rule, s))%parts == part
+		if dividesAGroup && border.mayCross(s, isInPart) {
+			selector.leaveToWindows()
+		}
+		if !isInPart {
 			return nil
 		}
 		if err := v.visit(ctx, s, nil); err != nil {

@@ -28,11 +28,14 @@ type family struct {
 
 func familyOf(rule *api.RetentionRule, s *api.Snapshot) family {
 	f := family{value: s.Labels[rule.PerLabel], sandbox: s.Sandbox}
-	chosenByRule := rule.PerLabel != "" || len(rule.Labels) > 0 || rule.AcrossLabels
-	if !chosenByRule && s.Sandbox == "" {
+	if goesByAllLabels(rule) && s.Sandbox == "" {
 		f.labels = fmt.Sprintf("%q", s.Labels) // that sorts them
 	}
 	return f
+}
+
+func goesByAllLabels(rule *api.RetentionRule) bool {
+	return rule.PerLabel == "" && len(rule.Labels) == 0 && !rule.AcrossLabels
 }
 
 // A line is some snapshots that are in order: a sandbox's checkpoints, a writer's steps, or else a family's pushes.

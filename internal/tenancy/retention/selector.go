@@ -71,6 +71,12 @@ func (s *selector) passOver(snapshot *api.Snapshot) {
 	}
 }
 
+// leaveToWindows notes that the selector may miss any writer's later snapshots. It then finds no branch abandoned.
+func (s *selector) leaveToWindows() {
+	s.partial = true
+	s.tooLarge.allValues = true
+}
+
 // full reports whether what the rule keeps leaves too little memory to go on, and can be divided between several selectors.
 func (s *selector) full() bool { return s.ranked > s.memory/4*3 && s.families > 1 }
 
