@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/prunes"
 )
 
 func TestARuleCleansAFamilyThatIsLargerThanItsMemory(t *testing.T) {
@@ -51,4 +53,35 @@ func TestAPlanOfSnapshotsWithLargeLabelsFitsAUsersMemory(t *testing.T) {
 	if size := growthInJSON * proto.Size(plan); size > allowed {
 		t.Errorf("as JSON, the plan alone takes about %d MiB", size>>20)
 	}
+}
+
+func TestARepeatedPruneOfALargeFamilyCallsNoDeletedSnapshotSpared(t *testing.T) {
+	c := newTestCluster(t, 1)
+	neverDue := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{Writer: "idle", Step: 1, Fork: true}))
+	for step := range int64(2) {
+		for vm := range 200 {
+			must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{Writer: fmt.Sprint("vm-", vm), Step: step + 1, Fork: true}))
+			c.now++
+		}
+	}
+	sizes, scope := Sizes{Page: 50, Batch: 16, Memory: 80_000, Pruned: 1000, AtOnce: 1}, c.scope()
+	rule := &api.RetentionRule{KeepLast: 1}
+	plan := must(Prune(t.Context(), c, sizes, &api.PruneRequest{Rule: rule, DryRun: true}, scope))
+	if !plan.Incomplete || len(plan.Snapshots) == 0 {
+		t.Fatalf("the dry run has %d snapshots; incomplete: %v", len(plan.Snapshots), plan.Incomplete)
+	}
+	chosen := []*api.Snapshot{neverDue}
+	for _, one := range plan.Snapshots {
+		chosen = append(chosen, one.Snapshot)
+	}
+	loseAReply := func(ctx context.Context, req *api.PruneRequest) (*api.PruneResponse, error) {
+		must(Prune(ctx, c, sizes, req, scope))
+		return Prune(ctx, c, sizes, req, scope)
+	}
+	must(0, prunes.CarryOut(t.Context(), loseAReply, &api.PruneRequest{Rule: rule}, chosen, func(one *api.Pruned) error {
+		if _, stays := c.live()[one.Snapshot.Id]; stays != (one.Outcome == api.PruneSpared) {
+			t.Errorf("%s is called %s; it stays: %v", one.Snapshot.Id, one.Outcome, stays)
+		}
+		return nil
+	}))
 }

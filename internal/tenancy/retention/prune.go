@@ -52,7 +52,10 @@ func Prune(ctx context.Context, repository Repository, sizes Sizes, req *api.Pru
 	if err != nil && !reply.Incomplete {
 		return nil, err
 	}
-	reply.Incomplete = reply.Incomplete || p.incomplete || p.found.incomplete
+	// With `only`, callers go by the flag to tell whether an unlisted snapshot is gone. A lack of memory leaves none unlisted.
+	if len(req.Only) == 0 {
+		reply.Incomplete = reply.Incomplete || p.incomplete || p.found.incomplete
+	}
 	page := p.cutPage()
 	stop := time.Now().Add(deleteFor)
 	for batch := range slices.Chunk(page, sizes.Page) {

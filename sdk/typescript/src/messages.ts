@@ -1404,7 +1404,7 @@ export interface PruneResponse {
   abandoned: number;
   /** the time up to which ages counted; see GetNamespaceResponse */
   nowUnixMs: number;
-  /** it could not judge them all in 40 s, or in its memory, so more may be due */
+  /** it could not judge them all in 40 s or, without `only`, in its memory, so more may be due */
   incomplete: boolean;
 }
 

@@ -1503,7 +1503,7 @@ class PruneResponse:
     now_unix_ms: int = 0
     """the time up to which ages counted; see GetNamespaceResponse"""
     incomplete: bool = False
-    """it could not judge them all in 40 s, or in its memory, so more may be due"""
+    """it could not judge them all in 40 s or, without `only`, in its memory, so more may be due"""
 
 
 @dataclass(frozen=True, kw_only=True)
