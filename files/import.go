@@ -55,6 +55,8 @@ type ImportOptions struct {
 	ListBudget int64
 	// ScratchBudget, if set, limits the bytes in TempDir. An archive must then be a plain tar file, which needs no copy there.
 	ScratchBudget int64
+	// BeforeUnpacking, if set with ScratchBudget, is told the size of each write to the disk in TempDir. An error ends the import.
+	BeforeUnpacking func(bytes int64) error
 	// Workers limits how many cores pack the layers. The default is all.
 	Workers int
 	// OnBadBase, if set, is told why a base cannot be shared. The import goes on without it.
@@ -154,7 +156,7 @@ func (j *importJob) begin(ctx context.Context) (err error) {
 	if err := j.file.Truncate(o.Size); err != nil {
 		return err
 	}
-	j.disk, err = j.image.NewDisk(withinScratchBudget(j.file, o.ScratchBudget), o.Size, cmp.Or(o.ListBudget, 1<<30))
+	j.disk, err = j.image.NewDisk(o.withinScratchBudget(j.file), o.Size, cmp.Or(o.ListBudget, 1<<30))
 	return err
 }
 

@@ -12,22 +12,28 @@ var ErrScratchBudget = fmt.Errorf("%w: unpacking the image needs more room than 
 
 // A budgetedFile refuses to be written more than so many bytes.
 type budgetedFile struct {
-	file io.WriterAt
-	left int64
+	file  io.WriterAt
+	left  int64
+	admit func(bytes int64) error // may be nil
 }
 
 // withinScratchBudget limits the disk to half of a budget. The packed layers may need the other half.
-func withinScratchBudget(disk io.WriterAt, budget int64) io.WriterAt {
-	if budget == 0 {
+func (o ImportOptions) withinScratchBudget(disk io.WriterAt) io.WriterAt {
+	if o.ScratchBudget == 0 {
 		return disk
 	}
-	return &budgetedFile{disk, budget / 2}
+	return &budgetedFile{disk, o.ScratchBudget / 2, o.BeforeUnpacking}
 }
 
 func (f *budgetedFile) WriteAt(p []byte, offset int64) (int, error) {
 	f.left -= int64(len(p))
 	if f.left < 0 {
 		return 0, ErrScratchBudget
+	}
+	if f.admit != nil {
+		if err := f.admit(int64(len(p))); err != nil {
+			return 0, err
+		}
 	}
 	return f.file.WriteAt(p, offset)
 }

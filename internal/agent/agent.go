@@ -106,6 +106,8 @@ type agent struct {
 	trackers  vmm.Trackers
 	kinds     atomic.Pointer[[]string] // the kinds of the present problems, for heartbeats
 
+	importRoom importRoom
+
 	schedules sync.Map // a schedule by its volume's ID; a change needs the lock of the volume's name
 	// suspensions has the vmControl of each volume whose VM is being suspended.
 	suspensions sync.Map

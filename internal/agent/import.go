@@ -127,13 +127,14 @@ func (a *agent) importOnce(ctx context.Context, host *client.Host, req *api.Impo
 	if err != nil {
 		return nil, err
 	}
-	free, _ := a.freeDisk()
+	share := a.importRoom.begin(a.freeDisk)
+	defer share.end()
 	snapshot, err := files.Import(a.ImportFrom.Confine(ctx), host.WithGrant(req.Grant), files.ImportOptions{
 		Image: req.Image, Size: req.Size, Memory: req.MemoryBytes, Base: req.Base,
 		Namespace: req.Namespace, Labels: req.Labels, TTL: time.Duration(req.TtlMs) * time.Millisecond, Started: started,
 		NoEncryption: a.NoEncryption, TempDir: dir, ListBudget: a.MemoryBytes / 8, Workers: importWorkers,
-		ScratchBudget: max(free/2, 1), // The running VMs' unsaved writes need that disk too.
-		OnBadBase:     func(why error) { a.Log.Warn("an import cannot use its base", "error", why) },
+		ScratchBudget: share.alone, BeforeUnpacking: share.take,
+		OnBadBase: func(why error) { a.Log.Warn("an import cannot use its base", "error", why) },
 		BeforePublish: func(publish *api.PublishRequest) error {
 			r.SetPublish(publish)
 			return keepImport(receipts, r)

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/image/imagetest"
 	"github.com/tidemark/tidemark/internal/local/localtest"
@@ -25,7 +27,11 @@ const fromLoopback = "--import-from=127.0.0.0/8"
 
 // serveImage starts a registry with one image, and returns its source. If send is set, it writes the layer.
 func (w *world) serveImage(send func(out http.ResponseWriter, layer []byte)) string {
-	l := imagetest.NewLayout(w, imagetest.Tar(w, imagetest.File("app", string(noise(mib)))))
+	return w.serveImageOf(mib, send)
+}
+
+func (w *world) serveImageOf(size int, send func(out http.ResponseWriter, layer []byte)) string {
+	l := imagetest.NewLayout(w, imagetest.Tar(w, imagetest.File("app", string(noise(size)))))
 	server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		_, sum, _ := strings.Cut(path.Base(r.URL.Path), ":")
 		manifest := l.Path(l.Manifest.Digest)
@@ -63,8 +69,12 @@ func (w *world) serveStalledImage() (source string, hasStalled func() bool, resu
 }
 
 func (h host) beginImportFor(namespace, source string) *pending {
+	return h.beginImportOf(16*mib, namespace, source)
+}
+
+func (h host) beginImportOf(size int64, namespace, source string) *pending {
 	return h.w.begin("the import for "+namespace, func() ([]byte, error) {
-		_, err := h.ImportImage(h.w.ctx, &api.ImportImageRequest{Image: &api.ImageSource{Source: source}, Size: 16 * mib, Namespace: namespace})
+		_, err := h.ImportImage(h.w.ctx, &api.ImportImageRequest{Image: &api.ImageSource{Source: source}, Size: size, Namespace: namespace})
 		return nil, err
 	})
 }
@@ -130,4 +140,30 @@ func TestAnImportSaysThatItWaitsForItsRegistry(t *testing.T) {
 	}
 	resume()
 	w.check(cmd.Wait())
+}
+
+func TestImportsTogetherLeaveHalfOfTheStateDisk(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost(fromLoopback, "--cache", t.TempDir())
+	w.diskOfSize(h.State, 160*mib) // so imports may unpack 40 MiB
+	h.start()
+	stall, resume := context.WithCancel(w.ctx)
+	defer resume()
+	first := h.beginImportOf(64*mib, "first", w.serveImageOf(36*mib, func(out http.ResponseWriter, layer []byte) {
+		_, _ = out.Write(layer[:len(layer)-1]) // the importer reports any failure
+		<-stall.Done()
+		_, _ = out.Write(layer[len(layer)-1:])
+	}))
+	w.eventually("much of the first image is unpacked", func() bool {
+		var disk unix.Statfs_t
+		w.check(unix.Statfs(h.State, &disk))
+		return int64(disk.Blocks-disk.Bavail)*disk.Bsize > 20*mib
+	})
+	source := w.serveImageOf(36*mib, nil)
+	for what, source := range map[string]string{"one that fits in half of the rest": w.serveImageOf(28*mib, nil), "one that fits alone": source} {
+		w.wantError(what, h.beginImportOf(64*mib, "second", source).await(), api.Unavailable)
+	}
+	resume()
+	w.check(first.await())
+	w.check(h.beginImportOf(64*mib, "second", source).await())
 }
