@@ -11,4 +11,8 @@ Entering KVM for Firecracker through ptrace would serve the owner's pause too. I
 
 **Cost.** The pause includes a read of Firecracker's mappings. Before 1.19.0, a VM that its owner has paused in such an access must be resumed before it can be saved.
 
+**The owner's pause.** `TestFirecrackerMainJob` in `lab/realvm` then failed one of two runs. It pauses as soon as it has read the guest's reply. In three runs of 400 such pauses on busy cores, 1, 55 and 92 came within the write of the reply's last byte.
+Accepting a write to the console was considered. With cb26539d, which accepts it, none of 4 resumed guests repeated the byte, but that host's KVM was PVM. By the kernel's source, `kvm_fast_pio_out` leaves the instruction unfinished, so other hosts would repeat it, and `kvm_run` does not tell the two apart.
+So the refusal stays, and the test now does what the guide says: it resumes the VM and tries again. `suspend` does that by itself for a VM that runs.
+
 **Test.** `TestAFirecrackerIsSavedOnlyBetweenInstructions` in `internal/agent`.

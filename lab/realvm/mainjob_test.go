@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 )
@@ -64,8 +65,7 @@ func (r rig) mainJob(start starter) {
 		h.AwaitSuccessor(server)
 
 		least := v.writes()
-		v.setPaused(true)
-		v.checkpoint(&api.CheckpointVolumeRequest{Last: true})
+		v.pauseAndSave()
 		v.close(false)
 		if !r.unattached {
 			h.wantNoFallback()
@@ -76,6 +76,24 @@ func (r rig) mainJob(start starter) {
 		v = start(h, "vm")
 		h.KillServer() // while the guest takes its first page faults
 		v.verify()
+	}
+}
+
+// pauseAndSave takes the last checkpoint as docs/how-to/firecracker.md says. A pause just after the guest's reply
+// can come within its write of the last byte. The guest then writes no more, so few tries are needed.
+func (v *vm) pauseAndSave() {
+	v.t.Helper()
+	const tries = 5
+	for try := 1; ; try++ {
+		v.setPaused(true)
+		_, err := v.tryCheckpoint(&api.CheckpointVolumeRequest{Last: true})
+		if try == tries || !errors.Is(err, api.InvalidArgument) || !strings.Contains(err.Error(), "middle of an access") {
+			v.check(err)
+			return
+		}
+		v.t.Log("the pause came within an access to a port")
+		v.setPaused(false)
+		time.Sleep(time.Duration(try) * 10 * time.Millisecond) // for the processor to enter KVM again
 	}
 }
 
