@@ -7,7 +7,7 @@
 
 ## How it showed
 
-A family was too large to judge whole, and the reply to a prune was lost. The repeat reported the snapshots that the first try had deleted as `spared`.
+A family was too large to judge whole, and the reply to a prune was lost. The repeat reported the snapshots that the first try had deleted as `spared`. This showed in the test alone. On real processes it takes over 45,000 writers, and that run did not finish within 450 s on a loaded machine.
 
 ## What caused it
 
