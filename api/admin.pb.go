@@ -493,8 +493,11 @@ func (*ResumeCollectorResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetCollectorRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Without this, the answer needs no bucket, so it may come from a replaced leader, or show a pause that can still be lost.
+	// With it, the shard takes up to 3 s to rule both out, and sets `unconfirmed` if it cannot.
+	Confirm       bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +539,13 @@ func (x *GetCollectorRequest) GetShard() uint32 {
 	return 0
 }
 
+func (x *GetCollectorRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
 type GetCollectorResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Paused            string                 `protobuf:"bytes,1,opt,name=paused,proto3" json:"paused,omitempty"`                                                   // why the collector is paused; empty while it runs
@@ -565,6 +575,7 @@ type GetCollectorResponse struct {
 	PauseReasons     []PauseReason `protobuf:"varint,121,rep,packed,name=pause_reasons,json=pauseReasons,proto3,enum=tidemark.v1.PauseReason" json:"pause_reasons,omitempty"` // what `paused` says in words
 	PauseVersion     uint64        `protobuf:"varint,181,opt,name=pause_version,json=pauseVersion,proto3" json:"pause_version,omitempty"`                                     // changes with each pause, alarm and unclean stop
 	PauseAgeMs       int64         `protobuf:"varint,182,opt,name=pause_age_ms,json=pauseAgeMs,proto3" json:"pause_age_ms,omitempty"`                                         // how long ago `pause_version` changed; 0 if that is not known
+	Unconfirmed      string        `protobuf:"bytes,183,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`                                                            // why `confirm` has failed; the other fields may then be out of date, or be undone
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -772,6 +783,13 @@ func (x *GetCollectorResponse) GetPauseAgeMs() int64 {
 		return x.PauseAgeMs
 	}
 	return 0
+}
+
+func (x *GetCollectorResponse) GetUnconfirmed() string {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return ""
 }
 
 // Whether this history of a shard owns the bucket.
@@ -1799,9 +1817,12 @@ func (x *SetNodeDutyResponse) GetShards() []uint32 {
 
 // Writes a new base of one shard's log, and answers once the bucket has it.
 type BackUpShardRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Backup        string                 `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"` // ignored
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Backup string                 `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"` // ignored
+	// If this is set, no base is written. The shard instead puts its log up to this time into objects that never change,
+	// so that any later copy of the bucket reaches that time. Give each shard the latest `unix_ms` of all.
+	ThroughUnixMs int64 `protobuf:"varint,3,opt,name=through_unix_ms,json=throughUnixMs,proto3" json:"through_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1848,6 +1869,13 @@ func (x *BackUpShardRequest) GetBackup() string {
 		return x.Backup
 	}
 	return ""
+}
+
+func (x *BackUpShardRequest) GetThroughUnixMs() int64 {
+	if x != nil {
+		return x.ThroughUnixMs
+	}
+	return 0
 }
 
 type BackUpShardResponse struct {
@@ -2262,9 +2290,10 @@ const file_admin_proto_rawDesc = "" +
 	"\funclean_stop\x183 \x01(\bR\vuncleanStop\x12'\n" +
 	"\x0fabandon_volumes\x184 \x01(\bR\x0eabandonVolumes\x12$\n" +
 	"\rpause_version\x18\xb5\x01 \x01(\x04R\fpauseVersion\"\x19\n" +
-	"\x17ResumeCollectorResponse\"+\n" +
+	"\x17ResumeCollectorResponse\"E\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xbb\a\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"\xde\a\n" +
 	"\x14GetCollectorResponse\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\tR\x06paused\x12\x1a\n" +
 	"\bproposed\x18\x02 \x01(\x03R\bproposed\x12\x1c\n" +
@@ -2294,7 +2323,8 @@ const file_admin_proto_rawDesc = "" +
 	"\rpause_reasons\x18y \x03(\x0e2\x18.tidemark.v1.PauseReasonR\fpauseReasons\x12$\n" +
 	"\rpause_version\x18\xb5\x01 \x01(\x04R\fpauseVersion\x12!\n" +
 	"\fpause_age_ms\x18\xb6\x01 \x01(\x03R\n" +
-	"pauseAgeMsJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"\xd0\x01\n" +
+	"pauseAgeMs\x12!\n" +
+	"\vunconfirmed\x18\xb7\x01 \x01(\tR\vunconfirmedJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13\"\xd0\x01\n" +
 	"\tOwnership\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.tidemark.v1.OwnershipStateR\x05state\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\tR\arecords\x12\x16\n" +
@@ -2378,10 +2408,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12%\n" +
 	"\x04duty\x18\x02 \x01(\x0e2\x11.tidemark.v1.DutyR\x04duty\"-\n" +
 	"\x13SetNodeDutyResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"B\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"j\n" +
 	"\x12BackUpShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"Y\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\x12&\n" +
+	"\x0fthrough_unix_ms\x18\x03 \x01(\x03R\rthroughUnixMs\"Y\n" +
 	"\x13BackUpShardResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x03R\x04rows\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x18\n" +

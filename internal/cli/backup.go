@@ -66,25 +66,31 @@ It prints one time on each line, and says on standard error what each is.`,
 	})
 }
 
-func takeBases(ctx context.Context, r *remote, _ []string) error {
+// backUpShards calls BackUpShard on every shard.
+func backUpShards(ctx context.Context, r *remote, throughUnixMs int64) ([]*api.BackUpShardResponse, error) {
 	const atOnce = 4
 	shards, err := countShards(ctx, r)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	replies := make([]*api.BackUpShardResponse, shards)
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(atOnce)
 	for shard := range replies {
 		calls.Go(func() (err error) {
-			replies[shard], err = r.Raw().BackUpShard(ctx, &api.BackUpShardRequest{Shard: uint32(shard)})
+			replies[shard], err = r.Raw().BackUpShard(ctx, &api.BackUpShardRequest{Shard: uint32(shard), ThroughUnixMs: throughUnixMs})
 			if err != nil {
 				return fmt.Errorf("shard %d: %w", shard, err)
 			}
 			return nil
 		})
 	}
-	if err := calls.Wait(); err != nil {
+	return replies, calls.Wait()
+}
+
+func takeBases(ctx context.Context, r *remote, _ []string) error {
+	replies, err := backUpShards(ctx, r, 0)
+	if err != nil {
 		return err
 	}
 	total := &api.BackUpShardResponse{}
@@ -92,6 +98,9 @@ func takeBases(ctx context.Context, r *remote, _ []string) error {
 		total.Rows += reply.Rows
 		total.Bytes += reply.Bytes
 		total.UnixMs = max(total.UnixMs, reply.UnixMs)
+	}
+	if _, err := backUpShards(ctx, r, total.UnixMs); err != nil {
+		return err
 	}
 	id := backup.ID(time.UnixMilli(total.UnixMs))
 	r.row(id)

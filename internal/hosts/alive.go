@@ -22,7 +22,7 @@ type question struct{ first, last time.Duration }
 func (w *Detector) Liveness(holder uint32) (api.Liveness, error) {
 	view := w.arbiter.Committed()
 	row, watched := view.Watched(holder)
-	if !watched || row.SuspectSince != 0 {
+	if !watched || row.SuspectSince != 0 || row.Salvaged {
 		return api.Liveness_LIVENESS_SILENT, view.Err()
 	}
 	w.mu.Lock()

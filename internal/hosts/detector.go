@@ -97,7 +97,7 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 		// needs. So it goes through the arbiter, which will tell it if it has been replaced.
 		isRenewed := credential.ID != "" && credential != row.Credential
 		needsTicket := req.Agent && !doubt.ExpectsTicket(view.View, holder.Number)
-		isNews := row.SuspectSince != 0 || isRenewed || needsTicket
+		isNews := row.SuspectSince != 0 || row.Salvaged || isRenewed || needsTicket
 		if leads := w.hear(holder.Number, req); leads && !isNews {
 			return reply, nil
 		}
@@ -225,6 +225,9 @@ func (w *Detector) review(all []schema.Watched, machines map[uint32]string) (tru
 			continue
 		}
 		trusted = append(trusted, h.Number)
+		if h.Salvaged { // Its silence says nothing of the network.
+			continue
+		}
 		holdersOf[machines[h.Number]]++
 		if now-heard[h.Number] > missedBeats/2*w.interval {
 			late++

@@ -163,6 +163,19 @@ func TestSilenceMakesASuspectAndOnlyTheAgentFences(t *testing.T) {
 	}
 }
 
+func TestTheAgentSparesAHostThatWasNotHeardSinceASalvage(t *testing.T) {
+	f := newFleet(t, 5)
+	f.check(f.Do(t.Context(), arbiter.Grant, func(tx *catalog.Tx) {
+		for _, holder := range tx.HoldersIn(schema.TableHolder, 0, len(f.holders)) {
+			tx.PutRow(schema.WatchedKey(holder), &schema.Watched{Salvaged: true})
+		}
+	}))
+	f.pass(interval, 1)
+	f.pass(6*time.Minute, 2)
+	f.same(f.round(), "h1")
+	f.want("sfwww")
+}
+
 func TestTheAgentsFenceEndsTheCommandsOfThatBootToo(t *testing.T) {
 	f := newFleet(t, 3)
 	for _, life := range [][2]string{{"h0/cli", "boot"}, {"h1/cli", "boot"}} {

@@ -109,7 +109,7 @@ func (p *Plan) readDisk(ctx context.Context, path string) error {
 	return errors.Join(err, ctx.Err())
 }
 
-// checkOwnDisk refuses to take a log for whole if the node's own directory, which is about to be emptied, knows of a later head.
+// checkOwnDisk refuses to go on from a log, whole or not, if the node's own directory, which is about to be emptied, knows of a later head.
 func (p *Plan) checkOwnDisk() error {
 	sourceIsChosen := !p.To.IsZero() || len(p.Disks) > 0 || p.Database != ""
 	if sourceIsChosen {
@@ -124,7 +124,7 @@ func (p *Plan) checkOwnDisk() error {
 	}
 	var behind []ids.Shard
 	failures, err := p.visitReplicas(disk, func(id ids.Shard, _ engine.Position, rows engine.Reader) error {
-		if int(id) >= len(p.shards) || !p.shards[id].chosen.Whole {
+		if int(id) >= len(p.shards) {
 			return nil
 		}
 		view := schema.NewView(id, rows)
@@ -135,7 +135,7 @@ func (p *Plan) checkOwnDisk() error {
 		return view.Err()
 	})
 	if len(behind) > 0 {
-		return fmt.Errorf("the bucket is a copy or has been rolled back, since %s has confirmed writes that the logs of the shards %v lack; "+
+		return fmt.Errorf("the bucket is damaged, is a copy or has been rolled back, since %s has confirmed writes that the logs of the shards %v lack; "+
 			"give --disk for each old node", p.Node.Dir, behind)
 	}
 	for _, failure := range failures {

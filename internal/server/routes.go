@@ -275,10 +275,18 @@ func (l *Local) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 }
 
 // GetCollector says how the shard's collector is doing.
-func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {
+func (l *Local) GetCollector(ctx context.Context, req *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {
 	status, state, err := l.Collector.StatusAndState(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if req.GetConfirm() {
+		const patience = 3 * time.Second
+		confirming, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if err := l.AwaitRecord(confirming); err != nil {
+			status.Unconfirmed = err.Error()
+		}
 	}
 	// One commit can both check the records and pause the shard, so both must come from one state.
 	status.Ownership = l.Owner.Describe(state)
@@ -328,7 +336,11 @@ func (l *Local) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.Ge
 
 // DryRunMark says what the shard's collector would reclaim.
 func (l *Local) DryRunMark(ctx context.Context, req *api.DryRunMarkRequest) (*api.DryRunMarkResponse, error) {
-	return l.Collector.DryRun(ctx, req.DeadLinks)
+	report, err := l.Collector.DryRun(ctx, req.DeadLinks)
+	if err != nil {
+		return nil, err
+	}
+	return report, l.AwaitRecord(ctx)
 }
 
 // Check checks the shard against itself and the bucket.

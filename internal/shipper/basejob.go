@@ -48,7 +48,7 @@ func (s *Shipper) newBaseJob(lineage uint64) (*baseJob, error) {
 	job := &baseJob{lineage: lineage, point: view.Point(), view: view}
 	job.writer = s.Archive.NewBase(lineage, name, job.point, taken)
 	job.next, job.stop = iter.Pull(batches(view, s.Sizes.Part))
-	if beforeHole != nil && s.keep() > 0 {
+	if beforeHole != nil {
 		saved, err := s.Archive.SaveHead(*beforeHole, name)
 		if err != nil {
 			job.close()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 )
 
@@ -32,6 +33,8 @@ func (s *Shipper) baseIsDue() bool {
 		return true
 	case !base.IsUnder(s.Archive.CurrentKey()): // A recovery must not need a key that the bucket has lost.
 		return true
+	case engine.RecoveredBetween(engine.Group(base.At.Term), engine.Group(s.term)):
+		return true // A recovery from a disk succeeds even if the log is damaged.
 	}
 	return s.Now().Sub(time.UnixMilli(base.Taken)) >= s.BaseEvery
 }
@@ -40,19 +43,17 @@ func (s *Shipper) baseIsDue() bool {
 func (s *Shipper) outgrown() bool {
 	base, _ := s.draft.head.Base()
 	least := s.Sizes.LeastLog
-	if s.Store.Full() { // The log then takes the place of the ballast, which may be smaller than that.
+	if s.Store.Full() && s.basesMakeRoom() { // The log then takes the place of the ballast, which may be smaller than that.
 		least = s.Sizes.Segment
 	}
 	return s.draft.head.SinceBase > max(base.Size, int64(least))
 }
 
-// keep returns how far back the log is to reach. In a full bucket it gives up its past, because no
-// snapshot could be deleted any more once the log had used up the ballast.
-func (s *Shipper) keep() time.Duration {
-	if s.Store.Full() {
-		return 0
-	}
-	return s.Keep
+// basesMakeRoom reports whether new bases would let the log be trimmed. Its last Keep stays even in a
+// full bucket, so until then they would only use up the ballast. The caller has locked mu.
+func (s *Shipper) basesMakeRoom() bool {
+	base, _ := s.draft.head.Base()
+	return s.Now().Sub(time.UnixMilli(base.Taken)) >= s.Keep
 }
 
 func (s *Shipper) keepBases(ctx context.Context, wantHead func()) (time.Duration, error) {
@@ -80,8 +81,8 @@ func (s *Shipper) stepBase(ctx context.Context) (finished bool, err error) {
 	}
 	job, due := s.baseJob, s.baseIsDue()
 	// Only a new base lets a log be trimmed, so without one it would use up a full bucket's ballast.
-	lineage, needed := s.draft.head.Lineage, s.draft.awaitsBase || s.outgrown()
-	needed = needed || s.finding.affects(s.draft.head)
+	lineage, needed := s.draft.head.Lineage, s.draft.awaitsBase || s.finding.affects(s.draft.head)
+	needed = needed || s.outgrown() && s.basesMakeRoom()
 	s.baseJob, s.baseBusy = nil, true
 	s.mu.Unlock()
 	defer func() { s.putBack(job, err) }()

@@ -77,7 +77,7 @@ func (s *Shipper) Written(head Head) {
 func (s *Shipper) catchUp(ctx context.Context, d *draft, target engine.Position) (bucketlog.Head, error) {
 	for triedBase := false; ; {
 		s.mu.Lock()
-		d.head.Bases = keptBases(d.head.Bases, s.Now(), s.keep())
+		d.head.Bases = keptBases(d.head.Bases, s.Now(), s.Keep)
 		head, awaitsBase := d.head, d.awaitsBase
 		s.mu.Unlock()
 		size := bucketlog.Size(head.Tail)

@@ -28,6 +28,27 @@ func (s *Shipper) keepTailShort(ctx context.Context) (time.Duration, error) {
 	return idle, s.cutSegment(ctx, d)
 }
 
+// CutShipped returns once every entry that this epoch has shipped is in a segment.
+func (s *Shipper) CutShipped(ctx context.Context) error {
+	shipped := s.lastHead()
+	for {
+		s.mu.Lock()
+		d := s.draft
+		continues := d != nil && d.head.Lineage == shipped.Lineage && !d.head.End.Before(shipped.End)
+		done := continues && !d.head.TailStart().Before(shipped.End)
+		s.mu.Unlock()
+		if !continues {
+			return errOvertaken
+		}
+		if done {
+			return nil
+		}
+		if err := s.cutSegment(ctx, d); err != nil {
+			return err
+		}
+	}
+}
+
 // cutSegment uploads a draft's entries as a segment, which then takes their place. If another
 // call has done that meanwhile, no head ever names this call's object, and it is trimmed in its turn.
 func (s *Shipper) cutSegment(ctx context.Context, d *draft) error {

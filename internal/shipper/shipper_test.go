@@ -231,13 +231,51 @@ func TestTrimmingKeepsTwoBasesAndSevenDays(t *testing.T) {
 }
 
 // Pins go on in a full bucket, and so does the log.
+func TestAFullBucketKeepsTheTimesToGoBackTo(t *testing.T) {
+	w := newWorld(t)
+	w.sizes.LeastLog = 2000
+	l := w.elect()
+	for range 3 {
+		l.AskForBase()
+		l.run(3, 4)
+		w.now = w.now.Add(day)
+	}
+	l.run(3, 4)
+	before, bases := w.Names(), w.count(".base")
+	w.full = true
+	w.refuse = func(_ string, needed bool) error {
+		if !needed {
+			return s3.ErrFull
+		}
+		return nil
+	}
+	for range 100 {
+		l.commit(4)
+		if err := l.work(); !errors.Is(err, s3.ErrFull) {
+			w.check(err)
+		}
+		w.check(l.ship())
+		_, err := l.trim(t.Context())
+		w.check(err)
+	}
+	for _, name := range before {
+		if _, err := w.Read(t.Context(), name); err != nil {
+			t.Fatalf("%s, which is younger than Keep: %v", name, err)
+		}
+	}
+	if now := w.count(".base"); now != bases {
+		t.Errorf("%d bases have taken ballast, and made no room", now-bases)
+	}
+	w.wantWhole()
+}
+
 func TestTheLogDoesNotKeepGrowingInAFullBucket(t *testing.T) {
 	w := newWorld(t)
 	w.sizes.LeastLog = 2000
 	l := w.elect()
 	l.run(100, 4)
 	before := len(w.Names())
-	w.full = true
+	w.full, l.Keep = true, 0
 	w.refuse = func(_ string, needed bool) error {
 		if !needed {
 			return s3.ErrFull
@@ -258,7 +296,7 @@ func TestALogInAFullBucketStaysNearTheSizeOfItsRows(t *testing.T) {
 	l := w.elect()
 	l.run(100, 4)
 	before := len(w.Names())
-	w.full = true
+	w.full, l.Keep = true, 0
 	l.run(300, 4)
 	if now := len(w.Names()); now > before {
 		t.Errorf("the log has %d objects, and had %d when the bucket filled", now, before)

@@ -26,8 +26,7 @@ func (s *Shipper) trim(ctx context.Context) (time.Duration, error) {
 	s.mu.Lock()
 	boundary := s.boundary()
 	s.mu.Unlock()
-	keep := s.keep()
-	rest := min(trimEvery, max(keep, time.Second))
+	rest := min(trimEvery, max(s.Keep, time.Second))
 	if boundary == "" || !s.MayDelete() {
 		return rest, nil
 	}
@@ -45,7 +44,7 @@ func (s *Shipper) trim(ctx context.Context) (time.Duration, error) {
 		last = object.Key
 		// The bases' ages protect only the log that the head knows of, and not one whose head was lost.
 		_, ours := bucketlog.LineageOf(object.Key)
-		if ours && s.Now().Sub(time.UnixMilli(object.Written)) >= keep {
+		if ours && s.Now().Sub(time.UnixMilli(object.Written)) >= s.Keep {
 			doomed = append(doomed, object.Key)
 		}
 	}

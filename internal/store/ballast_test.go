@@ -118,6 +118,22 @@ func TestAQuotaThatOnlyUploadsMeetIsNoticed(t *testing.T) {
 	})
 }
 
+func TestTheScrubDoesNotHideAFullBucket(t *testing.T) {
+	onOneBucket(t, func(t *testing.T, b *memoryBucket, n *testNode) {
+		b.with(func() {
+			b.objects["layers/old"] = make([]byte, testBallast)
+			b.quota = b.used() + testBallast/3
+		})
+		wantError(t, "an upload that does not fit", n.allowUpload(testBallast), nil)
+		for range 3 * faultGrace / time.Second {
+			_, err := n.buckets[0].Head(t.Context(), "layers/old")
+			wantError(t, "a look at an old layer", err, nil)
+			time.Sleep(time.Second)
+		}
+		n.wantProblems("bucket_full")
+	})
+}
+
 func TestLostBallastComesBackAndStopsNoUpload(t *testing.T) {
 	onOneBucket(t, func(t *testing.T, b *memoryBucket, n *testNode) {
 		for _, key := range []string{ballastKey(7, 0), wholeKey} {

@@ -266,11 +266,7 @@ func (g *guard) Verify(ctx context.Context, key string, size int64, sum [32]byte
 	if err := g.mayRead(key); err != nil {
 		return err
 	}
-	err := g.Bucket.Verify(ctx, key, size, sum)
-	if err == nil {
-		g.ballast.arrived(size)
-	}
-	return err
+	return g.Bucket.Verify(ctx, key, size, sum)
 }
 
 func (g *guard) OpenFrom(ctx context.Context, key string, offset int64) (io.ReadCloser, string, error) {
@@ -291,15 +287,6 @@ func (g *guard) noteUnclear(key string, err error) {
 }
 
 func (g *guard) Head(ctx context.Context, key string) (s3.Head, error) {
-	head, err := g.head(ctx, key)
-	if err == nil {
-		g.ballast.arrived(head.Size)
-	}
-	return head, err
-}
-
-// head is Head, but does not take the object for an upload that has arrived.
-func (g *guard) head(ctx context.Context, key string) (s3.Head, error) {
 	if err := g.mayRead(key); err != nil {
 		return s3.Head{}, err
 	}

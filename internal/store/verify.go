@@ -50,6 +50,9 @@ func (l *Layers) witnessedHeads(ctx context.Context, layers []schema.Layer) (hea
 	}
 	heads, answers = l.heads(ctx, layers, func(ctx context.Context, id ids.Layer, n int) (s3.Head, error) {
 		head, err := l.head(ctx, id, n)
+		if err == nil { // Only a seal's look counts, since the scrub finds old layers in a full bucket too.
+			l.guardOf(id).ballast.arrived(head.Size)
+		}
 		return head, doubtIfUploaded(ctx, err)
 	})
 	probes := checksumProbes{}

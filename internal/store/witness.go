@@ -124,7 +124,7 @@ func (l *Layers) Witness(ctx context.Context, sought Sought) (found bool, _ erro
 
 // lookFor returns ErrMissing only if a listing agrees.
 func (g *guard) lookFor(ctx context.Context, key string) error {
-	_, err := g.head(ctx, key) // Another node's layer does not show that this node's uploads arrive.
+	_, err := g.Head(ctx, key)
 	return patientBucket{g}.confirm(ctx, key, err)
 }
 

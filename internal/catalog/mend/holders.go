@@ -38,10 +38,21 @@ func (m *mender) keepHolders() {
 			doubt.MigrateAgent(tx, k.HolderAt(1))
 		}
 	})
-	// No host can send a heartbeat under its old ID, and the fence agent would turn them all off.
-	for k := range keysUnder(&tx.View, schema.Table(schema.TableWatched)) {
-		tx.Unwatch(k.HolderAt(1))
+}
+
+// keepWatches goes on watching the holders that sent heartbeats, so that the dead ones are still reported.
+// It marks them, because none can be heard under its old ID, and the fence agent would turn them all off.
+func (m *mender) keepWatches() {
+	tx := m.shards[0]
+	keep := func(from *schema.View) {
+		for _, w := range from.AllWatched() {
+			if tx.HasHolder(w.Number) && !tx.HolderRow(w.Number).Fenced {
+				tx.PutRow(schema.WatchedKey(w.Number), &schema.Watched{SuspectSince: w.SuspectSince, Salvaged: true})
+			}
+		}
 	}
+	keep(&tx.View)
+	m.withNewest(tx, keep)
 }
 
 // restoreTickets gives shard 0 the tickets that are later than its newest rows, and their holders.

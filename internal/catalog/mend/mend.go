@@ -42,7 +42,7 @@ type Shard struct {
 // Outlasts reports whether a row is of a kind that does not go back in time.
 func Outlasts(key []byte) bool {
 	switch key[0] {
-	case schema.TableState, schema.TableHolder, schema.TableAgent, schema.TableFenced, schema.TableRoll, schema.TableSandbox:
+	case schema.TableState, schema.TableHolder, schema.TableWatched, schema.TableAgent, schema.TableFenced, schema.TableRoll, schema.TableSandbox:
 		return true
 	}
 	return false
@@ -78,7 +78,7 @@ func Run(c Catalog) ([]recovery.Record, error) {
 			return nil, fmt.Errorf("shard %d: %w", id, err)
 		}
 	}
-	for _, step := range []func(){m.keepHolders, m.restoreTickets, m.spreadFences, m.recallHolders, m.relink, m.markLosses, m.mendNames, m.mendSandboxes, m.reportUsage} {
+	for _, step := range []func(){m.keepHolders, m.keepWatches, m.restoreTickets, m.spreadFences, m.recallHolders, m.relink, m.markLosses, m.mendNames, m.mendSandboxes, m.reportUsage} {
 		step()
 		if err := m.failure(); err != nil {
 			return nil, err

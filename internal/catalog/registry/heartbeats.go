@@ -12,7 +12,7 @@ import (
 // Heartbeats are not stored. Shard 0 keeps only what must outlast a failover:
 // which holders send them, and which have stopped. None of it ends a hold (I9).
 
-// Heard records a holder's first heartbeat, or the first since it became a suspect.
+// Heard records a holder's first heartbeat, or the first since it became a suspect or was salvaged.
 func Heard(tx *catalog.Tx, holder ids.Holder) error {
 	if !tx.KnowsAs([]byte(tx.State.Secret), holder) {
 		return schema.UnknownHolder
@@ -22,7 +22,7 @@ func Heard(tx *catalog.Tx, holder ids.Holder) error {
 	}
 	tx.RecallHolder(holder)
 	before, watched := tx.Watched(holder.Number)
-	// A catalog that was rolled back with its bucket has lost a registration, and kept the watches. A salvage ends them.
+	// A catalog that was rolled back with its bucket has lost a registration, and kept the watches. A salvage marks them.
 	forgotten := !watched && tx.HolderRow(holder.Number).Host == ""
 	if forgotten && !tx.State.Pauses.Has(schema.PausedBySalvage) {
 		unwatchNamed(tx)
@@ -78,7 +78,12 @@ func NotFenced(tx *catalog.Tx, holder uint32, why string) {
 // a suspect, and its machine must have no other life that the agent would end too. The agent powers the
 // whole machine off, so whyMayLive is asked about each of its watched holders, and must return "" for all.
 func Fenceable(tx *catalog.Tx, holder uint32, whyMayLive func(schema.Holder) string) (schema.Holder, bool) {
-	if w, _ := tx.Watched(holder); w.SuspectSince == 0 || tx.State.Serving() != nil {
+	w, _ := tx.Watched(holder)
+	if w.SuspectSince == 0 || tx.State.Serving() != nil {
+		return schema.Holder{}, false
+	}
+	if w.Salvaged {
+		NotFenced(tx, holder, "the agent was not run, because the host may live and not have registered again since the salvage; fence the holder by hand")
 		return schema.Holder{}, false
 	}
 	if tx.State.Pauses.Has(schema.PausedByEarlierVersion) {
@@ -96,6 +101,8 @@ func Fenceable(tx *catalog.Tx, holder uint32, whyMayLive func(schema.Holder) str
 		var why string
 		switch {
 		case other.Fenced:
+		case other.Watch.Salvaged && laterBoot:
+			why = "the host has a later life that was not heard since the salvage, " + other.ID.String()
 		case other.Watch.SuspectSince != 0:
 			why = whyMayLive(other)
 		case other.Watched, laterBoot:

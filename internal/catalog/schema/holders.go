@@ -90,6 +90,8 @@ type Watched struct {
 	// Credential is that of its latest heartbeat, and Beat is a number that one of them has carried.
 	Credential Credential
 	Beat       uint64
+	// Salvaged says that a salvage has changed its ID since its last heartbeat, so it may live and not be heard.
+	Salvaged bool
 }
 
 // A Credential is a certificate or an API key.
@@ -102,7 +104,7 @@ type Credential struct {
 func (w *Watched) fields(c *codec) {
 	number(c, &w.SuspectSince)
 	c.text(&w.NotFenced)
-	hasMore := w.Credential != Credential{} || w.Beat != 0
+	hasMore := w.Credential != Credential{} || w.Beat != 0 || w.Salvaged
 	if c.optional(hasMore) { // Format 10 has a flag here, which is no longer used.
 		c.flags(new(bool))
 	}
@@ -111,6 +113,9 @@ func (w *Watched) fields(c *codec) {
 		c.text(&w.Credential.Root)
 		number(c, &w.Credential.Expires)
 		number(c, &w.Beat)
+	}
+	if c.optional(w.Salvaged) {
+		c.flags(&w.Salvaged)
 	}
 }
 

@@ -43,7 +43,8 @@ func (m metrics) Collect(to chan<- prometheus.Metric) {
 		s.gauge("replica_lag_commits", "Commits that another replica has reported, and this node's lacks.", float64(r.Lag))
 	}
 	var wg sync.WaitGroup
-	for id := range m.observer.Engine.Shards() {
+	// A node that has never reached its database knows of no shard, and an alert needs a series.
+	for id := range max(m.observer.Engine.Shards(), 1) {
 		wg.Go(func() { m.shard(ctx, shardSink(to, id), ids.Shard(id)) })
 	}
 	if m.leads(0) {

@@ -10,16 +10,20 @@ package localstore
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/versity/versitygw/backend/meta"
 	"github.com/versity/versitygw/backend/posix"
 	"github.com/versity/versitygw/embedgw"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/base/shortage"
 	"github.com/tidemark/tidemark/internal/config"
 )
 
@@ -79,7 +83,7 @@ func Serve(ctx context.Context, c config.LocalStore) error {
 	if c.HostAccessKey != "" {
 		backend.policy = bucketPolicy(c.Bucket, c.AccessKey, c.HostAccessKey)
 	}
-	err = embedgw.RunVersityGW(ctx, backend, &embedgw.Config{
+	err = runGateway(ctx, backend, &embedgw.Config{
 		RootUserAccess:    c.AccessKey,
 		RootUserSecret:    c.SecretKey,
 		IAMService:        newAccounts(c),
@@ -97,4 +101,19 @@ func Serve(ctx context.Context, c config.LocalStore) error {
 		return fmt.Errorf("serve on %s: %w", c.Listen, err)
 	}
 	return nil
+}
+
+// runGateway starts versitygw again if an accept has failed for a shortage. The limit of connections
+// cannot rule that out, since the whole machine may run out of descriptors.
+func runGateway(ctx context.Context, backend *gateway, settings *embedgw.Config) error {
+	for {
+		err := embedgw.RunVersityGW(ctx, backend, settings)
+		if !shortage.Caused(err) {
+			return err
+		}
+		slog.Warn("the store cannot accept connections, and will listen again", "error", err)
+		if !clock.Sleep(ctx, 250*time.Millisecond) {
+			return nil
+		}
+	}
 }

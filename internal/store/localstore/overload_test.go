@@ -8,8 +8,11 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
@@ -68,4 +71,38 @@ func TestMoreUploadsThanFileDescriptors(t *testing.T) {
 			t.Fatalf("the store did not recover:\n%s", p.LogTail())
 		}
 	}
+}
+
+func TestTheStoreOutlastsALackOfDescriptors(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	cluster, err := local.Start(t.Context(), local.Options{Binary: localtest.Binary(t), Dir: t.TempDir(), StoresOnly: true})
+	check(err)
+	defer cluster.Close()
+	p := cluster.Stores()[0]
+	bucket, err := s3.New(cluster.Buckets()[0])
+	check(err)
+	until := func(what string, done func() bool) {
+		for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
+			if !p.Running() || time.Now().After(deadline) {
+				t.Fatalf("the store did not %s:\n%s", what, p.LogTail())
+			}
+		}
+	}
+
+	var usual unix.Rlimit
+	check(unix.Prlimit(p.PID(), unix.RLIMIT_NOFILE, nil, &usual))
+	check(unix.Prlimit(p.PID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: usual.Max}, nil))
+	until("run out", func() bool {
+		if conn, err := net.Dial("tcp", p.Listen); err == nil {
+			conn.Close()
+		}
+		return strings.Contains(p.LogTail(), "too many open files")
+	})
+	check(unix.Prlimit(p.PID(), unix.RLIMIT_NOFILE, &usual, nil))
+	until("recover", func() bool { return upload(bucket, "after", []byte("bytes")) == nil })
 }
