@@ -68,6 +68,8 @@ func (o Options) gossip() gossip.Options {
 
 // tuning has the values that only tests change.
 type tuning struct {
+	// since reads the monotonic clock that other nodes compare with theirs.
+	since func(time.Time) time.Duration
 	// A replica makes its rows durable after this much log, and keeps keptCheckpoints times as much
 	// log for followers that lag.
 	checkpointBytes, checkpointEntries uint64
@@ -93,6 +95,7 @@ type tuning struct {
 }
 
 var defaults = tuning{
+	since:           time.Since,
 	checkpointBytes: 64 << 20, checkpointEntries: 100_000, keptCheckpoints: 4,
 	smallCheckpoint: smallCheckpoint,
 	maxUnshipped:    1 << 30,
@@ -194,7 +197,8 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	}
 	opts.Health = cmp.Or(opts.Health, new(health.Registry))
 	opts.PollEvery = cmp.Or(opts.PollEvery, time.Second)
-	talk := opts.gossip()
+	talk, began := opts.gossip(), time.Now()
+	talk.Self.Clock = gossip.NewClock(func() time.Duration { return tuning.since(began) })
 	e := &Engine{
 		claims: map[ids.Shard]gossipedClaim{}, checkpointing: make(chan struct{}, 1), stirred: make(chan struct{}, 1),
 		opts: opts, tuning: tuning, lock: lock, opened: time.Now(), stuck: make(chan error, 1),
@@ -205,8 +209,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	e.generation.Store(rand.Uint64())
 	e.usable.Store(math.MaxUint64)
 	e.supervisors.Store(&map[ids.Shard]*supervisor{})
-	e.network = newNetwork(wire.Dialer{Header: e.self.Header(), TLS: opts.Credential.ClientTLS()})
-	talk.Report, talk.ShardReport = e.report, e.shardReport
+	talk.Report, talk.ShardReport, talk.OnLapse = e.report, e.shardReport, e.nudgeReplicas
 	e.peers, err = gossip.Open(talk)
 	if err == nil {
 		err = e.findReplicas()
@@ -214,6 +217,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
+	e.network = newNetwork(wire.Dialer{Header: e.self.Header, Accepted: e.peers.CheckClock, TLS: opts.Credential.ClientTLS()})
 	e.background.ctx, e.background.cancel = context.WithCancel(context.Background())
 	e.cache = pebble.NewCache(int64(e.memoryBudget().Cache))
 	// Shard 0 is placed by the configuration, and its leader places the others.
@@ -318,10 +322,16 @@ func (e *Engine) replicas() (running []*replica) {
 
 // running returns the node's replica of a shard if it is past the gate, or nil.
 func (e *Engine) running(shard ids.Shard) *replica {
-	if k := e.supervisor(shard); k != nil {
+	if k := e.supervisor(shard); k != nil && !k.lapsed() {
 		return k.phase.Load().replica
 	}
 	return nil
+}
+
+func (e *Engine) nudgeReplicas() {
+	for _, r := range e.replicas() {
+		r.nudge()
+	}
 }
 
 func (e *Engine) report() cluster.Report {

@@ -14,12 +14,15 @@ import (
 // allow decides whether to let a message in or out. It runs under the replica's lock. Raft
 // tolerates lost messages, so dropping one is always safe.
 //
-// Four of its rules are for safety. It drops the messages of other groups (G1), and takes no entries
+// Five of its rules are for safety. It drops everything once the pass is void. It drops the messages of other groups (G1), and takes no entries
 // until the replica has compared its past with the leader's (G7). It enforces the floor: the replica neither receives nor sends a
 // request for votes for a log that may lack what the replica once acknowledged. And it sends
 // nothing to a removed replica, which PollVoters relies on. The other rules only save time or space
 // (journal/failover.md, journal/failure-detector.md).
 func (r *replica) allow(m *pb.Message) bool {
+	if r.k.lapsed() {
+		return false
+	}
 	incoming := m.GetTo() == r.id
 	if !incoming && r.k.members().Removed(m.GetTo()) {
 		return false

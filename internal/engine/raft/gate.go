@@ -39,7 +39,7 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 	claimer, stop := k.startClaimer(ctx, since)
 	defer stop()
 	k.group.hear(cluster.Group(d.status().Term))
-	for ctx.Err() == nil && !k.obsolete() {
+	for ctx.Err() == nil && !k.obsolete() && !k.lapsed() {
 		changed := k.e.peers.Changed()
 		if _, loaded := k.loadedClaim(); loaded != 0 {
 			break

@@ -69,6 +69,7 @@ func (e *Engine) Handler() http.Handler {
 		case theirs != e.self.Repository && req.URL.Path != statusPath:
 			http.Error(w, fmt.Sprintf("this node is of another repository than %q; check founders and the first store", theirs), http.StatusForbidden)
 		default:
+			e.peers.CheckClock(req.Header)
 			mux.ServeHTTP(w, req)
 		}
 	})

@@ -80,6 +80,7 @@ func (n *network) send(url string, shard ids.Shard, m *pb.Message) {
 
 // serveFrames takes a connection from another node's link, and calls read until each frame is used up.
 func (e *Engine) serveFrames(w http.ResponseWriter, req *http.Request, read func(*codec.Reader)) (frames int) {
+	maps.Copy(w.Header(), e.self.Header())
 	in, err := wire.Accept(w, req)
 	if err != nil {
 		return 0

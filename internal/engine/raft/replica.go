@@ -173,7 +173,7 @@ func (r *replica) tend(ctx context.Context) error {
 		case <-r.breaker.Tripped():
 			return r.breaker.Err()
 		}
-		if r.k.removed() || r.k.e.room.Load() == exhausted {
+		if r.k.removed() || r.k.lapsed() || r.k.e.room.Load() == exhausted {
 			return errRestart
 		}
 		view := r.k.view()

@@ -31,6 +31,7 @@ type supervisor struct {
 	failure atomic.Pointer[error]
 	stopped atomic.Int64  // see cluster.Replica.Stopped
 	loading atomic.Uint64 // the memory that rows need which are being loaded, or 0
+	lapses  atomic.Uint64 // gossip.Peers.Lapses when this life began
 	kept    keptLog
 	group   heardGroup
 	loads   loads
@@ -122,6 +123,9 @@ func (k *supervisor) removed() bool {
 	members := k.members()
 	return members.Version > 0 && members.At(k.e.self.URL) != k.id
 }
+
+// lapsed reports whether the node's memory may have been rolled back during this life of the replica. Its pass is then void.
+func (k *supervisor) lapsed() bool { return k.lapses.Load() != k.e.peers.Lapses() }
 
 // obsolete reports whether a removed replica's files may be dropped. Until the head has the removal, a
 // claim may need the replica's consent. So it stays at the gate, unless its node needs the room, or has
@@ -215,6 +219,10 @@ func (k *supervisor) blame(err error) {
 // live is one life of a replica, from opening its files to closing them. since is a
 // time after the last one ended.
 func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time) error {
+	if lapses := k.e.peers.Lapses(); k.lapses.Swap(lapses) != lapses {
+		k.kept.forget()
+		k.runID = newRun()
+	}
 	k.enter(phase{state: cluster.Opening})
 	if claim, id := k.loadedClaim(); id != 0 {
 		d, err := k.install(claim, id)

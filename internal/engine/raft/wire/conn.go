@@ -71,7 +71,7 @@ func (d Dialer) Dial(ctx context.Context, url string, timeout time.Duration) (*S
 	if err != nil {
 		return nil, err
 	}
-	request.Header = d.Header.Clone()
+	request.Header = d.Header()
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", protocol)
 	address := request.URL.Host
@@ -89,7 +89,7 @@ func (d Dialer) Dial(ctx context.Context, url string, timeout time.Duration) (*S
 	}
 	unwatch := context.AfterFunc(ctx, func() { conn.Close() })
 	reader := bufio.NewReader(conn)
-	if err := upgrade(conn, reader, request); err != nil {
+	if err := d.upgrade(conn, reader, request); err != nil {
 		unwatch()
 		return nil, errors.Join(err, conn.Close())
 	}
@@ -108,7 +108,7 @@ func (d Dialer) Dial(ctx context.Context, url string, timeout time.Duration) (*S
 	return s, nil
 }
 
-func upgrade(conn net.Conn, reader *bufio.Reader, request *http.Request) error {
+func (d Dialer) upgrade(conn net.Conn, reader *bufio.Reader, request *http.Request) error {
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(dialTimeout)), request.Write(conn)); err != nil {
 		return err
 	}
@@ -119,6 +119,9 @@ func upgrade(conn net.Conn, reader *bufio.Reader, request *http.Request) error {
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		why, _ := io.ReadAll(io.LimitReader(response.Body, 300)) // the status says enough without it
 		return fmt.Errorf("%w: %s: %s", ErrRefused, response.Status, bytes.TrimSpace(why))
+	}
+	if d.Accepted != nil {
+		d.Accepted(response.Header)
 	}
 	return conn.SetDeadline(time.Time{})
 }
@@ -174,8 +177,10 @@ func accept(w http.ResponseWriter, r *http.Request) (*Receiver, error) {
 	if err != nil {
 		return nil, err
 	}
-	// If this write fails, so does the first read.
-	_, _ = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
+	answer := bytes.NewBufferString("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n")
+	_ = w.Header().Write(answer) // A buffer takes everything.
+	answer.WriteString("\r\n")
+	_, _ = answer.WriteTo(conn) // If this fails, so does the first read.
 	in := &Receiver{conn: conn}
 	in.reader = bufio.NewReaderSize(in, 64<<10)
 	return in, nil

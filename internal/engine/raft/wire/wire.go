@@ -23,8 +23,10 @@ const (
 
 // A Dialer says how to call other nodes.
 type Dialer struct {
-	Header http.Header // says who is calling
-	TLS    *tls.Config // for https URLs
+	Header func() http.Header // says who is calling
+	TLS    *tls.Config        // for https URLs
+	// Accepted sees the header of the answer before any frame is sent. It may be nil.
+	Accepted func(http.Header)
 }
 
 // Refuses reports whether a URL turns down a connection. One that only stays silent does not.

@@ -28,7 +28,7 @@ func TestAStalledConnectionIsRedialled(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	link := NewLink(t.Context(), Dialer{Header: http.Header{}}, server.URL)
+	link := NewLink(t.Context(), Dialer{Header: func() http.Header { return http.Header{} }}, server.URL)
 	for deadline := time.Now().Add(time.Minute); !arrived.Load(); time.Sleep(50 * time.Millisecond) {
 		link.Send(func(frame []byte) []byte { return append(frame, 'x') })
 		if time.Now().After(deadline) {

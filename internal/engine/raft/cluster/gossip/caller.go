@@ -27,6 +27,7 @@ type Caller struct {
 	URL        string
 	Repository ids.Repository
 	HTTP       *http.Client `json:"-"` // nil for one with no credential
+	Clock      *Clock       `json:"-"` // nil for an operator
 }
 
 // Header returns the headers that name the caller.
@@ -36,6 +37,7 @@ func (c Caller) Header() http.Header {
 	if c.URL != "" {
 		header.Set(fromHeader, c.URL)
 	}
+	c.Clock.stamp(header)
 	return header
 }
 

@@ -47,6 +47,8 @@ type Options struct {
 	// ShardReport is Report with only one shard's replica.
 	ShardReport func(ids.Shard) cluster.Report
 	Log         *slog.Logger
+	// OnLapse is called when Lapses has risen. It must not block, and may be nil.
+	OnLapse func()
 }
 
 // Peers is what one node knows of all the others.
@@ -54,7 +56,8 @@ type Peers struct {
 	opts    Options
 	leaders atomic.Pointer[map[ids.Shard]string]
 	lists   atomic.Pointer[map[ids.Shard]cluster.Members] // the same map as members, for readers that take no lock
-	hinting sync.Mutex                                    // keeps an older set of leaders from replacing a newer
+	lapses  atomic.Uint64
+	hinting sync.Mutex // keeps an older set of leaders from replacing a newer
 
 	mu          sync.Mutex
 	peers       map[string]*peer
@@ -75,6 +78,7 @@ type peer struct {
 	silentSince time.Time
 	forgetAt    time.Time // when to forget it, if it stays silent and has no replicas
 	watched     bool
+	clocks      comparison // from its last report
 
 	attendedUntil time.Time
 	giveUp        context.CancelCauseFunc // ends a request that it may hold for long, or is nil
@@ -84,6 +88,8 @@ type peer struct {
 type message struct {
 	cluster.Report
 	Serial uint64
+	// Asked and Sent are what the sender's clock showed when the request came, and at the answer.
+	Asked, Sent reading
 	// Roster is a version number for Live and Members. Those are most of a message in a large
 	// cluster and seldom change, so they are left out for a caller that already has this version.
 	Roster uint64
@@ -291,6 +297,7 @@ func (p *Peers) hint() {
 // ServeHTTP answers with this node's report, once it is newer than the one that the caller has. A
 // new node also makes itself known by making this request.
 func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	asked := p.opts.Self.Clock.read()
 	p.mu.Lock()
 	p.meet(CallerOf(r).URL)
 	serial := p.serial
@@ -328,6 +335,7 @@ func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	p.mu.Unlock()
+	m.Asked, m.Sent = asked, p.opts.Self.Clock.read()
 	Answer(w, m, nil)
 }
 
@@ -370,7 +378,7 @@ func (p *Peers) watch(ctx context.Context, url string) {
 			roster = 0
 		}
 		var m message
-		asked := time.Now()
+		asked, ownClock := time.Now(), p.opts.Self.Clock.read()
 		wanted, giveUp := context.WithCancelCause(ctx)
 		hold := p.nextHold(last, giveUp)
 		call, cancel := context.WithTimeout(wanted, hold+timeout)
@@ -387,6 +395,7 @@ func (p *Peers) watch(ctx context.Context, url string) {
 		case err == nil:
 			// A leader that hears of a higher term changes its report without changing its serial.
 			news := m.Serial != last.Serial || !maps.EqualFunc(m.Hosted, last.Hosted, sameLead)
+			p.compareClocks(m, ownClock)
 			p.heard(m, asked, news)
 			if news {
 				p.hint()
