@@ -31,6 +31,6 @@ Nothing is noticed in these cases, so the guarantees still assume that they do n
 
 - The hypervisor moves the guest's monotonic clock forward, or the node loses less than a second, plus 0.2% of the time since the two last spoke.
 - Every node that it reaches has restarted since the snapshot.
-- A connection outlives the revert. That needs a peer that sent nothing on it meanwhile, and a revert within the link's timeout of 2 s.
+- A connection outlives the revert. That needs a peer that sent nothing on it meanwhile, and a revert within the link's timeouts of 2 and 5 s.
 
 The test sets back only the clock, since reverting memory takes a VM. No model has a lapse of its own; the gate's models cover the restart to which it leads.
