@@ -49,8 +49,11 @@ func TestASalvageTakesNoDamagedLogThatIsBehindItsOwnDisk(t *testing.T) {
 	w.cli(0, "backup", "take")
 	kept := w.publishMany(3)
 	node.Kill()
-	w.check(os.Remove(w.recordPath("0")))
+	head := w.recordPath("0")
+	w.check(os.Remove(head))
 	w.wantText(w.salvageAccount(), "give --disk", "nothing was changed")
+	w.check(os.RemoveAll(strings.Replace(head, "/owners/", "/log/", 1)))
+	w.wantText(w.salvageAccount("--give-up-shard", "0"), "give --disk", "nothing was changed")
 	w.salvageDisks(node)
 	for _, s := range kept {
 		w.restore(s)

@@ -129,7 +129,8 @@ func (p *Plan) checkOwnDisk() error {
 		}
 		view := schema.NewView(id, rows)
 		own, logged := view.State(), p.shards[id].chosen.state()
-		if own.Secret == logged.Secret && own.Shipping.Below > logged.NextSerial() {
+		sameCluster := own.Secret == logged.Secret || !logged.Ready // A shard that is given up has no secret.
+		if sameCluster && own.Shipping.Below > logged.NextSerial() {
 			behind = append(behind, id)
 		}
 		return view.Err()
