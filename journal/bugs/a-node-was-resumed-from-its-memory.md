@@ -19,6 +19,8 @@ A machine's monotonic clock goes back with its memory. Each round trip of gossip
 Every call between engines, both ends of each Raft connection and every report state an uptime. One that passes the bound by a second voids the node's passes, before it reads or sends a message on that connection.
 Delay can only hide a lapse, and a stopped process has none, since its clock runs on.
 
+A first version found each lapse twice, because a long poll from before it brought back the old bound.
+
 These were considered, and not built:
 
 - **A roll call after every failover** needs no clock. But one dead agent would then stop deletion after any change of leader.

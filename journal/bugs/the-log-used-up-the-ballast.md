@@ -17,7 +17,7 @@ Every entry of the log may take ballast, and not only a deletion's. The log give
 
 ## How it was fixed
 
-In a full bucket, a log takes a base once it has outgrown the last one and 64 KiB. A small catalog then hardly grows.
+In a full bucket, a log takes a base once it has outgrown the last one and 64 KiB. A small catalog then hardly grows. That now holds only [beyond `log.keep`](a-full-bucket-deleted-the-times-to-go-back-to.md).
 
 When only four of the sixteen pieces are left, a shard undoes each decision that would record a new grant, a name or a refusal. Nodes count the pieces in the bucket, so a new leader knows it too.
 The store could not make that choice by itself, since a deletion is shipped only with every entry before it.

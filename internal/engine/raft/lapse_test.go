@@ -12,6 +12,7 @@ func TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.steadyLeaders()
+	c.bucket.onlyTickets.Store(true)
 	var lost atomic.Int64
 	c.tuning.since = func(began time.Time) time.Duration { return time.Since(began) - time.Duration(lost.Load()) }
 	c.start(c.nodes[0])

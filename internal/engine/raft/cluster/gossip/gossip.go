@@ -378,7 +378,7 @@ func (p *Peers) watch(ctx context.Context, url string) {
 			roster = 0
 		}
 		var m message
-		asked, ownClock := time.Now(), p.opts.Self.Clock.read()
+		asked, lapses, ownClock := time.Now(), p.Lapses(), p.opts.Self.Clock.read()
 		wanted, giveUp := context.WithCancelCause(ctx)
 		hold := p.nextHold(last, giveUp)
 		call, cancel := context.WithTimeout(wanted, hold+timeout)
@@ -395,7 +395,7 @@ func (p *Peers) watch(ctx context.Context, url string) {
 		case err == nil:
 			// A leader that hears of a higher term changes its report without changing its serial.
 			news := m.Serial != last.Serial || !maps.EqualFunc(m.Hosted, last.Hosted, sameLead)
-			p.compareClocks(m, ownClock)
+			p.compareClocks(m, ownClock, lapses)
 			p.heard(m, asked, news)
 			if news {
 				p.hint()

@@ -92,10 +92,12 @@ func (p *Peers) checkClock(url string, other reading) {
 	}
 }
 
-// compareClocks takes a report, and what this node's clock showed before it asked for that.
-func (p *Peers) compareClocks(m message, own reading) {
+// compareClocks takes a report, and what this node's clock and Lapses showed before it asked for that.
+func (p *Peers) compareClocks(m message, own reading, lapses uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.checkClock(m.URL, m.Sent)
-	p.peers[m.URL].clocks = comparison{own, m.Asked}
+	if p.Lapses() == lapses { // A request from before a lapse would show it a second time.
+		p.peers[m.URL].clocks = comparison{own, m.Asked}
+	}
 }
