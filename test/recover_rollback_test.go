@@ -80,6 +80,8 @@ func TestALogThatIsBehindAnotherBucketsRecordIsNotTakenForWhole(t *testing.T) {
 	putRight := w.rememberFile(w.recordPath("0"))
 	rollBack()
 
+	w.wantText(w.salvageAccount(), "give --disk", "nothing was changed")
+	w.check(os.RemoveAll(node.Dir))
 	account := w.salvageAccount()
 	w.wantText(account, "Shard 0 goes BACK", "store 1 is a copy or has been rolled back", "tidemark holders")
 	w.loseDisks(node)

@@ -1,7 +1,7 @@
 # A salvage ignored its own disk when the log was not whole
 
 - **Status:** fixed
-- **Tests:** `TestASalvageTakesNoDamagedLogThatIsBehindItsOwnDisk` in `test`
+- **Tests:** `TestASalvageTakesNoDamagedLogThatIsBehindItsOwnDisk` and `TestALogThatIsBehindAnotherBucketsRecordIsNotTakenForWhole` in `test`
 - **Cost:** To salvage a damaged log beside a better disk, give `--disk`, `--to` or an empty `dir`.
 - **Found by:** A model that tested the operator's runbooks.
 
