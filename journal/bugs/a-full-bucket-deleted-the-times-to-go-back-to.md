@@ -19,3 +19,5 @@ The log keeps `log.keep` whatever happens. [The last quarter of the ballast](the
 A base that the log has merely outgrown takes ballast only once the last one is older than `log.keep`, since until then it would free nothing.
 
 Giving up the past only once most ballast is spent was proposed. That would still delete backups that nobody had agreed to lose, and only later.
+
+Nine callers then pinned for two minutes in a full bucket with 1 MiB of ballast. They got 9,526 pins, against 9,577 before this change, and `rm --now` emptied the bucket within 3 s both times.
