@@ -243,9 +243,12 @@ type CreateSandboxRequest struct {
 	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The ID of a snapshot, or of a sandbox whose head to take. Without it, the sandbox is empty until its first checkpoint.
-	Source        string  `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
-	TtlMs         int64   `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // it expires after this long; 0 is never. A sandbox that an earlier request made then lasts at least as long.
-	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`            // set by nodes
+	Source string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	TtlMs  int64  `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // it expires after this long; 0 is never. A sandbox that an earlier request made then lasts at least as long.
+	// The name that the caller has resolved to `source`. A retry is then compared by it, and so outlasts a move of the name.
+	// If the name is gone, send it as `source` too.
+	SourceName    string  `protobuf:"bytes,5,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
+	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +309,13 @@ func (x *CreateSandboxRequest) GetTtlMs() int64 {
 		return x.TtlMs
 	}
 	return 0
+}
+
+func (x *CreateSandboxRequest) GetSourceName() string {
+	if x != nil {
+		return x.SourceName
+	}
+	return ""
 }
 
 func (x *CreateSandboxRequest) GetCaller() *Caller {
@@ -1169,12 +1179,14 @@ const file_sandbox_proto_rawDesc = "" +
 	"\x15trashed_until_unix_ms\x18\f \x01(\x03R\x12trashedUntilUnixMs\x12'\n" +
 	"\x0fdeleted_unix_ms\x18\xa0\x01 \x01(\x03R\rdeletedUnixMs\"A\n" +
 	"\x0fSandboxResponse\x12.\n" +
-	"\asandbox\x18\x01 \x01(\v2\x14.tidemark.v1.SandboxR\asandbox\"\x9c\x01\n" +
+	"\asandbox\x18\x01 \x01(\v2\x14.tidemark.v1.SandboxR\asandbox\"\xbd\x01\n" +
 	"\x14CreateSandboxRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12\x15\n" +
-	"\x06ttl_ms\x18\x04 \x01(\x03R\x05ttlMs\x12+\n" +
+	"\x06ttl_ms\x18\x04 \x01(\x03R\x05ttlMs\x12\x1f\n" +
+	"\vsource_name\x18\x05 \x01(\tR\n" +
+	"sourceName\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"Z\n" +
 	"\x11GetSandboxRequest\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12+\n" +

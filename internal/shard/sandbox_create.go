@@ -60,7 +60,7 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 	f := newForm("create sandbox")
 	req := placed.Request
 	name := field(f, "name", req.GetName(), ids.ParseSandboxName)
-	source := optional(f, "source", req.GetSource(), parseSource)
+	source, nameIsGone := f.source(req)
 	creation := sandbox.Creation{
 		Name:    name,
 		IsFork:  source.sandbox.Serial != 0,
@@ -76,10 +76,12 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 	}
 	if placed.OnlyRetry {
 		creation.Denied = schema.TokenExpired
+	} else if nameIsGone {
+		creation.Denied = schema.UnknownSnapshot
 	} else if req.Source != "" { // A retry gets its first answer, whatever has become of the source (I8).
 		creation.Source, creation.Denied = s.askForSource(ctx, req, creation.IsFork)
 	}
-	if gone := creation.Denied == schema.SnapshotDeleted || creation.Denied == schema.UnknownSnapshot; gone {
+	if gone := creation.Denied == schema.SnapshotDeleted || creation.Denied == schema.UnknownSnapshot; gone && !nameIsGone {
 		creation.Source = sandbox.Source{Snapshot: source.snapshot, Gone: creation.Denied}
 		creation.Denied = nil
 	}
@@ -97,6 +99,20 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 type sourceID struct {
 	sandbox  ids.Sandbox
 	snapshot ids.Snapshot
+}
+
+func (f *form) source(req *api.CreateSandboxRequest) (_ sourceID, nameIsGone bool) {
+	if req.GetSourceName() == "" {
+		return optional(f, "source", req.GetSource(), parseSource), false
+	}
+	if req.Source == f.text("source_name", req.SourceName, 1, maxText) {
+		return sourceID{}, true
+	}
+	id, err := parseSource(req.Source)
+	if err != nil {
+		f.reject("source", "%v", err)
+	}
+	return id, false
 }
 
 func parseSource(id string) (sourceID, error) {

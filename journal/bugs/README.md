@@ -22,19 +22,22 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
-| Lost data | 57 | 53 | 4 |
-| Wrong answer | 61 | 41 | 20 |
-| Hole | 9 | 1 | 8 |
-| Hang | 39 | 10 | 29 |
-| Leak | 17 | 7 | 10 |
-| Slight | 33 | 12 | 21 |
+| Lost data | 70 | 66 | 4 |
+| Wrong answer | 75 | 72 | 3 |
+| Hole | 12 | 9 | 3 |
+| Hang | 48 | 48 | 0 |
+| Leak | 20 | 20 | 0 |
+| Slight | 39 | 39 | 0 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
-| Lost data | A host that a salvage has lost, and that stays away for longer, is not waited for. | Open | `TestDeletionWaitsForALostHostThatStaysAway` in `test` |  | [Journal](../../journal/bugs/deletion-did-not-wait-for-a-host-that-a-salvage-had-lost.md) |
 | Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
-| Lost data | After `recover` from a live copy of the bucket, a snapshot's last objects are deleted. | Open | `TestACopyThatLacksALayerKeepsTheOrphansOfEveryShard` in `test` |  | [Journal](../../journal/bugs/a-recovered-copy-deleted-its-last-objects.md) |
-| Lost data | A copy with other files replaces its original for good. | Open | `TestASnapshotThatAFalseCopyReplacesStaysInTheTrash` in `test` |  | [Journal](../../journal/bugs/a-false-copy-replaced-its-original.md) |
+| Lost data | The host's `sync` and `sync -f` do not sync a volume. | Open | `TestASyncOfTheWholeMountKeepsItsWrites` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
+| Lost data | A sandbox's volume with a lost head is still closed while the catalog is silent. | Open | `TestASandboxsLostHeadKeepsItsVolumeThroughAnOutage` in `internal/agent` |  | [Journal](../../journal/bugs/known-damage-was-not-asked-about.md) |
+| Lost data | A node that was resumed from its memory lost an open volume's layers. | Fixed in part | `TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit` in `internal/engine/raft` | A node whose monotonic clock stands still for a second, as in a paused VM, passes the start gate again. If a majority does, deletion waits for a roll call. | [Journal](../../journal/bugs/a-node-was-resumed-from-its-memory.md) |
+| Lost data | A host that a salvage has lost, and that stays away for longer, is not waited for. | Fixed | `TestDeletionWaitsForALostHostThatStaysAway` in `test` | One PUT for each ticket. | [Journal](../../journal/bugs/deletion-did-not-wait-for-a-host-that-a-salvage-had-lost.md) |
+| Lost data | After `recover` from a live copy of the bucket, a snapshot's last objects are deleted. | Fixed | `TestACopyThatLacksALayerKeepsTheOrphansOfEveryShard` in `test` | After `recover`, deletion waits for a scan of every shard. | [Journal](../../journal/bugs/a-recovered-copy-deleted-its-last-objects.md) |
+| Lost data | A copy with other files replaces its original for good. | Fixed | `TestASnapshotThatAFalseCopyReplacesStaysInTheTrash` in `test` | The original keeps its room for 30 minutes. | [Journal](../../journal/bugs/a-false-copy-replaced-its-original.md) |
 | Lost data | A repeated suspend named a deleted snapshot, and closed the only copy. | Fixed | `TestARepeatedSuspensionSavesAgainWhatHasBeenDeleted` and `TestARepeatedSuspensionSavesAKilledVMAgain` in `internal/agent` | One more read of the catalog for each suspension. Its repeat waits while the catalog is down. | [Journal](../../journal/bugs/a-repeated-suspend-named-a-deleted-snapshot.md) |
 | Lost data | A second suspend kept the first one's expiry. | Fixed | `TestASuspensionGetsTheSnapshotThatItAsksFor` in `internal/agent` | The repeat of a failed suspension with a lifetime makes another, empty snapshot. | [Journal](../../journal/bugs/a-second-suspend-kept-the-first-ones-expiry.md) |
 | Lost data | A schedule skipped, and a close dropped, work whose checkpoint was gone. | Fixed | `TestWorkWhoseCheckpointIsGoneCountsAsUnsaved` and `TestAScheduleReliesOnlyOnACheckpointThatLasts` in `internal/agent` | A plain volume that has saved work takes one read of the catalog at its close, and at each idle turn of its schedule. While the catalog is down, only `--discard` closes it. | [Journal](../../journal/bugs/a-close-dropped-work-whose-checkpoint-was-gone.md) |
@@ -88,26 +91,37 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | Suspend killed a VM that had run since its capture. | Fixed | `TestASuspensionSavesWhatAQEMUDidDuringTheUpload` and `TestASuspensionSavesWhatAFirecrackerDidDuringTheUpload` in `internal/agent` | QEMU's monitor is taken for the whole suspension. A needless request to pause a Firecracker, or a signal, causes a second checkpoint. | [Journal](../../journal/bugs/suspend-killed-a-vm-that-had-run-since.md) |
 | Lost data | A signal left an Async drive's requests out of a checkpoint. | Fixed | `TestAStateThatLacksADrivesRequestsIsTakenAgain` in `internal/agent` | The pause includes a look at Firecracker's descriptors. An untracked VM's second try is a full snapshot. | [Journal](../../journal/bugs/a-signal-left-a-drives-requests-unfinished.md) |
 | Lost data | After a stall, Firecracker's checkpoints had an earlier one's registers. | Fixed | `TestAFirecrackerWhoseProcessorsAnsweredLateIsNotSavedAgain` in `internal/agent` | Such a VM runs on, but only its disks can be saved. | [Journal](../../journal/bugs/a-stalled-firecracker-saved-old-registers.md) |
+| Lost data | `salvage import` dropped chains that only a hold protected. | Fixed | `TestAChainThatOnlyAHoldProtectedIsImportedOnce` in `internal/salvage/format4` |  | [Journal](../../journal/bugs/an-import-dropped-what-only-a-hold-protected.md) |
+| Lost data | A guest's fsync on Firecracker's default drive synced nothing. | Fixed | `TestWritesToADriveWithoutFlushesOutlastAReboot` in `internal/agent` | Each write to such a drive is synced: about 2,500 requests a second, against 28,000 with `Writeback`. | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
+| Lost data | An asynchronous write with O_DIRECT and O_DSYNC was not synced. | Fixed | `TestAnAsynchronousWriteWithDsyncOutlastsAReboot` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
+| Lost data | A close or a reboot dropped a sandbox's volume whose head was known to be missing. | Fixed | `TestAVolumeStaysOpenIfItsSandboxsHeadIsLost` and `TestARebootKeepsAVolumeIfItsSandboxsHeadIsLost` in `internal/agent` | One request at the close, or 5 s in an outage. | [Journal](../../journal/bugs/known-damage-was-not-asked-about.md) |
+| Lost data | A rollback or a new sandbox got a head on known damage. | Fixed | `TestNoSandboxGetsAHeadOnKnownDamage` in `test` | A false alarm holds up new sandboxes on its chain. | [Journal](../../journal/bugs/known-damage-was-not-asked-about.md) |
+| Lost data | A push or a checkpoint was confirmed on an ancestor whose index only its cache had. | Fixed | `TestAPushDoesNotTrustItsCacheForAnAncestorsIndex` in `test`, `TestACheckpointFailsOnAnAncestorThatItHasFoundUnreadable` in `internal/agent` | A push reads each ancestor's index again. | [Journal](../../journal/bugs/known-damage-was-not-asked-about.md) |
+| Lost data | A recovered volume could not be saved after an earlier --no-vm. | Fixed | `TestARecoveredVolumeNeedsNoMemoryThatItHadLeftOut` in `internal/agent` |  | [Journal](../../journal/bugs/recovered-volumes-could-not-be-saved.md) |
+| Lost data | In a namespace that keeps about 130,000 snapshots with many different labels, `abandoned_after` deletes recent checkpoints of a running VM that has changed its labels. | Fixed | `TestAWriterIsFollowedAcrossLabelsIfTheFamiliesDoNotFitInMemory` in `internal/tenancy/retention` | If a writer there changes its labels, or there are over a million writers, a pass lists the namespace once more for each 45,000 snapshots. Up to 32 MiB more for a pass. | [Journal](../../journal/bugs/a-division-by-labels-cut-living-branches.md) |
+| Lost data | A copy of the bucket did not reach the time of its backup. | Fixed | `TestACopyOfABusyBucketReachesTheTimeOfItsBackup` in `test` | `backup take` writes a segment and two more heads on each shard. | [Journal](../../journal/bugs/a-copy-of-the-bucket-missed-its-backups-time.md) |
+| Lost data | A salvage ignored its own disk when the log was not whole. | Fixed | `TestASalvageTakesNoDamagedLogThatIsBehindItsOwnDisk` in `test` | To salvage a damaged log beside a better disk, give `--disk`, `--to` or an empty `dir`. | [Journal](../../journal/bugs/salvage-ignored-its-own-disk.md) |
 | Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Open |  |  | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
-| Wrong answer | `AddLayers` with `beside`, on a parent that is not yet sealed, gets `layer_condemned`, and during `gc pause` that sticks. | Open | `TestAParentThatWasNotYetSealedIsNotCalledCondemned` in `test` |  |  |
-| Wrong answer | After an outage, a repeated deletion can get `snapshot_undeleted` for an undeletion from before it began. | Open | `TestAnUndeletionAgesAfterAnEarlierOutage` in `test` |  |  |
-| Wrong answer | A tenant's repeat of a deletion gets `not_found` once the deletion is forgotten. | Open | `TestATenantMayRepeatADeletionThatIsForgotten` in `test` |  |  |
-| Wrong answer | After a rollback of bucket and disks, an old cursor is accepted, and skips events. | Open | `TestACursorOfALostHistorySkipsNoEvents` in `test` |  |  |
-| Wrong answer | `doctor` passes a store that ignores `If-Match` on a missing key, where a deleted ownership record goes unnoticed. | Open | `TestDoctorFailsAStoreThatIgnoresIfMatchOnAMissingKey` in `test` |  |  |
 | Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  |  |
-| Wrong answer | `doctor` sees only the last transition of a lifecycle rule. | Open | `TestEveryTransitionOfARuleIsChecked` in `internal/store/s3` |  |  |
-| Wrong answer | `doctor` takes a refusal, an error or a second page about archive tiers for "none". | Open | `TestAnUnansweredQuestionAboutArchiveTiersIsNoPass` in `internal/store/s3` |  |  |
-| Wrong answer | A restart makes a node forget `bucket_ignores_conditions`, and rely on that store again. | Open | `TestARestartedNodeRemembersThatTwoConditionalWritesWon` in `test` |  |  |
-| Wrong answer | Of two `quota set` commands that run at once, one can undo the other's limit. | Open | `TestSettingOneLimitOfAQuotaUndoesNoOther` in `test` |  |  |
-| Wrong answer | With fewer founders than replicas, `node may-stop` allows a stop that takes the majority. | Open | `TestMayStopCountsTheVotersOfAClusterThatHasGrown` in `test` |  |  |
-| Wrong answer | Beside a dead node, `node may-stop` says yes as soon as another stalls. | Open | `TestMayStopGoesOnRefusingWhenAnotherNodeStalls` in `test` |  |  |
-| Wrong answer | For 10 s after a node's disk hangs, `node may-stop` still counts on it. | Open | `TestAReplicaWhoseLogHangsIsNotReady` in `internal/engine/raft` |  |  |
-| Wrong answer | An API key that is made just after `keys add-root` can have the old root key. | Open | `TestAKeyThatIsMadeAfterANewRootOutlivesTheOldRoot` in `test` |  |  |
-| Wrong answer | With the stores in the wrong order, `doctor` passes and `backup list` shows nothing. | Open | `TestToolsRefuseStoresInTheWrongOrder` in `test` |  |  |
-| Wrong answer | `agent warm` on a full disk reports bytes that it has not cached. | Open | `TestWarmingAdmitsWhatAFullDiskLeftOut` in `internal/agent` |  |  |
-| Wrong answer | A late `volume extend` with an older grant replaces a newer one, so saving stops early. | Open | `TestALateRenewalDoesNotShortenTheGrant` in `internal/agent` |  |  |
-| Wrong answer | In Python and TypeScript, a repeat of `sandboxes.create` gets `token_mismatch` if the template's name has moved, though it made the sandbox. | Open | `TestACreationIsRepeatedAfterItsTemplatesNameHasMoved` in `test/sdk` |  |  |
-| Wrong answer | After a lost reply, the SDKs' `prune` leaves out snapshots that it has deleted. | Open | `TestAPruneHidesNoDeletionAfterALostReply` in `test/sdk` |  |  |
+| Wrong answer | If the leader changes during a deletion that began just after an undeletion, the deletion can get `snapshot_undeleted`. | Open | `TestAnUndeletionKeepsItsAgeUnderANewLeader` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/an-undeletion-did-not-age.md) |
+| Wrong answer | `agent warm` on a full disk reports bytes that it has not cached. | Fixed | `TestWarmingAdmitsWhatAFullDiskLeftOut` in `internal/agent` |  | [Journal](../../journal/bugs/warming-counted-what-the-cache-had-refused.md) |
+| Wrong answer | In Python and TypeScript, a repeat of `sandboxes.create` gets `token_mismatch` if the template's name has moved, though it made the sandbox. | Fixed | `TestACreationIsRepeatedAfterItsTemplatesNameHasMoved` in `test/sdk` |  | [Journal](../../journal/bugs/a-repeated-creation-resolved-its-name-again.md) |
+| Wrong answer | `AddLayers` with `beside`, on a parent that is not yet sealed, gets `layer_condemned`, and during `gc pause` that sticks. | Fixed | `TestAParentThatWasNotYetSealedIsNotCalledCondemned` in `test` | None. | [Journal](../../journal/bugs/an-open-parent-was-called-condemned.md) |
+| Wrong answer | After an outage, a repeated deletion can get `snapshot_undeleted` for an undeletion from before it began. | Fixed | `TestAnUndeletionAgesAfterAnEarlierOutage` in `test`, `TestAnUndeletionsAgeIsNeverTooLong` in `internal/tenancy/retention` | 8 KiB of memory for each shard. | [Journal](../../journal/bugs/an-undeletion-did-not-age.md) |
+| Wrong answer | A tenant's repeat of a deletion gets `not_found` once the deletion is forgotten. | Fixed | `TestATenantMayRepeatADeletionThatIsForgotten` and `TestATenantCannotTellWhichSnapshotsExist` in `test` | A tenant's deletion of a wrong ID, or of a snapshot that it may not read, gets `unknown` and no error. The snapshot stays. | [Journal](../../journal/bugs/a-tenants-late-repeat-of-a-deletion-got-not-found.md) |
+| Wrong answer | After a rollback of bucket and disks, an old cursor is accepted, and skips events. | Fixed | `TestACursorOfALostHistorySkipsNoEvents` in `test` | Longer cursors. | [Journal](../../journal/bugs/a-cursor-of-a-lost-history-skipped-events.md) |
+| Wrong answer | `doctor` passes a store that ignores `If-Match` on a missing key, where a deleted ownership record goes unnoticed. | Fixed | `TestDoctorFailsAStoreThatIgnoresIfMatchOnAMissingKey` in `test`, `TestADeletedObjectIsNotReplacedOnAStoreThatWouldAllowIt` in `internal/store/s3` | One PUT at a node's start and each half hour. On such a store, one HEAD for each write of a record. | [Journal](../../journal/bugs/a-deleted-record-was-written-again-unnoticed.md) |
+| Wrong answer | `doctor` sees only the last transition of a lifecycle rule. | Fixed | `TestEveryTransitionOfARuleIsChecked` in `internal/store/s3` |  | [Journal](../../journal/bugs/doctor-saw-only-a-rules-last-transition.md) |
+| Wrong answer | `doctor` takes a refusal, an error or a second page about archive tiers for "none". | Fixed | `TestAnUnansweredQuestionAboutArchiveTiersIsNoPass` in `internal/store/s3` | `doctor` fails for a role without `s3:GetIntelligentTieringConfiguration`, if a rule uses that class. | [Journal](../../journal/bugs/no-answer-about-archive-tiers-counted-as-none.md) |
+| Wrong answer | A restart makes a node forget `bucket_ignores_conditions`, and rely on that store again. | Fixed | `TestARestartedNodeRemembersThatTwoConditionalWritesWon` in `test` |  | [Journal](../../journal/bugs/a-restart-forgot-an-unfit-store.md) |
+| Wrong answer | Of two `quota set` commands that run at once, one can undo the other's limit. | Fixed | `TestSettingOneLimitOfAQuotaUndoesNoOther` in `test` |  | [Journal](../../journal/bugs/one-limit-of-a-quota-undid-another.md) |
+| Wrong answer | With fewer founders than replicas, `node may-stop` allows a stop that takes the majority. | Fixed | `TestMayStopCountsTheVotersOfAClusterThatHasGrown` in `test` | None. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
+| Wrong answer | Beside a dead node, `node may-stop` says yes as soon as another stalls. | Fixed | `TestMayStopGoesOnRefusingWhenAnotherNodeStalls` in `test` | Turning a cluster off node by node waits a minute on the last ones too. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
+| Wrong answer | For 10 s after a node's disk hangs, `node may-stop` still counts on it. | Fixed | `TestAReplicaWhoseLogHangsIsNotReady` in `internal/engine/raft` | `status` and `/readyz` complain while one write has taken over 0.5 s. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
+| Wrong answer | An API key that is made just after `keys add-root` can have the old root key. | Fixed | `TestAKeyThatIsMadeAfterANewRootOutlivesTheOldRoot` in `test` | One more read for each new key. No key is made while the bucket's keyring is damaged. | [Journal](../../journal/bugs/a-new-api-key-got-the-old-root-key.md) |
+| Wrong answer | With the stores in the wrong order, `doctor` passes and `backup list` shows nothing. | Fixed | `TestToolsRefuseStoresInTheWrongOrder` in `test` | `backup list` needs every bucket to answer. | [Journal](../../journal/bugs/tools-accepted-stores-in-the-wrong-order.md) |
+| Wrong answer | A late `volume extend` with an older grant replaces a newer one, so saving stops early. | Fixed | `TestALateRenewalDoesNotShortenTheGrant` in `internal/agent` | A grant that was signed before the volume's present one is refused. | [Journal](../../journal/bugs/a-late-renewal-shortened-the-grant.md) |
+| Wrong answer | After a lost reply, the SDKs' `prune` leaves out snapshots that it has deleted. | Fixed | `TestAPruneHidesNoDeletionAfterALostReply` in `test/sdk` | Two calls for each page. | [Journal](../../journal/bugs/a-prune-hid-its-deletions-after-a-lost-reply.md) |
 | Wrong answer | After a reboot, suspend named a snapshot older than the last checkpoint. | Fixed | `TestARebootKeepsOnlyTheAnswersThatAreStillRight` in `internal/agent` | One more sync of the volume's record for each suspension. | [Journal](../../journal/bugs/suspend-named-an-old-snapshot-after-a-reboot.md) |
 | Wrong answer | Suspend named a checkpoint that was not the last. | Fixed | `TestASuspensionNamesOnlyTheLastCheckpoint` in `internal/agent` | Such a suspension fails, and must be repeated. | [Journal](../../journal/bugs/suspend-named-a-checkpoint-that-was-not-the-last.md) |
 | Wrong answer | A close ignored a checkpoint that was under way, so a removed file came back. | Fixed | `TestACloseWaitsForTheOutcomeOfACheckpoint` in `internal/agent/volume` | Such a close waits for up to 20 s, and then fails with `unavailable`. | [Journal](../../journal/bugs/a-close-ignored-a-checkpoint-under-way.md) |
@@ -149,44 +163,61 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | `node may-stop` allows the stop of the only node that can lead a shard. | Fixed | `TestTheOnlyNodeThatCanLeadAShardMayNotStop` in `internal/cli`, `TestLosingOneNodeStopsNoShardDuringAnUpgrade` in `test` | None. | [Journal](../../journal/bugs/may-stop-let-the-only-upgraded-node-go.md) |
 | Wrong answer | A Firecracker was saved in the middle of an instruction. | Fixed | `TestAFirecrackerIsSavedOnlyBetweenInstructions` in `internal/agent` | The pause includes a read of Firecracker's mappings. Before 1.19.0, a VM that its owner has paused in such an access must be resumed before it can be saved. | [Journal](../../journal/bugs/a-firecracker-was-saved-within-an-instruction.md) |
 | Wrong answer | A schedule silently skipped an attached Firecracker. | Fixed | `TestAScheduleSavesAnAttachedFirecrackerThatItDoesNotName` in `internal/agent` | None. | [Journal](../../journal/bugs/a-schedule-skipped-an-attached-firecracker.md) |
-| Hole | After `keys rotate` and `keys add-root`, the old keys still read new names and labels from the bucket. | Open | `TestTheLogIsWrittenUnderTheNewestRootKey` in `internal/shipper` |  |  |
+| Wrong answer | A hole, a truncation or a mapped store paired an unknown state with a newer disk. | Fixed | `TestNoKindOfChangePairsAnUnknownStateWithANewerDisk` in `internal/agent` | More checkpoints need `--as-is`. | [Journal](../../journal/bugs/a-checkpoint-paired-a-packed-state-with-a-newer-disk.md) |
+| Wrong answer | The advice for a recovered volume skipped the check for a saved VM, or dropped its state in silence. | Fixed | `TestTheAdviceAfterARebootNeitherDropsNorOutdatesASavedVM` in `internal/agent` | None. | [Journal](../../journal/bugs/a-checkpoint-paired-a-packed-state-with-a-newer-disk.md) |
+| Wrong answer | After a reload, a repeated open of a sandbox got `sandbox_taken` for its own first try. | Fixed | `TestAnOpenThatARestartCutsShortDoesNotRefuseItsRepeat` in `internal/agent` | An open waits for its host's earlier close of that sandbox. | [Journal](../../journal/bugs/an-open-was-refused-for-its-own-first-try.md) |
+| Wrong answer | An open that ended with `token_expired` kept the writer's place. | Fixed | `TestAnExpiredOpenKeepsItsPlaceOnlyIfItWasAnswered` in `internal/shard` | One more commit and wait for the bucket in an open whose template is on another shard, and two fields in row format 12. | [Journal](../../journal/bugs/an-expired-open-kept-its-place.md) |
+| Wrong answer | The advice after a reboot saved an unmapped VM beside a newer disk. | Fixed | `TestTheAdviceAfterARebootLeavesOutAnUnmappedVMThatIsOutdated` in `internal/agent` |  | [Journal](../../journal/bugs/recovered-volumes-could-not-be-saved.md) |
+| Wrong answer | `gc resume --alarm` hid and blocked snapshots that restore whole. | Fixed | `TestADismissedAlarmHidesAndBlocksNothing` in `test` |  | [Journal](../../journal/bugs/known-damage-was-not-asked-about.md) |
+| Wrong answer | After a recovery, a ticket holder's duplicate of a lost pin got another answer. | Fixed | `TestADuplicateOfALostPinGetsNoOtherAnswer` in `test` | Outside the Go SDK, such a pin waits for its ticket's answer. | [Journal](../../journal/bugs/a-lost-pins-duplicate-got-another-answer.md) |
+| Wrong answer | A retry of `CreateApiKey` made a second key. | Fixed | `TestARepeatedRequestForAnAPIKeyMakesOnlyOne` in `test` | None. | [Journal](../../journal/bugs/a-retry-made-a-second-api-key.md) |
+| Wrong answer | `rm` says "deleted" of a snapshot that its credential cannot read, and that stays. | Fixed | `TestRmDoesNotCallASnapshotDeletedThatItsKeyCannotRead` in `test` | None. | [Journal](../../journal/bugs/rm-called-an-unreadable-snapshot-deleted.md) |
+| Wrong answer | After a lost reply, a prune of a very large family calls its own deletions `spared`. | Fixed | `TestARepeatedPruneOfALargeFamilyCallsNoDeletedSnapshotSpared` in `internal/tenancy/retention` | With `only`, `incomplete` is set only if time runs out. | [Journal](../../journal/bugs/a-prune-called-its-deletions-spared.md) |
+| Wrong answer | `gc status` said paused while the collector ran. | Fixed | `TestTheCollectorIsNotShownAsPausedUnlessTheBucketConfirmsIt` in `test` | While the bucket is down, `gc status` takes up to 3 s and exits with 1, and `DryRunMark` fails. | [Journal](../../journal/bugs/gc-status-showed-a-pause-that-had-ended.md) |
+| Wrong answer | The scrub hid a full bucket. | Fixed | `TestTheScrubDoesNotHideAFullBucket` in `internal/store` | None. | [Journal](../../journal/bugs/the-scrub-hid-a-full-bucket.md) |
+| Wrong answer | A full bucket deleted the times to go back to. | Fixed | `TestAFullBucketKeepsTheTimesToGoBackTo` in `internal/shipper` | In a bucket that stays full and busy, the log uses up the ballast sooner, and pins and restores then wait for room. | [Journal](../../journal/bugs/a-full-bucket-deleted-the-times-to-go-back-to.md) |
 | Hole | Clients send their API key to a server with a revoked node's certificate. | Open | `TestAClientSendsNoKeyToARevokedNode` in `test` |  |  |
-| Hole | A released hold gets fresh URLs while its shard is down, and a new hold after any `gc accept-loss`. | Open | `TestAReleasedHoldGivesItsHostNoMoreAccess` in `test` |  |  |
-| Hole | One tenant can fill the nodes' memory with snapshots, and stop everybody's saves. | Open | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test` |  |  |
-| Hole | `api-key revoke` confirms a mistyped ID that nobody has. | Open | `TestTheRevocationOfAKeyThatNobodyHasIsRefused` in `test` |  |  |
-| Hole | One `PlanRetention` over snapshots with large labels can take 900 MiB of a node's memory. | Open | `TestAPlanOfSnapshotsWithLargeLabelsFitsAUsersMemory` in `internal/tenancy/retention` |  |  |
-| Hole | Calls with a revoked key can hold up their tenant's new key for seconds. | Open | `TestARevokedKeyTakesNoPlacesFromItsSuccessor` in `internal/server/auth` |  |  |
-| Hole | An agent imports images from its host's loopback into a tenant's namespace. | Open | `TestByDefaultAnAgentImportsNothingFromItsLoopback` in `internal/agent` |  |  |
+| Hole | A released hold gets fresh URLs while its shard is down, and a new hold after any `gc accept-loss`. | Fixed in part | `TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess` and `TestAReleasedHoldGetsNoURLsWhileItsShardIsDown` in `test` | Each renewal checks its proof. A new field, which nodes set. | [Journal](../../journal/bugs/a-released-hold-still-reads.md) |
+| Hole | A tenant that calls its uploads merges stores twice its quota. | Open | `TestAFalseMergeGetsNoMoreThanTheQuota` in `test` |  | [Journal](../../journal/bugs/a-deleted-layer-can-be-uploaded-again.md) |
+| Hole | After `keys rotate` and `keys add-root`, the old keys still read new names and labels from the bucket. | Fixed | `TestTheLogIsWrittenUnderTheNewestRootKey`, `TestAChangeOfKeyIsFollowedByABase` and `TestARootKeyThatANodeHasYetToHearOfIsNotLost` in `internal/shipper` | If every copy of the newest root key is lost, so is the log's past, and only the nodes' disks have the catalog. | [Journal](../../journal/bugs/the-log-stays-under-the-first-root-key.md) |
+| Hole | One tenant can fill the nodes' memory with snapshots, and stop everybody's saves. | Fixed | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test`; `TestFullMemoryRefusesOnlyLargeNamespaces` in `internal/catalog/policy` | Every large namespace is refused snapshots from 85% of the memory on, and not from 95%. Small ones save until 95%. | [Journal](../../journal/bugs/one-tenant-filled-the-rows.md) |
+| Hole | `api-key revoke` confirms a mistyped ID that nobody has. | Fixed | `TestTheRevocationOfAKeyThatNobodyHasIsRefused` in `test` |  | [Journal](../../journal/bugs/a-mistyped-revocation-was-confirmed.md) |
+| Hole | One `PlanRetention` over snapshots with large labels can take 900 MiB of a node's memory. | Fixed | `TestAPlanOfSnapshotsWithLargeLabelsFitsAUsersMemory` in `internal/tenancy/retention` | A plan shows fewer snapshots if their labels are large. A user has at most three plans or prunes at once on a node. | [Journal](../../journal/bugs/a-plan-had-no-bound-in-bytes.md) |
+| Hole | Calls with a revoked key can hold up their tenant's new key for seconds. | Fixed | `TestARevokedKeyTakesNoPlacesFromItsSuccessor` in `internal/server/auth` | One more check of the credential for each call. | [Journal](../../journal/bugs/a-revoked-key-took-its-successors-places.md) |
+| Hole | An agent imports images from its host's loopback into a tenant's namespace. | Fixed | `TestByDefaultAnAgentImportsNothingFromItsLoopback` in `internal/agent`, `TestOnlyPublicAndAllowedOriginsPass` in `internal/image` | Agents that import from a private registry or a directory need `--import-from`. | [Journal](../../journal/bugs/an-agent-imported-from-its-hosts-loopback.md) |
 | Hole | A template's false block sum put its bytes into a file that a descendant had written. | Fixed | `TestAnAncestorsFalseSumChangesNoWrittenBlock` in `layer` | A merge decompresses and hashes the chunks that it copies whole. Not measured. | [Journal](../../journal/bugs/a-false-sum-replaced-written-bytes.md) |
-| Hang | An agent that restarts while only the nodes lack the bucket serves no uncached reads. | Open | `TestAHostRecoversItsHoldsWhileOnlyTheNodesLackTheBucket` in `test` |  | [Journal](../../journal/bugs/a-restarted-agent-reads-nothing-in-the-nodes-outage.md) |
-| Hang | Under a long load on a full bucket, the log uses up the ballast, and deletions wait. | Open | `TestTheLogLeavesBallastForADeletion` in `internal/store` |  | [Journal](../../journal/bugs/the-log-used-up-the-ballast.md) |
-| Hang | A leader that can read the bucket but not write it keeps its shards, which confirm nothing. | Open | `TestALeaderThatCanOnlyReadTheBucketHandsOver` in `test` |  |  |
-| Hang | Nothing is confirmed while each request to the store takes over 2.5 s. | Open | `TestAStoreThatTakesSecondsForEachRequestStillConfirms` in `test` |  |  |
-| Hang | If one of two zones loses only the store, the other's publishes time out under load. | Open | `TestTheRationStopsNoSealsWhileTheOtherZoneLacksTheStore` in `internal/store` |  |  |
-| Hang | While the bucket is down, a change of leader stops `AddLayers`. | Open | `TestLayersAreAddedAfterAChangeOfLeaderWhileTheBucketIsDown` in `test` |  |  |
-| Hang | PostgreSQL's early warning of wraparound, in any database, stops every shard. | Open | `TestAWarningOfWraparoundStopsNoShard` in `internal/engine/postgres` |  |  |
-| Hang | Nodes cannot connect through PgBouncer, even in session mode. | Open | `TestANodeSendsOnlyStartupParametersThatPgBouncerAccepts` in `internal/engine/postgres` |  |  |
-| Hang | A role that may list only its prefix cannot found a repository. | Open | `TestARoleThatMayListOnlyItsPrefixLearnsThatAKeyIsMissing` in `internal/store/s3` |  |  |
-| Hang | `keys rotate` and `keys add-root` succeed although only one node has the new master key, and the others then cannot restore new snapshots. | Open | `TestNoRootKeyIsAddedThatMostNodesCannotOpen` in `test` |  |  |
-| Hang | Once listing the revocations takes over 5 s, a cluster that restarts refuses every caller. | Open | `TestANodeServesAlthoughListingTheRevocationsTakesLong` in `internal/server/auth` |  |  |
-| Hang | While a shard is down, a key's event feeds hold up its other listings. | Open | `TestFeedsThatWaitForADeadShardDelayNoOtherListing` in `internal/server/auth` |  |  |
-| Hang | With TLS, a node whose disk hangs stays ready, but serves no new host. | Open | `TestANewHostIsLearntWhileTheFileOfHostsHangs` in `internal/server/auth` |  |  |
-| Hang | `suspend --no-vm` gets `unsaved_writes` once `memory.diff` has been written. | Open | `TestASuspensionWithoutTheVMDropsWrittenMemory` in `internal/agent` |  |  |
-| Hang | A merge can need room for all of a volume's data, so checkpoints stop at depth 60 on a smaller state disk. | Open | `TestCheckpointsGoOnWhenAVolumeOutgrowsTheStateDisk` in `internal/agent` |  |  |
-| Hang | The cache can take the room that a checkpoint needs. | Open | `TestTheCacheLeavesRoomForACheckpoint` in `internal/agent` |  |  |
-| Hang | An agent confirms checkpoints of very many files whose indexes it cannot open again. | Open | `TestAnAgentCanOpenWhatItHasSaved` in `internal/agent` |  |  |
-| Hang | One frozen node ends a Python follower of events. | Open | `TestPythonsEventsPassASilentNode` in `test/sdk` |  |  |
-| Hang | On a fenced host, a read of mapped memory whose layers are gone waits for ever. | Open | `TestAFencedHostsReadOfReclaimedMemoryEnds` in `internal/agent` |  |  |
-| Hang | A Go `Draft` whose `Publish` had no answer for a token window gets `token_expired` for ever. | Open | `TestADraftIsPublishedAfterATokenWindowWithoutAnAnswer` in `test` |  |  |
-| Hang | After a reload, an agent knows only the nodes in its settings, and hangs if those have gone. | Open | `TestANewServerKnowsTheNodesThatReplacedItsOwn` in `internal/agent` |  |  |
-| Hang | An old snapshot with 32 labels stops `salvage import`. | Open | `TestASnapshotWithTheMostLabelsIsImported` in `internal/salvage/format4` |  |  |
-| Hang | After a template's copy is squashed, an unfinished `salvage import` stops with `wrong_key`. | Open | `TestAnImportOfFormat4GoesOnAfterASquash` in `test` |  |  |
-| Hang | Volumes can use up the descriptors of an agent with a low limit, so writes get `EIO`. | Open | `TestVolumesCannotUseUpTheAgentsDescriptors` in `internal/agent` |  |  |
-| Hang | A grant's renewal counts as an open upload, so renewals can stop all of a tenant's saves. | Open | `TestRenewalsAreNoOpenUploads` in `internal/agent` |  |  |
-| Hang | One slow registry holds up all imports on a host. | Open | `TestASlowRegistryHoldsUpNoOtherImport` in `internal/agent` |  |  |
-| Hang | A QEMU whose volume has spent its budget stops in `io-error`, and its checkpoint is refused. | Open | `TestACheckpointFreesAQEMUThatHasSpentItsBudget` in `internal/agent` |  |  |
-| Hang | On a small state disk, captured memory spends the volume's budget, so the guest's writes get `ENOSPC` during the upload. | Open | `TestCapturedMemoryDoesNotSpendTheGuestsBudget` in `internal/agent` |  |  |
-| Hang | A checkpoint while a guest waits over 30 s for the store leaves its Firecracker unable to be checkpointed again. | Open | `TestAFirecrackerCanBeSavedAfterACheckpointDuringAnOutage` in `internal/agent` |  |  |
+| Hole | `certs revoke` confirms a mistyped ID that nobody has. | Fixed | `TestTheRevocationOfACertificateThatNobodyHasIsRefused` in `test` | It needs `issued.txt` or `--unlisted` to exit with 0. | [Journal](../../journal/bugs/a-mistyped-revocation-was-confirmed.md) |
+| Hole | A starting node called peers that it knew to be revoked. | Fixed | `TestAStartingNodeCallsNoPeerThatItKnowsToBeRevoked` in `internal/node` | None. | [Journal](../../journal/bugs/a-starting-node-called-revoked-peers.md) |
+| Hang | A merge can need room for all of a volume's data, so checkpoints stop at depth 60 on a smaller state disk. | Fixed | `TestCheckpointsGoOnWhenAVolumeOutgrowsTheStateDisk` in `internal/agent` | A layer for which the disk has no room is compressed up to four times. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
+| Hang | The cache can take the room that a checkpoint needs. | Fixed | `TestTheCacheLeavesRoomForACheckpoint` in `internal/agent` | Writes and checkpoints evict the cache. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
+| Hang | An agent confirms checkpoints of very many files whose indexes it cannot open again. | Fixed | `TestAnAgentCanOpenWhatItHasSaved` in `internal/agent` | One open may take a quarter of `--max-memory`. | [Journal](../../journal/bugs/an-agent-could-not-open-the-indexes-that-it-had-saved.md) |
+| Hang | Volumes can use up the descriptors of an agent with a low limit, so writes get `EIO`. | Fixed | `TestVolumesCannotUseUpTheAgentsDescriptors` in `internal/agent` | Changes to more files get `ENOSPC` sooner. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
+| Hang | A QEMU whose volume has spent its budget stops in `io-error`, and its checkpoint is refused. | Fixed | `TestACheckpointFreesAQEMUThatHasSpentItsBudget` in `internal/agent` |  | [Journal](../../journal/bugs/a-spent-budget-froze-qemu.md) |
+| Hang | On a small state disk, captured memory spends the volume's budget, so the guest's writes get `ENOSPC` during the upload. | Fixed | `TestCapturedMemoryDoesNotSpendTheGuestsBudget` in `internal/agent` | Guests leave room to capture the largest VM. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
+| Hang | Several volumes can together fill the state disk, so that their checkpoints have no room. | Fixed | `TestVolumesThatHaveFilledTheDiskTogetherAreAllSaved` in `internal/agent` | Guests leave a reserve. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
+| Hang | An agent that restarts while only the nodes lack the bucket serves no uncached reads. | Fixed | `TestAHostRecoversItsHoldsWhileOnlyTheNodesLackTheBucket` in `test` | A journal keeps each held chain's specs and key. | [Journal](../../journal/bugs/a-restarted-agent-reads-nothing-in-the-nodes-outage.md) |
+| Hang | Under a long load on a full bucket, the log uses up the ballast, and deletions wait. | Fixed | `TestTheLastBallastIsKeptForDeletions` in `test`, `TestTheLogLeavesBallastForADeletion` in `internal/store`, `TestALogInAFullBucketStaysNearTheSizeOfItsRows` in `internal/shipper` | Once a full bucket has only a quarter of its ballast, new pins and names wait for room, and so do restores. Such a bucket also gets more bases. | [Journal](../../journal/bugs/the-log-used-up-the-ballast.md) |
+| Hang | A leader that can read the bucket but not write it keeps its shards, which confirm nothing. | Fixed | `TestALeaderThatCanOnlyReadTheBucketHandsOver` in `test` | If no node can write, a shard may move once to each node that has not yet noticed. | [Journal](../../journal/bugs/a-leader-that-could-not-write-stayed.md) |
+| Hang | Nothing is confirmed while each request to the store takes over 2.5 s. | Fixed | `TestAStoreThatTakesSecondsForEachRequestStillConfirms` in `test`, `TestAStoreThatIsSlowerThanTheLeaseIsNotDown` in `test` | A round with several buckets can take longer to fail: 5 s for each. | [Journal](../../journal/bugs/a-slow-store-confirmed-nothing.md) |
+| Hang | If one of two zones loses only the store, the other's publishes time out under load. | Fixed | `TestTheRationStopsNoSealsWhileTheOtherZoneLacksTheStore` in `internal/store` | None. | [Journal](../../journal/bugs/a-zone-without-the-store-slowed-seals.md) |
+| Hang | While the bucket is down, a change of leader stops `AddLayers`. | Fixed | `TestLayersAreAddedAfterAChangeOfLeaderWhileTheBucketIsDown` in `test` | Under `wait_for_store = "never"`, such a leader's layer IDs are unique by the argument for holds, and not by a claim of their own. | [Journal](../../journal/bugs/a-new-leader-in-an-outage-added-nothing.md) |
+| Hang | PostgreSQL's early warning of wraparound, in any database, stops every shard. | Fixed | `TestAWarningOfWraparoundStopsNoShard` in `internal/engine/postgres` |  | [Journal](../../journal/bugs/a-warning-of-wraparound-stopped-every-shard.md) |
+| Hang | Nodes cannot connect through PgBouncer, even in session mode. | Fixed | `TestANodeSendsOnlyStartupParametersThatPgBouncerAccepts` in `internal/engine/postgres` | One round trip for each connection. | [Journal](../../journal/bugs/pgbouncer-refused-every-connection.md) |
+| Hang | A role that may list only its prefix cannot found a repository. | Fixed | `TestARoleThatMayListOnlyItsPrefixLearnsThatAKeyIsMissing` in `internal/store/s3` | One more request for each 404, with such a role. | [Journal](../../journal/bugs/a-role-for-one-prefix-could-not-found-a-repository.md) |
+| Hang | `keys rotate` and `keys add-root` succeed although only one node has the new master key, and the others then cannot restore new snapshots. | Fixed | `TestNoRootKeyIsAddedThatMostNodesCannotOpen` in `test` | Both commands take 10 s in a stopped cluster. | [Journal](../../journal/bugs/a-root-key-was-added-that-only-one-node-could-open.md) |
+| Hang | Once listing the revocations takes over 5 s, a cluster that restarts refuses every caller. | Fixed | `TestANodeServesAlthoughListingTheRevocationsTakesLong` in `internal/server/auth` |  | [Journal](../../journal/bugs/many-revocations-stopped-a-restart.md) |
+| Hang | While a shard is down, a key's event feeds hold up its other listings. | Fixed | `TestFeedsThatWaitForADeadShardDelayNoOtherListing` in `internal/server/auth` | A caller's listings can take twice the CPU. | [Journal](../../journal/bugs/feeds-blocked-other-listings.md) |
+| Hang | With TLS, a node whose disk hangs stays ready, but serves no new host. | Fixed | `TestANewHostIsLearntWhileTheFileOfHostsHangs` in `internal/server/auth` | None. | [Journal](../../journal/bugs/a-hung-disk-stopped-new-hosts.md) |
+| Hang | `suspend --no-vm` gets `unsaved_writes` once `memory.diff` has been written. | Fixed | `TestASuspensionWithoutTheVMDropsWrittenMemory` in `internal/agent` | None. | [Journal](../../journal/bugs/a-suspension-without-the-vm-never-ended.md) |
+| Hang | One frozen node ends a Python follower of events. | Fixed | `TestEventsPassASilentNode` in `test/sdk` | In Python, a thread for each long call. | [Journal](../../journal/bugs/a-frozen-node-ended-a-follower-of-events.md) |
+| Hang | On a fenced host, a read of mapped memory whose layers are gone waits for ever. | Fixed | `TestAFencedHostsReadOfReclaimedMemoryEnds` in `internal/agent` | A fenced host's VMM gets `SIGBUS`. | [Journal](../../journal/bugs/a-fenced-hosts-read-of-memory-hung.md) |
+| Hang | A Go `Draft` whose `Publish` had no answer for a token window gets `token_expired` for ever. | Fixed | `TestADraftIsPublishedAfterATokenWindowWithoutAnAnswer` in `test` |  | [Journal](../../journal/bugs/a-draft-kept-an-expired-token.md) |
+| Hang | After a reload, an agent knows only the nodes in its settings, and hangs if those have gone. | Fixed | `TestANewServerKnowsTheNodesThatReplacedItsOwn` in `internal/agent` | One more file in the state directory. | [Journal](../../journal/bugs/a-reloaded-agent-forgot-the-nodes.md) |
+| Hang | An old snapshot with 32 labels stops `salvage import`. | Fixed | `TestASnapshotWithTheMostLabelsIsImported` in `internal/salvage/format4` |  | [Journal](../../journal/bugs/thirty-two-labels-stopped-an-import.md) |
+| Hang | After a template's copy is squashed, an unfinished `salvage import` stops with `wrong_key`. | Fixed | `TestAnImportOfFormat4GoesOnAfterASquash` in `test` |  | [Journal](../../journal/bugs/a-squash-stopped-an-unfinished-import.md) |
+| Hang | A grant's renewal counts as an open upload, so renewals can stop all of a tenant's saves. | Fixed | `TestRenewalsAreNoOpenUploads` in `internal/agent` | A flag in row format 12. | [Journal](../../journal/bugs/renewals-filled-the-upload-quota.md) |
+| Hang | One slow registry holds up all imports on a host. | Fixed | `TestASlowRegistryHoldsUpNoOtherImport` in `internal/agent` | Imports can take three eighths of `--max-memory`, and twelve cores. | [Journal](../../journal/bugs/a-slow-registry-held-up-every-import.md) |
+| Hang | A checkpoint while a guest waits over 30 s for the store leaves its Firecracker unable to be checkpointed again. | Fixed | `TestAFirecrackerCanBeSavedAfterACheckpointDuringAnOutage` in `internal/agent` | A checkpoint first waits for the VM's pending reads of memory. | [Journal](../../journal/bugs/an-outage-ruined-a-firecrackers-pauses.md) |
 | Hang | Suspend never ended if its VMM died during the upload. | Fixed | `TestASuspensionEndsIfItsVMMDiesDuringTheUpload` in `internal/agent` | None. | [Journal](../../journal/bugs/suspend-never-ended-once-its-vmm-had-died.md) |
 | Hang | A paused collector kept an upgraded cluster's names from being copied. | Fixed | `TestAPausedShardsLinkDelaysNoOtherStepOfAMigration` in `internal/shard` | None. | [Journal](../../journal/bugs/a-pause-stalled-the-migration.md) |
 | Hang | A push on a parent with a lost layer never ended. | Fixed | `TestAPushFailsOnDamageThatARestoreHasMet` in `test` | If the layer comes back after more than 30 s, the caller must publish again. | [Journal](../../journal/bugs/a-push-waited-for-ever-on-a-lost-parent.md) |
@@ -197,16 +228,24 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | The loss of the only upgraded node stops the shards that it has led. | Fixed | `TestLosingOneNodeStopsNoShardDuringAnUpgrade` in `test` | The first upgraded node leads nothing until a second is upgraded. If it wins an election, that failover takes one more handover. | [Journal](../../journal/bugs/losing-the-only-upgraded-node-stopped-its-shards.md) |
 | Hang | A suspend that failed after a reload left the VM paused. | Fixed | `TestAFailedSuspensionUndoesOnlyItsOwnPauseAfterARestart` in `internal/agent` | None. | [Journal](../../journal/bugs/a-failed-suspend-left-the-vm-paused.md) |
 | Hang | A QEMU that failed to start blocked suspend. | Fixed | `TestAQEMUThatFailedToStartDoesNotBlockASuspension` in `internal/agent` | Each read of a file compares its name. | [Journal](../../journal/bugs/a-qemu-that-failed-to-start-blocked-suspend.md) |
-| Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Open | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test` |  | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
-| Leak | Nothing reports the holds of a command that died with its state directory. | Open | `TestTheHoldsOfACommandThatDiedWithItsDirectoryAreReported` in `test` |  | [Journal](../../journal/bugs/a-dead-containers-holds-stay-unreported.md) |
-| Leak | If one key makes its whole DELETE request fail, the other layers of that batch stay too. | Open | `TestAKeyThatFailsItsWholeDeleteRequestKeepsNoOtherLayer` in `test` |  |  |
-| Leak | A stray object whose HEAD keeps failing stops its shard's scan and `fsck`, and `status` is silent. | Open | `TestAStrayObjectThatCannotBeReadDoesNotStopTheScan` in `test` |  |  |
-| Leak | A rule that keeps some 45,000 snapshots with equal labels misses older ones that are due, and does not say so. | Open | `TestARuleCleansAFamilyThatIsLargerThanItsMemory` in `internal/tenancy/retention` |  |  |
-| Leak | A node with `memory_full` still takes new sandboxes. | Open | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test` |  |  |
-| Leak | Keep-last deletes nothing once one snapshot displaces more than 1,000. | Open | `TestKeepLastDeletesOverAThousandThatOneSnapshotDisplaces` in `test` |  |  |
-| Leak | A `--save-as` that times out and is discarded leaves the host as the sandbox's writer. | Open | `TestADiscardedSaveAsLeavesNoWriter` in `internal/agent` |  |  |
-| Leak | A `push --hold` that cannot print leaves a hold that `leftovers` does not list. | Open | `TestAPushThatCannotPrintLeavesNoUnknownHold` in `test` |  |  |
-| Leak | Each repeat of `copy` stores all layers again if the snapshot has 31 labels. | Open | `TestARepeatedCopyWithManyLabelsSendsNothing` in `test` |  |  |
+| Hang | One bucket's outage stops pins on the shards whose logs are in the others. | Fixed | `TestAShardAnswersButDeletesNothingWhileAFurtherBucketIsDown` in `test` | During such an outage, each write of a head also takes a read, and an idle shard writes its head each second. | [Journal](../../journal/bugs/a-further-bucket-stopped-every-shard.md) |
+| Hang | `why SNAPSHOT` fails while the bucket is down. | Fixed | `TestWhyExplainsASnapshotWhileTheBucketIsDown` in `test` | None. | [Journal](../../journal/bugs/why-failed-in-an-outage.md) |
+| Hang | A host that has just registered waits for shard 0. | Fixed | `TestAHostThatHasJustRegisteredIsServedWithoutShardZero` in `test` | With more nodes than replicas, a registration takes two more round trips. | [Journal](../../journal/bugs/an-idle-host-waits-for-shard-0-after-all-nodes-restart.md) |
+| Hang | With grants, a fenced host's recovered sandbox could not be saved. | Fixed | `TestAFencedHostsSandboxIsSavedWithTwoGrantsInARow` in `internal/agent` |  | [Journal](../../journal/bugs/recovered-volumes-could-not-be-saved.md) |
+| Hang | No grant reached the deleted template of a fenced host's sandbox. | Fixed | `TestAFencedHostsSandboxIsSavedThoughItsTemplateIsDeleted` in `internal/agent` |  | [Journal](../../journal/bugs/recovered-volumes-could-not-be-saved.md) |
+| Hang | Three imports at once could fill an agent's state disk. It came with the fix for slow registries. | Fixed | `TestImportsTogetherLeaveHalfOfTheStateDisk` in `internal/agent` | On a small disk, an import may have to be repeated. | [Journal](../../journal/bugs/three-imports-filled-the-state-disk.md) |
+| Hang | The local store exited when it ran out of descriptors. | Fixed | `TestTheStoreOutlastsALackOfDescriptors` in `internal/store/localstore` | Such a shortage ends the store's open connections, and clients repeat their requests. | [Journal](../../journal/bugs/the-local-store-exited-without-descriptors.md) |
+| Hang | With grants, an overload halved what was served, and outlasted its cause. | Fixed | `TestACallerThatIsAloneIsNeverSlowed` and `TestRefusedCallsDoNotKeepACallerSlowed` in `internal/server/fair` |  | [Journal](../../journal/bugs/the-governor-kept-an-overload-going.md) |
+| Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Fixed | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test` | 400 new containers an hour, and not 500. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
+| Leak | Nothing reports the holds of a command that died with its state directory. | Fixed | `TestTheHoldsOfACommandThatDiedWithItsDirectoryAreReported` in `test` | One more call when a command ends. | [Journal](../../journal/bugs/a-dead-containers-holds-stay-unreported.md) |
+| Leak | If one key makes its whole DELETE request fail, the other layers of that batch stay too. | Fixed | `TestAKeyThatFailsItsWholeDeleteRequestKeepsNoOtherLayer` in `test`, `TestTheSweepWorksOffABacklogBesideABadKey` in `internal/collector` | 14 more requests to find one bad key among 128. | [Journal](../../journal/bugs/a-bad-key-kept-its-batch.md) |
+| Leak | A stray object whose HEAD keeps failing stops its shard's scan and `fsck`, and `status` is silent. | Fixed | `TestAStrayObjectThatCannotBeReadDoesNotStopTheScan` in `test`, `TestTheScanWorksOffABacklogBesideABadObject` in `internal/collector` | A stale listing together with a failed HEAD can make `fsck` count a stray object that is gone. | [Journal](../../journal/bugs/a-stray-object-stopped-the-scan.md) |
+| Leak | A rule that keeps some 45,000 snapshots with equal labels misses older ones that are due, and does not say so. | Fixed | `TestARuleCleansAFamilyThatIsLargerThanItsMemory` and `TestWindowsFindWhatUnlimitedMemoryDoesOrSayThatTheyHaveNot` in `internal/tenancy/retention` | A pass over such a namespace lists it twice, and once more for each 45,000 snapshots of the group. Beyond about three million it misses some, and says so. | [Journal](../../journal/bugs/a-large-family-was-never-cleaned.md) |
+| Leak | A node with `memory_full` still takes new sandboxes. | Fixed | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test` | Sandboxes, names and an empty namespace's rule can get `catalog_full`. | [Journal](../../journal/bugs/one-tenant-filled-the-rows.md) |
+| Leak | Keep-last deletes nothing once one snapshot displaces more than 1,000. | Fixed | `TestKeepLastDeletesOverAThousandThatOneSnapshotDisplaces` in `test`, `TestARuleWorksOffABacklogBesideADamagedSnapshot` in `internal/tenancy/retention` | None. | [Journal](../../journal/bugs/keep-last-stopped-at-a-thousand.md) |
+| Leak | A `--save-as` that times out and is discarded leaves the host as the sandbox's writer. | Fixed | `TestADiscardedSaveAsLeavesNoWriter` in `internal/agent` | The discarded checkpoint appears. | [Journal](../../journal/bugs/a-discarded-save-as-left-a-writer.md) |
+| Leak | A `push --hold` that cannot print leaves a hold that `leftovers` does not list. | Fixed | `TestAPushThatCannotPrintLeavesNoUnknownHold` in `test` |  | [Journal](../../journal/bugs/a-hold-that-was-not-printed-stayed.md) |
+| Leak | Each repeat of `copy` stores all layers again if the snapshot has 31 labels. | Fixed | `TestARepeatedCopyWithManyLabelsSendsNothing` in `test` | Such a snapshot can be copied only to an upgraded cluster. | [Journal](../../journal/bugs/a-copy-with-many-labels-was-stored-again.md) |
 | Leak | After a bare pin, a power cut stopped deletion until an operator came. | Fixed | `TestBareCallsOutlastTheLossOfAllDisksWithNoOperator` in `test` | That of the fix for lost holds. | [Journal](../../journal/bugs/a-power-cut-needed-an-operator.md) |
 | Leak | A lost release brought a hold back, and a lost add's late copy made a second. | Fixed | `TestOnlyATicketHolderIsAnsweredEarly` in `internal/shard` | A release with no ticket waits for the bucket. | [Journal](../../journal/bugs/a-lost-release-brought-a-hold-back.md) |
 | Leak | An add that was refused after its link was lost kept its hold. | Fixed | `TestAnAddThatIsRefusedAfterItsLinkWasLostLeavesNoHold` in `internal/shard` | None. | [Journal](../../journal/bugs/a-refused-add-kept-its-hold.md) |
@@ -214,27 +253,31 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | A deletion does not wake a sleeping shard, so a chain across shards goes at one layer in 30 s. | Fixed | `TestAChangeWhoseAnswerWaitsForTheBucketWakesItsShard` in `internal/shard` | A shard stays awake while durable callers write. | [Journal](../../journal/bugs/a-deletion-woke-no-sleeping-shard.md) |
 | Leak | A rule that keeps one old version, or filters by size, counts as freeing old versions. | Fixed | `TestARuleThatSparesSomeOldVersionsDoesNotExcuseVersioning` in `internal/store/s3` | Such a bucket counts as versioned. | [Journal](../../journal/bugs/a-rule-that-spared-old-versions-passed.md) |
 | Leak | An upgrade between a restore and its resume keeps unused layers. | Fixed | `TestAnUnfinishedRestoreIsLeftToTheFirstRelease` in `test`, `TestAMigrationEndsOnlyTheHoldsThatAnEarlierRecoveryHasLeftOver` in `internal/shard` | The upgrade must wait for `gc resume`. The migration makes one call for each link's hold. | [Journal](../../journal/bugs/an-upgrade-before-a-restore-was-resumed-kept-layers.md) |
-| Slight | A checkpoint that timed out and then succeeded keeps `agent_volume_failed` on. | Open | `TestACheckpointThatSucceedsLateIsNoFailure` in `internal/agent` |  |  |
-| Slight | A repeated `sandbox create` gets `snapshot_deleted` once its source is deleted. | Open | `TestASandboxesCreationIsRepeatedAfterItsSourceHasGone` in `test` |  |  |
-| Slight | For five minutes after an undeletion, a bare `SetName` with `expected` gets `token_expired`. | Open | `TestANameThatCameBackCanBeSwappedAtOnce` in `test` |  |  |
-| Slight | `attach` exits with 1, not 7, if its timeout ends while the store is down. | Open | `TestAnAttachThatTimesOutExitsLikeOtherCommands` in `test` |  |  |
-| Slight | After a retried deletion, fresh usage counts a removed name for up to two seconds. | Open | `TestAFreshUsageCountsNoNameOfARetriedDeletion` in `test` |  |  |
-| Slight | While a role's keys are not replaced, new URLs last only minutes, and `status` does not warn. | Open | `TestStatusWarnsOfKeysThatAreNotReplaced` in `test` |  |  |
-| Slight | One lost reply of the store can stall a shard's publishes for 5 s. | Open | `TestOneLostReplyToAHeadHoldsUpNoPublish` in `test` |  |  |
-| Slight | On PostgreSQL, a base begins again if the store stalls for over 30 s. | Open | `TestAViewMayIdleThroughAStallOfTheStore` in `internal/engine/postgres` |  |  |
-| Slight | `import` calls a named pipe a bad archive if its writer comes later. | Open | `TestANamedPipeWaitsForItsWriter` in `internal/image` |  |  |
-| Slight | A renewal waits behind a slow checkpoint, which can then get `grant_lapsed`. | Open | `TestARenewalDoesNotWaitForAnUpload` in `internal/agent` |  |  |
-| Slight | Checkpoints fail once a volume's folder in the state directory is deleted. | Open | `TestAVolumeIsSavedAfterItsFolderWasDeleted` in `internal/agent` |  |  |
-| Slight | A salvage can bring back a sandbox's writer that has no volume. | Open | `TestAnAgentGivesUpAPlaceThatASalvageBroughtBack` in `internal/agent` |  |  |
-| Slight | `salvage import` replaces a snapshot's own label `imported-from` in silence. | Open | `TestAnImportReplacesNoLabelInSilence` in `internal/salvage/format4` |  |  |
-| Slight | A recovered `Draft` whose layers a recovery has lost gets `layer_not_sealed`, not `ErrLayersLost`. | Open | `TestARecoveredDraftSaysThatItsLayersWereLost` in `internal/agent` |  |  |
-| Slight | `namespace delete` leaves a snapshot with over 1,000 names. | Open | `TestDeletingANamespaceTakesASnapshotWithPagesOfNames` in `test` |  |  |
-| Slight | On a busy cluster, an undeleted snapshot with hundreds of names may not get them all back. | Open | `TestNamesComeBackIfEachTryHasTimeForOnlyAFew` in `internal/tenancy/retention` |  |  |
-| Slight | `--fork-of` gets `not_granted` for a sandbox or renewed volume that still stands on another namespace's template. | Open | `TestARenewedVolumeOnAForeignTemplateCanBeForked` in `internal/agent` |  |  |
-| Slight | One broken connection to the registry ends an import. | Open | `TestAnImportOutlastsOneBrokenConnection` in `internal/agent` |  |  |
-| Slight | `import` says nothing for two minutes while its registry is silent. | Open | `TestAnImportSaysThatItWaitsForItsRegistry` in `internal/agent` |  |  |
-| Slight | A command that times out may say that its hold's release got no answer, though it is released. | Open | `TestACommandThatTimesOutReportsNoFailedRelease` in `test` |  |  |
-| Slight | An upload that meets Ceph's quota before the nodes do fails instead of waiting. | Open | `TestAnUploadWaitsForABucketsQuota` in `test` |  |  |
+| Leak | A background job that kept failing was silent, or held up other items. | Fixed | `TestAJobThatKeepsFailingIsAProblemUntilItIsMended` in `internal/server`, `TestDeletionsWithNamesAreFinishedBesideOneThatNeverIs` in `internal/tenancy/retention` | None. | [Journal](../../journal/bugs/a-job-that-kept-failing-was-silent.md) |
+| Leak | A snapshot stayed for good if its deletion failed and its successor was abandoned. | Fixed | `TestPassesOverChangesDeleteWhatFullPassesDo` in `internal/tenancy/retention` | A group's abandoned branches wait while the deletion of a displaced snapshot of that group fails. | [Journal](../../journal/bugs/an-abandoned-branch-went-before-what-it-displaced.md) |
+| Leak | A salvage forgot the silent hosts. | Fixed | `TestASilentHostIsStillReportedAfterASalvage` in `test`, `TestTheAgentSparesAHostThatWasNotHeardSinceASalvage` in `internal/hosts` | One flag in a row. A host that does not come back after a salvage is reported until it is fenced by hand. | [Journal](../../journal/bugs/a-salvage-forgot-the-silent-hosts.md) |
+| Slight | Checkpoints fail once a volume's folder in the state directory is deleted. | Fixed | `TestAVolumeIsSavedAfterItsFolderWasDeleted` in `internal/agent` |  | [Journal](../../journal/bugs/a-deleted-folder-stopped-checkpoints.md) |
+| Slight | A lack of descriptors makes a node give up old parts of its Raft log, or deny their entries, so replicas are rebuilt. | Fixed | `TestALackOfDescriptorsDoesNotShortenTheLog` in `internal/engine/raft/raftlog` |  | [Journal](../../journal/bugs/a-shortage-was-taken-for-damage.md) |
+| Slight | A checkpoint that timed out and then succeeded keeps `agent_volume_failed` on. | Fixed | `TestACheckpointThatSucceedsLateIsNoFailure` in `internal/agent` | None. | [Journal](../../journal/bugs/a-late-success-stayed-a-failure.md) |
+| Slight | A repeated `sandbox create` gets `snapshot_deleted` once its source is deleted. | Fixed | `TestASandboxesCreationIsRepeatedAfterItsSourceHasGone` in `test` | None. | [Journal](../../journal/bugs/a-repeated-creation-needed-its-source.md) |
+| Slight | For five minutes after an undeletion, a bare `SetName` with `expected` gets `token_expired`. | Fixed | `TestANameThatCameBackCanBeSwappedAtOnce` in `test`, `TestALateRemovalLeavesANameThatCameBack` in `internal/tenancy/retention` | A late `SetName` that was not begun, from a clock that is fast by more than its delay, passes for one from after the undeletion. | [Journal](../../journal/bugs/an-undeletion-blocked-its-names.md) |
+| Slight | `attach` exits with 1, not 7, if its timeout ends while the store is down. | Fixed | `TestAnAttachThatTimesOutExitsLikeOtherCommands` in `test` | None. | [Journal](../../journal/bugs/attach-exited-with-1-at-its-timeout.md) |
+| Slight | After a retried deletion, fresh usage counts a removed name for up to two seconds. | Fixed | `TestAFreshUsageCountsNoNameOfARetriedDeletion` in `test`, `TestANameThatWentWithItsSnapshotFillsNoQuota` in `internal/tenancy/retention` | A fresh reading takes one more report of shard 0. At a full quota, a new name waits for the namespace's deletions that are under way. | [Journal](../../journal/bugs/usage-counted-a-removed-name.md) |
+| Slight | While a role's keys are not replaced, new URLs last only minutes, and `status` does not warn. | Fixed | `TestStatusWarnsOfKeysThatAreNotReplaced` in `test` | Sessions of under 20 minutes always show as a problem. | [Journal](../../journal/bugs/keys-that-were-not-replaced-went-unreported.md) |
+| Slight | One lost reply of the store can stall a shard's publishes for 5 s. | Fixed | `TestOneLostReplyToAHeadHoldsUpNoPublish` in `test` | One GET for each repeat that loses to its original. | [Journal](../../journal/bugs/a-lost-reply-stalled-publishes.md) |
+| Slight | On PostgreSQL, a base begins again if the store stalls for over 30 s. | Fixed | `TestAViewMayIdleThroughAStallOfTheStore` in `internal/engine/postgres` | A node that freezes during a base holds up vacuum for up to 15 minutes. | [Journal](../../journal/bugs/a-stall-restarted-a-base.md) |
+| Slight | `import` calls a named pipe a bad archive if its writer comes later. | Fixed | `TestANamedPipeWaitsForItsWriter` in `internal/image` |  | [Journal](../../journal/bugs/a-pipe-with-a-late-writer-was-called-a-bad-archive.md) |
+| Slight | A renewal waits behind a slow checkpoint, which can then get `grant_lapsed`. | Fixed | `TestARenewalDoesNotWaitForAnUpload` in `internal/agent` | None. | [Journal](../../journal/bugs/a-renewal-waited-for-an-upload.md) |
+| Slight | A salvage can bring back a sandbox's writer that has no volume. | Fixed | `TestAnAgentGivesUpAPlaceThatASalvageBroughtBack` in `internal/agent` | After a salvage, one call for each close of that boot. | [Journal](../../journal/bugs/a-salvage-left-a-writer-with-no-volume.md) |
+| Slight | `salvage import` replaces a snapshot's own label `imported-from` in silence. | Fixed | `TestAnImportReplacesNoLabelInSilence` in `internal/salvage/format4` |  | [Journal](../../journal/bugs/an-import-overwrote-a-label.md) |
+| Slight | A recovered `Draft` whose layers a recovery has lost gets `layer_not_sealed`, not `ErrLayersLost`. | Fixed | `TestARecoveredDraftSaysThatItsLayersWereLost` in `internal/agent` |  | [Journal](../../journal/bugs/a-recovered-draft-misreported-its-loss.md) |
+| Slight | `namespace delete` leaves a snapshot with over 1,000 names. | Fixed | `TestDeletingANamespaceTakesASnapshotWithPagesOfNames` in `test` | An undeletion brings back only the first 1,000 names. | [Journal](../../journal/bugs/a-snapshot-with-1001-names-outlasted-its-namespace.md) |
+| Slight | On a busy cluster, an undeleted snapshot with hundreds of names may not get them all back. | Fixed | `TestNamesComeBackIfEachTryHasTimeForOnlyAFew` and `TestNamesComeBackBesideOneThatNeverDoes` in `internal/tenancy/retention` | One more commit for each 32 names. | [Journal](../../journal/bugs/many-names-never-came-back.md) |
+| Slight | `--fork-of` gets `not_granted` for a sandbox or renewed volume that still stands on another namespace's template. | Fixed | `TestARenewedVolumeOnAForeignTemplateCanBeForked` in `internal/agent` | None. | [Journal](../../journal/bugs/a-fork-was-refused-a-foreign-template.md) |
+| Slight | One broken connection to the registry ends an import. | Fixed | `TestAnImportOutlastsOneBrokenConnection` in `internal/agent` |  | [Journal](../../journal/bugs/one-broken-connection-ended-an-import.md) |
+| Slight | `import` says nothing for two minutes while its registry is silent. | Fixed | `TestAnImportSaysThatItWaitsForItsRegistry` in `internal/agent` |  | [Journal](../../journal/bugs/an-import-waited-in-silence.md) |
+| Slight | A command that times out may say that its hold's release got no answer, though it is released. | Fixed | `TestACommandThatTimesOutReportsNoFailedRelease` in `test` |  | [Journal](../../journal/bugs/a-timeout-blamed-a-release.md) |
+| Slight | An upload that meets Ceph's quota before the nodes do fails instead of waiting. | Fixed | `TestAnUploadWaitsForABucketsQuota` in `test` |  | [Journal](../../journal/bugs/an-upload-failed-on-a-buckets-quota.md) |
 | Slight | An import's token got token_expired for ever. | Fixed | `TestAnImportBeginsAgainOnceItsPublishHasExpired` in `internal/agent` | An import syncs its receipt twice. | [Journal](../../journal/bugs/an-imports-token-was-stuck.md) |
 | Slight | A failed open erased the answers of the closed volume of its name. | Fixed | `TestAFailedOpenErasesNoAnswer` in `internal/agent` | None. | [Journal](../../journal/bugs/a-failed-open-erased-a-closed-volumes-answers.md) |
 | Slight | The Go SDK no longer built for macOS. | Fixed | `TestTheSDKBuildsForMacOS` in `client` | None. | [Journal](../../journal/bugs/the-go-sdk-did-not-build-for-macos.md) |
@@ -247,6 +290,11 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | The rotation guide's last step removed a comment, and kept the old master key. | Fixed | `TestTheRotationGuideNamesTheLineOfTheOldKey` in `test` | None. | [Journal](../../journal/bugs/the-rotation-guide-kept-the-old-master-key.md) |
 | Slight | `prune --dry-run` and `retention plan` listed a snapshot that had just been undeleted. | Fixed | `TestDryRunsLeaveOutWhatWasJustUndeleted`, `TestSnapshotsLastAsLongAsAModelSays` in `internal/tenancy/retention` | After its hour, such a snapshot may wait for the rule's next full pass. | [Journal](../../journal/bugs/a-dry-run-listed-what-is-spared.md) |
 | Slight | A rolled-back log passes for whole, although other buckets prove otherwise. | Fixed | `TestALogThatIsBehindAnotherBucketsRecordIsNotTakenForWhole` in `test` | With several buckets, a recovery reads each record once more. | [Journal](../../journal/bugs/a-rolled-back-log-passed-for-whole.md) |
+| Slight | The TypeScript README failed after the Python one. | Fixed | None runs both on one cluster. |  | [Journal](../../journal/bugs/two-readmes-claimed-one-name.md) |
+| Slight | `copy` reported no damage of its source. | Fixed | `TestACopyReportsTheDamageOfItsSource` in `test` |  | [Journal](../../journal/bugs/known-damage-was-not-asked-about.md) |
+| Slight | A reboot forgot a grant's renewal. | Fixed | `TestARenewalOutlastsAReboot` and `TestACheckpointJustAfterARebootHasTheRenewedTerms` in `internal/agent` |  | [Journal](../../journal/bugs/recovered-volumes-could-not-be-saved.md) |
+| Slight | No alert fired for nodes that started without PostgreSQL. | Fixed | `TestANodeThatKnowsNoShardReportsThatItLeadsNone` in `internal/server/status` | None. | [Journal](../../journal/bugs/no-alert-fired-without-the-database.md) |
+| Slight | Damage that `recover` had seen was forgotten. | Fixed | `TestARecoveryGivesTheLogANewBase` in `test` | Each shard writes a base after a recovery. | [Journal](../../journal/bugs/damage-that-recover-saw-was-forgotten.md) |
 
 ## Found since 1d1ce3a
 

@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A plainCluster is one node without TLS, and a client of it.
@@ -61,7 +60,6 @@ func (l language) evaluate(t *testing.T, nodes []string, text string, variables 
 }
 
 func TestACreationIsRepeatedAfterItsTemplatesNameHasMoved(t *testing.T) {
-	bug := knownbug.Open(t, "repeat-resolves-the-name-again")
 	c := startPlainCluster(t)
 	for name, program := range map[string]string{
 		"python": `
@@ -85,7 +83,14 @@ await new Cluster().sandboxes.create("acme/typescript", "acme/app:latest", { tok
 			t.Fatalf("%s got %s", name, refusal)
 		}
 		if refusal := moveAndCreate(); refusal != "" {
-			bug.Errorf("%s has made the sandbox, and its repeat got %s", name, refusal)
+			t.Errorf("%s has made the sandbox, and its repeat got %s", name, refusal)
+		}
+		_, err := c.host.Client().SetName(t.Context(), "acme/app:latest", "")
+		check(t, err)
+		for token, want := range map[string]string{token: "", "TOKEN=" + ids.NewToken().String(): "not_found"} {
+			if refusal := l.evaluate(t, []string{c.url}, program, token); refusal != want {
+				t.Errorf("without the name, %s got %q, want %q", name, refusal, want)
+			}
 		}
 	}
 }

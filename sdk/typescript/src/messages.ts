@@ -360,6 +360,9 @@ export interface CreateSandboxRequest {
   source: string;
   /** it expires after this long; 0 is never. A sandbox that an earlier request made then lasts at least as long. */
   ttlMs: number;
+  /** The name that the caller has resolved to `source`. A retry is then compared by it, and so outlasts a move of the name.
+   * If the name is gone, send it as `source` too. */
+  sourceName: string;
   /** set by nodes */
   caller?: Caller;
 }

@@ -1,6 +1,7 @@
 // A scheduler's calls about sandboxes. docs/how-to/sandboxes.md explains them.
 
 import { milliseconds, present } from "./codec.js";
+import { hasReason } from "./errors.js";
 import { named, pageSize, pages } from "./listing.js";
 import type { Sandbox, Snapshot } from "./messages.js";
 import type { SandboxService } from "./services.js";
@@ -44,7 +45,12 @@ export class Sandboxes {
   async create(name: string, snapshot: string | null, options: CreateSandboxOptions = {}): Promise<Sandbox> {
     if (snapshot === null) return this.#create(name, "", options);
     if (!snapshot) throw new TypeError("give a snapshot, or null for an empty sandbox");
-    return this.#create(name, await this.#resolve(snapshot, options), options);
+    if (!snapshot.includes(":")) return this.#create(name, snapshot, options);
+    const source = await this.#resolve(snapshot, options).catch((error: unknown) => {
+      if (options.token === undefined || !hasReason(error, "not_found")) throw error;
+      return snapshot; // The token may have its answer all the same.
+    });
+    return this.#create(name, source, options, snapshot);
   }
 
   /** It is `create` from the head that another sandbox has now. */
@@ -53,8 +59,8 @@ export class Sandboxes {
     return this.#create(name, original.id, options);
   }
 
-  async #create(name: string, source: string, { token = newToken(), ttlMs, ...options }: CreateSandboxOptions): Promise<Sandbox> {
-    return present((await this.service.createSandbox({ token, name, source, ttlMs: milliseconds(ttlMs) }, options)).sandbox);
+  async #create(name: string, source: string, { token = newToken(), ttlMs, ...options }: CreateSandboxOptions, sourceName?: string): Promise<Sandbox> {
+    return present((await this.service.createSandbox({ token, name, source, sourceName, ttlMs: milliseconds(ttlMs) }, options)).sandbox);
   }
 
   /** Takes a name or an ID. Only its ID finds a sandbox that is in the trash. */

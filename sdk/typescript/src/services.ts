@@ -469,6 +469,7 @@ const schema: Schema = {
     name: { type: "string" },
     source: { type: "string" },
     ttlMs: { type: "number" },
+    sourceName: { type: "string" },
     caller: { type: "Caller", shape: "optional" },
   },
   CreateVolumeRequest: {

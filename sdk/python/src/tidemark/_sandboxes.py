@@ -9,6 +9,7 @@ from . import messages, services
 from ._codec import milliseconds, present
 from ._listing import PAGE_SIZE, named, pages
 from ._tokens import new_token
+from .errors import NotFoundError
 
 
 class Sandboxes:
@@ -30,14 +31,24 @@ class Sandboxes:
         """
         if snapshot == "":
             raise ValueError("give a snapshot, or None for an empty sandbox")
-        return self._create(name, self._resolve(snapshot or ""), ttl, token)
+        if snapshot is None or ":" not in snapshot:
+            return self._create(name, snapshot or "", ttl, token)
+        try:
+            source = self._resolve(snapshot)
+        except NotFoundError:
+            if token is None:
+                raise
+            source = snapshot  # The token may have its answer all the same.
+        return self._create(name, source, ttl, token, source_name=snapshot)
 
     def fork(self, original: messages.Sandbox, name: str, *, ttl: timedelta | None = None, token: str | None = None) -> messages.Sandbox:
         """It is `create` from the head that another sandbox has now."""
         return self._create(name, original.id, ttl, token)
 
-    def _create(self, name: str, source: str, ttl: timedelta | None, token: str | None) -> messages.Sandbox:
-        request = messages.CreateSandboxRequest(token=token or new_token(), name=name, source=source, ttl_ms=milliseconds(ttl))
+    def _create(self, name: str, source: str, ttl: timedelta | None, token: str | None, source_name: str = "") -> messages.Sandbox:
+        request = messages.CreateSandboxRequest(
+            token=token or new_token(), name=name, source=source, source_name=source_name, ttl_ms=milliseconds(ttl)
+        )
         return present(self.service.create_sandbox(request).sandbox)
 
     def get(self, sandbox: str) -> messages.Sandbox:

@@ -362,6 +362,9 @@ class CreateSandboxRequest:
     """The ID of a snapshot, or of a sandbox whose head to take. Without it, the sandbox is empty until its first checkpoint."""
     ttl_ms: int = 0
     """it expires after this long; 0 is never. A sandbox that an earlier request made then lasts at least as long."""
+    source_name: str = ""
+    """The name that the caller has resolved to `source`. A retry is then compared by it, and so outlasts a move of the name.
+    If the name is gone, send it as `source` too."""
     caller: Caller | None = None
     """set by nodes"""
 
