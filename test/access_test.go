@@ -316,6 +316,9 @@ func (c *cast) tryCall(method protoreflect.MethodDescriptor) {
 			header = []string{"Tidemark-From", c.cluster.Nodes()[0].URL} // if believed, ask waits in vain for a relay
 		}
 		got, text := c.ask(c.callers[caller], "POST", url, string(body), header...)
+		if key == "DeleteSnapshot" && strings.Contains(text, `"unknown"`) {
+			got = c.ignoredDeletion()
+		}
 		if !c.agrees(got, caller, allowed) {
 			c.Errorf("%s by %s: got %.200s, want the refusal %q", method.FullName(), caller, text, wantRefusal(caller, allowed))
 		}
@@ -348,6 +351,25 @@ func onMux[Req, Reply any](w *world, call func(context.Context, *Req) (*Reply, e
 	return guardsRefusal(api.ReasonOf(err), fmt.Sprint(err))
 }
 
+// ignoredDeletion checks that a deletion which was answered with "unknown" has changed nothing. That is how it is refused.
+func (c *cast) ignoredDeletion() api.Reason {
+	_, _, err := c.sdk.Snapshot(c.ctx, c.fields["snapshot"])
+	c.check(err)
+	return api.PermissionDenied
+}
+
+func (c *cast) deleteOnMux(t *mux.Client) api.Reason {
+	var reply *api.DeleteSnapshotResponse
+	refusal := onMux(c.world, func(ctx context.Context, req *api.DeleteSnapshotRequest) (_ *api.DeleteSnapshotResponse, err error) {
+		reply, err = t.DeleteSnapshot(ctx, req)
+		return reply, err
+	}, &api.DeleteSnapshotRequest{Snapshot: c.fields["snapshot"]})
+	if reply.GetUnknown() {
+		return c.ignoredDeletion()
+	}
+	return refusal
+}
+
 func everyMuxCall(c *cast) {
 	for i, caller := range []string{"other-host", "other-user", "host", "user", "admin", "node"} {
 		c.furnish()
@@ -363,7 +385,7 @@ func everyMuxCall(c *cast) {
 			"GetLayer":       onMux(w, t.GetLayer, &api.GetLayerRequest{Layer: f["head"]}),
 			"GetSnapshot":    onMux(w, t.GetSnapshot, &api.GetSnapshotRequest{Snapshot: f["snapshot"]}),
 			"Release":        onMux(w, t.Release, &api.ReleaseRequest{Hold: f["hold"]}),
-			"DeleteSnapshot": onMux(w, t.DeleteSnapshot, &api.DeleteSnapshotRequest{Snapshot: f["snapshot"]}),
+			"DeleteSnapshot": c.deleteOnMux(t),
 			"AddForwarded":   onMux(w, t.AddForwarded, &api.AddForwardedRequest{Shard: 1 << 20}),
 			"PinForLink":     onMux(w, t.PinForLink, &api.PinForLinkRequest{}),
 			"ReleaseLink":    onMux(w, t.ReleaseLink, &api.ReleaseLinkRequest{}),

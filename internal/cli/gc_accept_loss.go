@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -53,10 +54,8 @@ them all, and then this. It shows what was found, and gives up only that.`,
 		}
 		plan := fmt.Sprintf(acceptLossPlan, total.MissingLayers, total.UnaccountedObjects, byteCount(total.UnaccountedBytes))
 		return r.confirmed(cmd, plan, func(ctx context.Context) error {
-			for shard, shown := range shards {
-				if err := acceptLoss(ctx, r, uint32(shard), shown); err != nil {
-					return fmt.Errorf("shard %d: %w", shard, err)
-				}
+			if err := acceptLosses(ctx, r, shards); err != nil {
+				return err
 			}
 			return awaitDrops(ctx, cmd, r)
 		})
@@ -65,10 +64,31 @@ them all, and then this. It shows what was found, and gives up only that.`,
 	gcGroup.AddCommand(cmd)
 }
 
-func acceptLoss(ctx context.Context, r *remote, shard uint32, shown *api.Losses) error {
-	if shown.MissingLayers+shown.UnaccountedObjects == 0 {
-		return nil
+// acceptLosses goes round the shards until their findings stop falling. A layer that has come back
+// still counts as missing on its descendants' shards, if those were asked before its own.
+func acceptLosses(ctx context.Context, r *remote, shown []*api.Losses) error {
+	left := slices.Clone(shown)
+	for fell := true; fell; {
+		fell = false
+		for shard, before := range left {
+			if before.MissingLayers+before.UnaccountedObjects == 0 {
+				continue
+			}
+			if err := acceptLoss(ctx, r, uint32(shard), shown[shard]); err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
+			}
+			status, err := r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: uint32(shard)})
+			if err != nil {
+				return fmt.Errorf("shard %d: %w", shard, err)
+			}
+			left[shard] = &api.Losses{MissingLayers: status.Losses.GetMissingLayers()}
+			fell = fell || left[shard].MissingLayers < before.MissingLayers
+		}
 	}
+	return nil
+}
+
+func acceptLoss(ctx context.Context, r *remote, shard uint32, shown *api.Losses) error {
 	req := &api.AcceptLossRequest{Shard: shard, FoundBefore: shown.FoundBefore}
 	for {
 		reply, err := r.Raw().AcceptLoss(ctx, req)

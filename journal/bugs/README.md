@@ -27,7 +27,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | 12 | 9 | 3 |
 | Hang | 48 | 48 | 0 |
 | Leak | 20 | 20 | 0 |
-| Slight | 39 | 39 | 0 |
+| Slight | 40 | 40 | 0 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
@@ -295,6 +295,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | A reboot forgot a grant's renewal. | Fixed | `TestARenewalOutlastsAReboot` and `TestACheckpointJustAfterARebootHasTheRenewedTerms` in `internal/agent` |  | [Journal](../../journal/bugs/recovered-volumes-could-not-be-saved.md) |
 | Slight | No alert fired for nodes that started without PostgreSQL. | Fixed | `TestANodeThatKnowsNoShardReportsThatItLeadsNone` in `internal/server/status` | None. | [Journal](../../journal/bugs/no-alert-fired-without-the-database.md) |
 | Slight | Damage that `recover` had seen was forgotten. | Fixed | `TestARecoveryGivesTheLogANewBase` in `test` | Each shard writes a base after a recovery. | [Journal](../../journal/bugs/damage-that-recover-saw-was-forgotten.md) |
+| Slight | After `gc accept-loss`, `gc resume` could be refused for a layer that was back. | Fixed | `TestAcceptLossSparesALayerThatWasPutBack` in `test`, which shows it only by chance |  | [Journal](../../journal/bugs/a-layer-that-was-back-still-stopped-a-resume.md) |
 
 ## Found since 1d1ce3a
 
