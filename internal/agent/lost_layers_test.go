@@ -2,11 +2,11 @@ package agent_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // loseSandboxHead returns a host whose cache has the only copy of what its volume "vm" has saved in a sandbox.
@@ -62,10 +62,34 @@ func TestACheckpointFailsOnAnAncestorThatItHasFoundUnreadable(t *testing.T) {
 }
 
 func TestASandboxsLostHeadKeepsItsVolumeThroughAnOutage(t *testing.T) {
-	bug := knownbug.Open(t, "sandbox-closes-in-silence")
-	h, _ := loseSandboxHead(t)
-	h.w.cluster.Nodes()[0].Kill()
+	h, content := loseSandboxHead(t)
+	w, node := h.w, h.w.cluster.Nodes()[0]
+	node.Kill()
 	if h.closeIfSaved("vm") == nil {
-		bug.Errorf("the close has dropped the only copy")
+		t.Fatal("the close has dropped the only copy")
+	}
+	w.check(node.Start())
+	w.run("gc", "accept-loss", "--yes")
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--save-as", "ml/new"), content)
+}
+
+func TestARebootKeepsASandboxsVolumeAfterItsLossIsAccepted(t *testing.T) {
+	h, _ := loseSandboxHead(t)
+	h.w.run("gc", "accept-loss", "--yes")
+	h.KillAll()
+	h.boot(recoveredCard)
+	h.w.wantError("a close", h.closeIfSaved("vm"), api.UnsavedWrites)
+}
+
+func TestARebootDropsTheSavedVolumeOfADeletedSandbox(t *testing.T) {
+	w := startWorld(t, 1, open, withSandboxes)
+	h := w.startHost()
+	h.createWithWork("vm")
+	h.volume("checkpoint", "vm", "--save-as", "ml/box")
+	h.KillAll()
+	w.run("sandbox", "delete", "ml/box", "--now", "--take-over", fmt.Sprint(w.sandbox("ml/box").Generation))
+	h.boot(recoveredCard)
+	if left := h.listed("vm"); left != nil {
+		t.Errorf("the host still has %v", left)
 	}
 }

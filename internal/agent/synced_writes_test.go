@@ -3,6 +3,7 @@ package agent_test
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 	"unsafe"
 
@@ -78,17 +79,25 @@ func (w *world) writeAsynchronously(file *os.File, data []byte) {
 	}
 }
 
+func writeAndSyncTheMount(h host, model []byte) {
+	copy(model, noise(page))
+	disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_WRONLY, 0)
+	h.w.check(err)
+	_, err = disk.Write(model[:page])
+	h.w.check(errors.Join(err, unix.Syncfs(int(disk.Fd())), disk.Close()))
+}
+
+func TestAVolumeThatARebootHasRobbedOfWritesIsNotClosedAsIfSaved(t *testing.T) {
+	h, _ := crashAfter(t, writeAndSyncTheMount)
+	h.w.wantError("a close", h.closeIfSaved("vm"), api.UnsavedWrites)
+	h.close("vm")
+}
+
 func TestASyncOfTheWholeMountKeepsItsWrites(t *testing.T) {
 	bug := knownbug.Open(t, "syncfs-of-volumes")
-	h, content := crashAfter(t, func(h host, model []byte) {
-		copy(model, noise(page))
-		disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_WRONLY, 0)
-		h.w.check(err)
-		_, err = disk.Write(model[:page])
-		h.w.check(errors.Join(err, unix.Syncfs(int(disk.Fd())), disk.Close()))
-	})
-	if h.closeIfSaved("vm") == nil {
-		bug.Errorf("the reboot has dropped a write that came before a successful syncfs")
+	h, content := crashAfter(t, writeAndSyncTheMount)
+	if problem := h.listed("vm").GetError(); !strings.Contains(problem, "save them") {
+		bug.Errorf("the reboot has dropped a write that came before a successful syncfs: %s", problem)
 		return
 	}
 	h.wantRecovered(content)

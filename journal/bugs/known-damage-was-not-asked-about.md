@@ -1,9 +1,9 @@
 # Known damage was not asked about
 
 - **Bugs:** H5, H6, H8, H9, H10, sandbox-closes-in-silence
-- **Status:** fixed but for the last, which is the first of the limits below
+- **Status:** fixed
 - **Tests:** `test/known_damage_test.go`, `internal/agent/lost_layers_test.go`
-- **Cost:** A push with a cache makes one more request for each ancestor: 57 and not 0 at that depth. Closing a sandbox's volume that has saved work takes a request, or 5 s while the catalog is down. A rollback asks the other shards. A false alarm holds up new sandboxes on its chain.
+- **Cost:** A push with a cache makes one more request for each ancestor: 57 and not 0 at that depth. Closing a sandbox's volume that has saved work takes a request, and needs `--discard` while the catalog is down or waits for the bucket. A rollback asks the other shards. A false alarm holds up new sandboxes on its chain.
 - **Found by:** A model, as the tester of hosts.
 
 ## How it showed, and what caused it
@@ -31,12 +31,13 @@ The options that lost were not built.
 - **Building without the lost ancestor** needs all the data that lies in it, and a push has only its own files.
 - **Reading every index at each checkpoint** would add up to 60 requests, with a template's whole index, to each.
 - A checkpoint's check comes after its upload. Any earlier, it would stop the rescue of a volume whose loss has been accepted.
-- **Refusing to close a sandbox's volume while the catalog is silent** would break what the guide promises for an outage.
+- **Closing a sandbox's volume after 5 s of silence** was the first fix, because the guide promised closes in an outage. A second model showed the loss on real processes. The promise about data now wins: a close fails unless the catalog answers, and a reboot keeps the volume.
+- A reboot after `gc accept-loss` dropped the volume too. Keeping every volume whose checkpoint is deleted would have left one behind for each sandbox that had moved on. So a reboot drops it only if the catalog says that its head layer is still sealed.
 - The first fix to `close` still dropped the volume just after `gc accept-loss`. The checkpoint is then deleted, as it is when a sandbox moves on. We guessed that the hold had not ended yet. In fact it was in doubt, which its standing did not show. Now any answer but a confirmed hold counts.
 
 ## Limits
 
-- A sandbox's volume is still closed, or dropped after a reboot, if the catalog says nothing for 5 s. A reboot also drops it once an operator has accepted the loss.
+- A reboot also keeps a sandbox's volume whose deleted checkpoint has been collected, or is beyond the host's grants. It needs `--discard`.
 - A checkpoint can be confirmed on damage that neither its host nor a node has met.
 - An alarm that an earlier release has dismissed still counts as a salvage's finding, because its row does not say which it was.
 - `agent warm` succeeds on a damaged layer. It fetches bytes without decoding them, and each later read checks what it uses. That was left as it is.

@@ -41,7 +41,19 @@ A small guest under Firecracker 1.16.2 kept 16 requests of 4 KiB under way, half
 | `Writeback`, not attached | 1,900, 25,600 |
 | The default | 2,500, 3,000, 2,500 |
 
+## The attempt at syncfs
+
+The writes are still lost, but no longer as if they were saved: `close` needs `--discard` for a volume from which a reboot has taken all its writes.
+A minimal FUSE server on Linux 7.3, with protocol 7.46, showed what `sync -f` sends.
+
+| Option | Result |
+|---|---|
+| An ordinary mount | No SYNCFS arrived. |
+| A `fuseblk` mount on a loop device | SYNCFS arrived, so this is the fix left to try. It was not built. The agent would need a block device, even in a container, and we expect every `sync` of the host to wait while its server is down. |
+| `FUSE_HAS_SYNCFS` | It comes with protocol 7.47, so this kernel could not test it. |
+| Sync every write | About ten times slower, as above. |
+| Read the unsynced maps after a reboot | A map may mark a block whose data never arrived, which would put zeros over saved data. |
+
 ## Limits
 
-- Nothing tells the agent of a `syncfs`. The only fix would be to sync every write of every program.
 - A Firecracker in a PID namespace that the agent cannot see into is not recognised, and needs `Writeback`. QEMU's `cache=unsafe` drops flushes because its user has asked for that.

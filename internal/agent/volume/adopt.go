@@ -184,6 +184,7 @@ func (a *adoption) volume(ctx context.Context, id uint64) error {
 	case !a.hasServed && m.mayHoldOnlyCopy(ctx, record):
 		record = record.recovered(m.options.BootID)
 		record.Rebooted.Unconfirmed = record.Base.Generation
+		record.Rebooted.LostWrites = overlay.HasChanges(m.disk.path(volumesDir, id), record.Base.Generation)
 		if err := m.disk.rewriteVolume(id, record); err != nil {
 			m.log.Warn("a restart of the agent may drop this volume, so save it first", "volume", record.Name, "error", err)
 		}

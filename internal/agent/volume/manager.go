@@ -40,7 +40,7 @@ var (
 	// ErrDamaged is the state of a volume whose local files cannot be trusted.
 	ErrDamaged = overlay.ErrDamaged
 	// ErrRebooted is the state of a volume that had unsaved writes when the machine stopped.
-	ErrRebooted = errors.New("the machine has restarted, so the writes since the volume's last checkpoint are lost; close it, and open its last snapshot")
+	ErrRebooted = errors.New("the machine has restarted, so the writes since the volume's last checkpoint are lost; close it with --discard, and open its last snapshot")
 	// errStoresLost is ErrRebooted for a volume that is as its last checkpoint left it.
 	errStoresLost = fmt.Errorf("a file was open for writing, and may have had stores in a mapping: %w", ErrRebooted)
 	// ErrFenced means that the host has been fenced, and so has lost its holds.

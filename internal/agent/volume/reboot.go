@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 )
 
@@ -23,6 +24,8 @@ type rebootRecord struct {
 	Snapshot string `json:"snapshot,omitempty"`
 	// Unconfirmed is the generation of its base, if it was recovered because no snapshot was known to have that.
 	Unconfirmed uint64 `json:"unconfirmed,omitempty"`
+	// LostWrites says that it had writes after the generation Unconfirmed, and that none of those is left.
+	LostWrites bool `json:"lost_writes,omitempty"`
 	// Extension is the hold of its latest grant, if no checkpoint had used that. Its new holds inherit those terms.
 	Extension *chainRecord `json:"extension,omitempty"`
 }
@@ -32,10 +35,11 @@ func (m *Manager) mayHoldOnlyCopy(ctx context.Context, r volumeRecord) bool {
 	if r.Base.Generation == 0 {
 		return false
 	}
-	if r.Sandbox != nil {
-		return errors.Is(askAboutSandbox(ctx, r.Work, r.lastReceipt(), m.confirm), client.ErrMissing)
+	err := confirmWork(ctx, r.Work, r.lastReceipt(), m.confirm)
+	if r.Sandbox != nil && errors.Is(err, api.SnapshotDeleted) {
+		return !m.confirmsSealed(ctx, headOf(r.Base.Chain.Layers)) // if it is, the sandbox has only moved on
 	}
-	return confirmWork(ctx, r.Work, r.lastReceipt(), m.confirm) != nil
+	return err != nil
 }
 
 // recovered returns the record of an earlier boot as this boot uses it. The disk gets that with its next
@@ -70,6 +74,17 @@ func (r volumeRecord) recovered(boot string) volumeRecord {
 
 // IsRecovered reports whether the volume has only what was synced before its machine stopped.
 func (v *Volume) IsRecovered() bool { return v.rebooted != nil }
+
+// hasLostAllWrites reports whether a reboot has taken all the writes since the last checkpoint. Their writer may take them
+// for durable, because the kernel lets sync and syncfs succeed without telling the agent.
+func (v *Volume) hasLostAllWrites() bool {
+	if v.rebooted == nil || v.overlay == nil {
+		return errors.Is(v.broken, ErrRebooted) && !errors.Is(v.broken, errStoresLost)
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.rebooted.LostWrites && v.rebooted.Unconfirmed == v.record.Base.Generation
+}
 
 // LostMemory returns the name of a recovered volume's memory file, whose changes are never synced, or "".
 func (v *Volume) LostMemory() string {

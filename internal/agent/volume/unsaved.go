@@ -25,8 +25,11 @@ const closeAdvice = "take a checkpoint first, or close it with --discard"
 // A suspension gives its snapshot. That must be the volume's last, and must exist whether it has changes or not.
 // The changes to a file that it has left out are then dropped.
 func (v *Volume) StopIfSaved(ctx context.Context, suspendedIn string) error {
-	if errors.Is(v.broken, ErrRebooted) && v.Suspension() == nil {
-		return nil // its writes went with the boot
+	if v.hasLostAllWrites() {
+		return v.staysOpen(errors.New(ErrRebooted.Error())) // only its text, since the reason must be api.UnsavedWrites
+	}
+	if errors.Is(v.broken, errStoresLost) && v.Suspension() == nil {
+		return nil // it has had no write
 	}
 	if err := v.checkUnchanged(suspendedIn); err != nil {
 		return v.staysOpen(err) // this needs no wait
@@ -130,15 +133,20 @@ func (v *Volume) workToConfirm() *receipt.Receipt {
 
 // NeedsCheckpoint reports whether the volume has changes that are in no snapshot, or only in one that will expire.
 func (v *Volume) NeedsCheckpoint(ctx context.Context) (bool, error) {
-	if v.HasChanges() || v.checkSandboxIsWhole(ctx) != nil {
+	if v.HasChanges() {
 		return true, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmWait)
+	defer cancel()
+	if err := v.checkSandboxIsWhole(ctx); receipt.IsLost(err) {
+		return true, nil
+	} else if err != nil {
+		return false, err
 	}
 	work := v.workToConfirm()
 	if work == nil {
 		return false, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, confirmWait)
-	defer cancel()
 	snapshot, err := v.Confirm(ctx, work)
 	if receipt.IsLost(err) {
 		return true, nil
