@@ -165,6 +165,7 @@ func (n *node) start() (err error) {
 			w.ask()
 			return nil
 		},
+		ReadHead: recorder{w.bucket, n}.ReadHeadRecord, AddsInOutage: w.neverWaits(),
 		Shipper: n.newShipper(), AnswerSpacing: 40 * time.Millisecond,
 		WaitsForStore: func() bool { return !w.replicated }, Await: n.awaitClosed,
 		// Most claims leave out nothing, so that chance does not hide a claim that is not exclusive.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -58,7 +59,9 @@ func (b *bucket) ClaimSerials(_ context.Context, shard ids.Shard, lowest uint64)
 	return claim.block, nil
 }
 
-func (b recorder) ReadRecords(_ context.Context, shard ids.Shard) ([]store.Record, error) {
+var errFurther = fmt.Errorf("%w: %w", store.ErrFurtherBucket, errStore)
+
+func (b recorder) readRecords(shard ids.Shard) ([]store.Record, error) {
 	records := make([]store.Record, b.count)
 	for i := range records {
 		if record := b.records[shard][i]; record.Data != nil && !b.denies(recordDenied) {
@@ -70,6 +73,25 @@ func (b recorder) ReadRecords(_ context.Context, shard ids.Shard) ([]store.Recor
 		return nil, errStore
 	}
 	return records, nil
+}
+
+func (b recorder) ReadRecords(_ context.Context, shard ids.Shard) ([]store.Record, error) {
+	records, err := b.readRecords(shard)
+	if err == nil && b.count > 1 && b.fails() {
+		return nil, errFurther
+	}
+	return records, err
+}
+
+func (b recorder) ReadHeadRecord(_ context.Context, shard ids.Shard) ([]store.Record, error) {
+	records, err := b.readRecords(shard)
+	for i := range records {
+		if i != b.w.logOf(shard).bucket() {
+			records[i] = store.Record{}
+		}
+	}
+	b.w.reachIf(err == nil, wentByHead)
+	return records, err
 }
 
 type signingDateKey struct{}
@@ -131,6 +153,9 @@ func (b recorder) writeRecords(shard ids.Shard, read []store.Record, object []by
 		})
 		if err != nil {
 			w.reachIf(turn > 0 && written[i].Version == read[i].Version, recordsDiffer)
+			if turn > 0 {
+				return nil, errFurther
+			}
 			return nil, err
 		}
 		object = value

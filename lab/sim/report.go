@@ -88,6 +88,7 @@ const (
 	returnedToGate     path = "a group found its head claimed, and returned to the gate"
 	stuckAtGate        path = "old or empty disks waited for a recovery"
 	trapSprung         path = "a shard lost its disks under a call between shards"
+	wentByHead         path = "a round went by the head alone"
 	doubtInherited     path = "a group inherited a doubt"
 	wokeDeposed        path = "an old cluster woke after its recovery"
 	wokeDuringRecovery path = "an old cluster woke during its recovery"

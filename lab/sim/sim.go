@@ -67,7 +67,7 @@ var (
 	// Restarts are ordinary schedules with cold starts and a store that gives false answers. No
 	// operator helps, except to vouch for callers with no ticket.
 	Restarts = Family{(*world).restarts, []path{
-		startedCold, stoppedCleanly, layerDenied, recordDenied, alarmEnded, listingStale, recordLandedLate, recordsDiffer,
+		startedCold, stoppedCleanly, layerDenied, recordDenied, alarmEnded, listingStale, recordLandedLate, recordsDiffer, wentByHead,
 	}}
 	// Waits test the wait that follows a database's cold start. Its progress must survive a change of leader,
 	// and must not survive another cold start.
