@@ -85,11 +85,11 @@ func shardsThatNeed(status *api.GetStatusResponse, url string) (needy []uint32, 
 // majoritiesThatNeed returns the shards in which a node votes, and whose other voters are not known to be a ready majority.
 // Whether the node's own replica is ready does not matter: it is not while its shard has no leader, and it is then needed most.
 func majoritiesThatNeed(status *api.GetStatusResponse, stopping *api.NodeStatus) (needy []uint32) {
+	if status.Copies == 0 { // With PostgreSQL, no node votes.
+		return nil
+	}
 	for i, shard := range status.Shards {
 		id := uint32(i)
-		if max(len(shard.Voters), int(status.Copies)) < 3 { // Such a shard never outlasts a stop, so there is nothing to wait for.
-			continue
-		}
 		isOfShard := func(r *api.ReplicaStatus) bool { return r.Shard == id }
 		isReady := func(r *api.ReplicaStatus) bool { return r.Shard == id && r.Ready }
 		mayVote := func(node *api.NodeStatus) bool {
@@ -98,14 +98,21 @@ func majoritiesThatNeed(status *api.GetStatusResponse, stopping *api.NodeStatus)
 			}
 			return slices.Contains(shard.Voters, node.Url)
 		}
-		others := 0
+		possibleVoters, others := 0, 0
 		for _, node := range status.Nodes {
-			if node != stopping && mayVote(node) && slices.ContainsFunc(node.Replicas, isReady) {
+			if !mayVote(node) {
+				continue
+			}
+			possibleVoters++
+			if node != stopping && slices.ContainsFunc(node.Replicas, isReady) {
 				others++
 			}
 		}
-		majority := cmp.Or(len(shard.Voters), int(status.Copies))/2 + 1
-		if mayVote(stopping) && others < majority {
+		voters := cmp.Or(len(shard.Voters), max(possibleVoters, int(status.Copies)))
+		if max(voters, int(status.Copies)) < 3 { // Such a shard never outlasts a stop, so there is nothing to wait for.
+			continue
+		}
+		if majority := voters/2 + 1; mayVote(stopping) && others < majority {
 			needy = append(needy, id)
 		}
 	}

@@ -35,3 +35,17 @@ func TestTheOnlyNodeThatCanLeadAShardMayNotStop(t *testing.T) {
 		}
 	}
 }
+
+// A node of cb26539d lists no voters, and its number of copies is at most that of the founders.
+func TestWithoutAListOfVotersEachSilentNodeMayBeOne(t *testing.T) {
+	ready := []*api.ReplicaStatus{{Ready: true}}
+	for third, mayStop := range map[*api.NodeStatus]bool{{Url: "c", Replicas: ready}: true, {Url: "c", Error: "connection refused"}: false} {
+		status := &api.GetStatusResponse{
+			Copies: 1, Shards: []*api.ShardStatus{{Leader: "b"}},
+			Nodes: []*api.NodeStatus{{Url: "a", Replicas: ready}, {Url: "b", Replicas: ready}, third},
+		}
+		if needy, err := shardsThatNeed(status, "a"); err != nil || (len(needy) == 0) != mayStop {
+			t.Errorf("beside %v, the shards %v need the node (%v)", third, needy, err)
+		}
+	}
+}

@@ -3,7 +3,7 @@
 - **Bugs:** may-stop-counts-founders, may-stop-beside-silent-nodes, may-stop-beside-a-hung-disk
 - **Status:** fixed
 - **Tests:** `TestMayStopCountsTheVotersOfAClusterThatHasGrown` in `test`, `TestMayStopGoesOnRefusingWhenAnotherNodeStalls` in `test`, `TestAReplicaWhoseLogHangsIsNotReady` in `internal/engine/raft`
-- **Cost:** When a whole cluster is turned off node by node, the packaged service also waits its minute on the last ones. `status` and `/readyz` complain while one write to the disk has taken over 0.5 s.
+- **Cost:** When a whole cluster is turned off node by node, the packaged service also waits its minute on the last ones. `status` complains while one write to the disk has taken over 0.5 s.
 - **Found by:** A model that tested cb26539d, and one that read the code.
 
 ## How it showed
@@ -23,3 +23,6 @@ A replica stayed ready until it counted as hung, which is slow on purpose, since
 A first attempt only changed "exactly" to "at most", and failed on a real cluster. A node that has lost its leader is not ready itself, so it did not seem to be needed.
 
 A shard that is meant to have fewer than three replicas outlasts no stop, so the answer there is still yes. A disk is known to hang only once something is written to it.
+
+A model that tested this fix found the first case again during the upgrade, because a node of cb26539d lists no voters and still counts the founders. With no list, every node that has a replica or is silent now counts as a voter.
+`TestWithoutAListOfVotersEachSilentNodeMayBeOne` in `internal/cli` shows that. Such a node's answer can therefore cause a refusal although the silent node has no vote.
