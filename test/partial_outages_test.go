@@ -15,7 +15,6 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 func anyRequest(*http.Request) bool { return true }
@@ -29,11 +28,7 @@ func (w *world) awaitUnwrittenRecord() {
 
 func TestAShardAnswersButDeletesNothingWhileAFurtherBucketIsDown(t *testing.T) {
 	t.Parallel()
-	var further ailingStore
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Stores: 2, Configure: func(_ int, c *config.Node) {
-		c.CacheMiB = 32
-		c.Stores[1].URL = startTap(t, &storetap.Tap{Request: further.serve}, c.Stores[1].URL)
-	}}))
+	w, further := startWithAFurtherBucket(t, 3)
 	kept, doomed := w.publish("", 1), w.publish("", 8)
 	inFirstBucket := func() int { return len(doomed.layers) - len(slices.DeleteFunc(slices.Clone(doomed.layers), w.stored)) }
 	stored := inFirstBucket()

@@ -67,7 +67,7 @@ func (o *Owner) mustKeepBlock() bool {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.Outage() != nil && !o.rejected && !o.Superseded()
+	return o.outageOfAnyBucket() != nil && !o.rejected && !o.Superseded()
 }
 
 // timeToClaim limits a claim. A request that hangs must time out sooner than the callers who wait for the block. But a claim

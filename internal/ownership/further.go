@@ -17,7 +17,7 @@ import (
 type furtherBuckets struct {
 	failure error         // why one of them has got no record; only a whole round clears it
 	since   time.Duration // when that began
-	answers bool          // they have been read since they last failed, so the next round tries them
+	answers bool          // they have answered reads and writes since they last failed, so the next round tries them
 }
 
 // replaceWhatAnswers is replaceRecords, but does without a further bucket that fails. It then returns no record.
@@ -93,7 +93,7 @@ func (o *Owner) watchFurther(ctx context.Context) (time.Duration, error) {
 	if further.failure == nil {
 		return time.Hour, nil
 	}
-	if _, _, err := o.readRecords(ctx); err == nil {
+	if _, _, err := o.readRecords(ctx); err == nil && (o.TakesWrites == nil || o.TakesWrites()) {
 		o.mu.Lock()
 		o.further.answers = true
 		o.mu.Unlock()
@@ -107,6 +107,10 @@ func (o *Owner) MaySeal() error {
 	if o == nil {
 		return nil
 	}
+	return o.outageOfAnyBucket()
+}
+
+func (o *Owner) outageOfAnyBucket() error {
 	if cause := o.furtherOutage.Load(); cause != nil {
 		return o.unwritten(*cause)
 	}

@@ -97,6 +97,8 @@ type Options struct {
 	LastPoll func() Poll
 	// ReadHead is Store.ReadRecords, but leaves all records zero except the head's. If it is nil, each round needs every bucket.
 	ReadHead func(ctx context.Context, shard ids.Shard) ([]store.Record, error)
+	// TakesWrites is store.Layers.TakesWrites. It may be nil.
+	TakesWrites func() bool
 	// HasLog reports whether the bucket has a head from which this cluster could load the shard. It may be nil.
 	HasLog func(ctx context.Context, shard ids.Shard) (bool, error)
 	// AskQuestion has every running leader write its head, after a cold start that began with no claim. It may be nil.

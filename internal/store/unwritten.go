@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/store/probe"
 	"github.com/tidemark/tidemark/internal/store/s3"
@@ -29,6 +30,11 @@ func (g *guard) noteWrite(err error) error {
 		g.doubtedWrite.Store(new(probe.Prefix + rand.Text()))
 	}
 	return g.notice(err)
+}
+
+// TakesWrites is false from a write that a bucket has not answered until the monitor gets an answer. It does not use the network.
+func (l *Layers) TakesWrites() bool {
+	return !slices.ContainsFunc(l.guards, func(g *guard) bool { return g.doubtedWrite.Load() != nil })
 }
 
 // tryWrite returns an error unless the store answers a conditional write in time. It leaves nothing there.

@@ -22,7 +22,7 @@ The cause of that was not found. The copied rows may have had the original as ga
 ## The fix
 
 A recovered shard pauses all deletion, so it makes no difference whether the rows have the original as an orphan, as garbage or as condemned. The log is not trimmed either, so `salvage --to` can still bring the original back.
-The shard scans the bucket at full speed. The pause ends by itself once every shard has scanned and has no alarm (G23).
+The shard scans the bucket at full speed. The pause ends by itself once every shard has scanned and has no alarm (G24).
 
 The leader knows of a recovery by the 1,024 groups that its claim skips. PostgreSQL's recovery now skips them too. Two other signs were considered, and not built:
 
