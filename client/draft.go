@@ -133,6 +133,12 @@ func (d *Draft) sign(ctx context.Context) (*api.Hold, *urls, error) {
 	return resp.GetHold(), &urls{layers: resp.GetLayers()}, err
 }
 
+// isKnownUnsealed asks the catalog about the head layer, and is false without an answer.
+func (d *Draft) isKnownUnsealed(ctx context.Context) bool {
+	_, now, err := d.sign(ctx)
+	return err == nil && len(now.layers) > 0 && now.layers[len(now.layers)-1].State == api.LayerState_LAYER_STATE_OPEN
+}
+
 // Seal uploads the layers and has them verified, so that Head can be pinned.
 func (d *Draft) Seal(ctx context.Context) error {
 	return d.outlastLoss(ctx, func(d *Draft) error { return d.uploadAndSeal(ctx) })
@@ -188,7 +194,8 @@ func (d *Draft) Open(ctx context.Context) (*Hold, error) {
 // If ctx ends first, the snapshot may or may not exist. Calling Publish again
 // with the same arguments repeats the token, and so never makes a second one.
 // The same holds for ErrMissing, which it returns once a layer of the chain has been missing or damaged for 30 s.
-// api.TokenExpired means that it made none, or that one has been deleted or squashed since. The next call makes a new one.
+// api.TokenExpired means that it made none, or that one has been deleted or squashed since.
+// The next call takes a new token only if the layers are not sealed, which proves that it made none.
 func (d *Draft) Publish(ctx context.Context, namespace string, labels map[string]string) (*api.Snapshot, error) {
 	return d.PublishWith(ctx, PublishOptions{Namespace: namespace, Labels: labels})
 }
@@ -341,7 +348,8 @@ func (d *Draft) sendPublish(ctx context.Context, o PublishOptions, uploaded bool
 	sent := proto.CloneOf(req)
 	sent.Uploaded = uploaded
 	resp, err := d.c.rpc.Publish(ctx, sent)
-	if errors.Is(err, api.LayerNotSealed) || errors.Is(err, api.QuotaExceeded) || errors.Is(err, api.TokenExpired) {
+	expiredUnused := errors.Is(err, api.TokenExpired) && d.isKnownUnsealed(ctx)
+	if errors.Is(err, api.LayerNotSealed) || errors.Is(err, api.QuotaExceeded) || expiredUnused {
 		d.mu.Lock()
 		d.refused = req
 		d.mu.Unlock()

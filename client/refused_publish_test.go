@@ -7,9 +7,9 @@ import (
 	"github.com/tidemark/tidemark/client"
 )
 
-// A token expires only if it has no snapshot. One that was reused may have.
+// An expired or reused token may have made a snapshot, so a new one could make a second.
 func TestAPublishGetsANewTokenOnlyAfterARefusalThatCanPass(t *testing.T) {
-	for reason, wantNew := range map[api.Reason]bool{api.QuotaExceeded: true, api.LayerNotSealed: true, api.TokenExpired: true, api.TokenMismatch: false} {
+	for reason, wantNew := range map[api.Reason]bool{api.QuotaExceeded: true, api.LayerNotSealed: true, api.TokenExpired: false, api.TokenMismatch: false} {
 		f, _, host := start(t)
 		draft, err := host.AddLayers(patient(t), "", client.Bytes("disk", content))
 		check(t, err)

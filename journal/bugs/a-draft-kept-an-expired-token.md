@@ -15,4 +15,4 @@ The Draft took a new token after only two kinds of refusal.
 
 ## How it was fixed
 
-It does after this one too. The caller still sees the refusal once. A live snapshot's token does not expire, so no second one is made beside it.
+It does after this one too, if the catalog says that its layers are not sealed. The caller still sees the refusal once. The first fix lacked that condition, and [could make a second snapshot](a-repeated-publish-made-a-second-snapshot.md).
