@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/mend"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
@@ -171,17 +172,22 @@ func (r *run) checkNotOvertaken(ctx context.Context) error {
 // saveHead keeps the end of the old log, so that the salvage can be run again or undone.
 func (r *run) saveHead(ctx context.Context, s *shard, stored []byte) error {
 	archive := r.layers.Archive(s.id, r.Keys)
-	head, unusable := archive.OpenHead(stored)
-	if unusable != nil {
+	hash := sha256.Sum256(stored)
+	unique := fmt.Sprintf("%x", hash[:12]) // so that a second try finds the first one's copy
+	var saved bucketlog.Object
+	switch head, err := archive.OpenHead(stored); {
+	case errors.Is(err, bucketlog.ErrKey):
+		next, err := r.unusedLineage(ctx, s)
+		if err != nil {
+			return err
+		}
+		saved = bucketlog.SaveUnopenedHead(stored, next-1, unique)
+	case err != nil, strings.HasPrefix(head.Writer, r.name):
 		return nil
-	}
-	if strings.HasPrefix(head.Writer, r.name) {
-		return nil
-	}
-	hash := sha256.Sum256(stored) // so that a second try finds the first one's copy
-	saved, err := archive.SaveHead(head, fmt.Sprintf("%x", hash[:12]))
-	if err != nil {
-		return err
+	default:
+		if saved, err = archive.SaveHead(head, unique); err != nil {
+			return err
+		}
 	}
 	return r.layers.Log(s.id).Create(ctx, saved.Name, saved.Data, true)
 }

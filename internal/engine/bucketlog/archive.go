@@ -111,11 +111,16 @@ func (a Archive) read(ctx context.Context, ref Ref) ([]byte, error) {
 	return contents, err
 }
 
-func (a Archive) readByName(ctx context.Context, name string) (_ Ref, contents []byte, _ error) {
+func (a Archive) readStored(ctx context.Context, name string) ([]byte, error) {
 	data, err := a.Bucket.Read(ctx, name)
 	if errors.Is(err, ErrMissing) {
 		err = a.damage(name, ErrMissing)
 	}
+	return data, err
+}
+
+func (a Archive) readByName(ctx context.Context, name string) (_ Ref, contents []byte, _ error) {
+	data, err := a.readStored(ctx, name)
 	if err != nil {
 		return Ref{}, nil, err
 	}

@@ -50,8 +50,31 @@ func (a Archive) SaveHead(h Head, unique string) (Object, error) {
 	return a.object(objectName(h.Lineage, h.End.Index, unique, "head"), encodeRun(new([]byte), h, h.TailStart(), h.Tail))
 }
 
-// ReadSavedHead returns the head that SaveHead was given, without its record.
+const unopenedHead = "unopened.head"
+
+// SaveUnopenedHead is SaveHead for a head whose key is lost, and may be found again. It keeps the stored bytes.
+func SaveUnopenedHead(stored []byte, lineage uint64, unique string) Object {
+	return Object{refTo(objectName(lineage, 0, unique, unopenedHead), stored), stored}
+}
+
+func (a Archive) readUnopenedHead(ctx context.Context, name string) (Head, error) {
+	stored, err := a.readStored(ctx, name)
+	if err != nil {
+		return Head{}, err
+	}
+	h, err := a.OpenHead(stored)
+	if lineage, _ := LineageOf(name); err == nil && h.Lineage != lineage {
+		return Head{}, a.corrupt(name, "it is the head of lineage %d", h.Lineage)
+	}
+	h.Record = ""
+	return h, err
+}
+
+// ReadSavedHead returns the head that SaveHead or SaveUnopenedHead was given, without its record.
 func (a Archive) ReadSavedHead(ctx context.Context, name string) (Head, error) {
+	if strings.HasSuffix(name, "."+unopenedHead) {
+		return a.readUnopenedHead(ctx, name)
+	}
 	_, contents, err := a.readByName(ctx, name)
 	if err != nil {
 		return Head{}, err

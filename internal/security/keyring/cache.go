@@ -60,6 +60,8 @@ type Cache struct {
 	savedText []byte
 	// behind says that the bucket has root keys which this node cannot open.
 	behind atomic.Bool
+	// unreadable says that the last read of the bucket's keyring failed.
+	unreadable atomic.Bool
 }
 
 // ErrMasterFile means that the file of master keys cannot be used.
@@ -185,7 +187,7 @@ func read(ctx context.Context, bucket Bucket) (d document, version string, err e
 func (c *Cache) Ring() *Ring { return &c.ring }
 
 // Behind reports whether other nodes may be using a root key that this one cannot get.
-func (c *Cache) Behind() bool { return c.behind.Load() }
+func (c *Cache) Behind() bool { return c.behind.Load() || c.unreadable.Load() && c.ring.awaitsKey() }
 
 // Run reads the master keys and the bucket's keyring again and again until ctx ends, and reports
 // what is wrong with them. It never removes a key from the ring.
@@ -244,6 +246,7 @@ func (c *Cache) compare(ctx context.Context) error {
 	mine := c.ring.all()
 	number := c.ring.readsBegun.Add(1)
 	stored, version, err := read(ctx, c.Bucket)
+	c.unreadable.Store(err != nil)
 	if errors.Is(err, s3.ErrMissing) {
 		c.forgetLostMaster()
 		return c.putBack(ctx, "")

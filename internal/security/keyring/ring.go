@@ -124,6 +124,16 @@ func (r *Ring) CheckVersion(version Version) error {
 	return fmt.Errorf("%w: version %d", ErrUnknownVersion, version)
 }
 
+// awaitsKey reports whether the ring still lacks a root key that it was asked for.
+func (r *Ring) awaitsKey() bool {
+	for version := range r.missed.Range {
+		if version.(Version) > r.Current() {
+			return true
+		}
+	}
+	return false
+}
+
 // Learns reports whether a Cache adds new root keys to the ring.
 func (r *Ring) Learns() bool { return r.hurry != nil }
 
