@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -204,7 +202,7 @@ func (r *ring) grow() {
 	}
 	if err := r.disk.reserveUnlisted(ringStep); err == nil {
 		// Otherwise others would see this room as free, and the ring would later take what they have left. Not every file system can.
-		_ = unix.Fallocate(int(r.file.Fd()), 0, r.size, ringStep)
+		preallocate(r.file, r.size, ringStep)
 		r.size += ringStep
 	}
 }
