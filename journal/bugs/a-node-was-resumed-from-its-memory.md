@@ -32,7 +32,7 @@ These were considered, and not built:
 Nothing is noticed in these cases, so the guarantees still assume that they do not happen:
 
 - The hypervisor moves the guest's monotonic clock forward, or the node loses less than a second, plus 0.2% of the time since the two last spoke.
-- Every node that it reaches has restarted since the snapshot.
+- Every node that it reaches has restarted since the snapshot, or [had not been heard of](a-revert-was-missed-against-a-cut-off-node.md) by then.
 - A connection outlives the revert. That needs a peer that sent nothing on it meanwhile, and a revert within the link's timeouts of 2 and 5 s.
 
 The test sets back only the clock, since reverting memory takes a VM. No model has a lapse of its own; the gate's models cover the restart to which it leads.

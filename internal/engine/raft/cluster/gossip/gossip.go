@@ -78,7 +78,7 @@ type peer struct {
 	silentSince time.Time
 	forgetAt    time.Time // when to forget it, if it stays silent and has no replicas
 	watched     bool
-	clocks      comparison // from its last report
+	clocks      comparison // from its last report, or from another node's
 
 	attendedUntil time.Time
 	giveUp        context.CancelCauseFunc // ends a request that it may hold for long, or is nil
@@ -94,6 +94,8 @@ type message struct {
 	// cluster and seldom change, so they are left out for a caller that already has this version.
 	Roster uint64
 	Live   []string `json:",omitempty"`
+	// Clocks has the most that each live node's clock can show, for a caller that has not reached that node itself.
+	Clocks map[string]reading `json:",omitempty"`
 	// OnlyChanges says that Members has only the lists that have changed since the roster which the caller named.
 	OnlyChanges bool `json:",omitempty"`
 	// Missed has the silent nodes, and how much longer each stays known. Without it, a new node
@@ -327,10 +329,11 @@ func (p *Peers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	m.Roster = p.roster
 	if r.FormValue("roster") != strconv.FormatUint(p.roster, 10) {
 		m.Members, m.OnlyChanges = p.listsSince(r.FormValue("since"))
-		m.Live = []string{m.URL}
+		m.Live, m.Clocks = []string{m.URL}, map[string]reading{}
 		for url, peer := range p.peers {
 			if peer.node.Live {
 				m.Live = append(m.Live, url)
+				m.Clocks[url] = peer.clocks.mostAt(asked)
 			}
 		}
 	}

@@ -53,8 +53,13 @@ func (c comparison) leapTo(own, other reading) time.Duration {
 	if other.Run == 0 || other.Run != c.other.Run {
 		return 0
 	}
+	return other.Uptime - c.mostAt(own).Uptime
+}
+
+// mostAt returns the most that the other clock can show, unless there has been a lapse.
+func (c comparison) mostAt(own reading) reading {
 	passed := own.Uptime - c.own.Uptime
-	return other.Uptime - c.other.Uptime - passed - passed/driftsOneIn
+	return reading{c.other.Run, c.other.Uptime + passed + passed/driftsOneIn}
 }
 
 // Lapses counts the times that this node has found that it may have forgotten something. It takes no lock.
@@ -82,8 +87,9 @@ func (p *Peers) checkClock(url string, other reading) {
 		return
 	}
 	p.lapses.Add(1)
-	for _, peer := range p.peers { // They would all show the same lapse.
-		peer.clocks = comparison{}
+	// The others would all show the same lapse. Their comparisons stay, since one that is cut off gives no new one.
+	for _, peer := range p.peers {
+		peer.clocks.other.Uptime += leap
 	}
 	p.opts.Log.Warn("this machine was suspended, or resumed from a snapshot, so its replicas start again", "lost", leap, "against", url)
 	signal(&p.changed)
@@ -97,7 +103,14 @@ func (p *Peers) compareClocks(m message, own reading, lapses uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.checkClock(m.URL, m.Sent)
-	if p.Lapses() == lapses { // A request from before a lapse would show it a second time.
-		p.peers[m.URL].clocks = comparison{own, m.Asked}
+	if p.Lapses() != lapses { // A request from before a lapse would show it a second time.
+		return
+	}
+	p.peers[m.URL].clocks = comparison{own, m.Asked}
+	for url, most := range m.Clocks {
+		p.meet(url)
+		if third := p.peers[url]; third != nil && !third.node.Live && most.Run != 0 && third.clocks.other.Run != most.Run {
+			third.clocks = comparison{own, most}
+		}
 	}
 }
