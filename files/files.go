@@ -51,6 +51,7 @@ type job struct {
 	encrypt  bool
 	partSize int64
 	tempDir  string
+	makeRoom func(bytes int64) // may be nil; see ImportOptions
 	progress Progress
 	onHold   func(*client.Hold) // may be nil; see PushOptions
 	cache    *cache.Cache       // may be nil
@@ -82,7 +83,10 @@ func (j *job) scratch() (*os.File, error) {
 
 // builder returns a Builder that reports to a new step of so many bytes.
 func (j *job) builder(step string, total int64) layer.Builder {
-	scratch := func() (layer.Scratch, error) { return j.scratch() }
+	scratch := func() (layer.Scratch, error) {
+		file, err := j.scratch()
+		return j.makingRoom(file), err
+	}
 	return layer.Builder{NewScratch: scratch, Encrypt: j.encrypt, Progress: j.progress.begin(step, total)}
 }
 

@@ -57,6 +57,9 @@ type ImportOptions struct {
 	ScratchBudget int64
 	// BeforeUnpacking, if set with ScratchBudget, is told the size of each write to the disk in TempDir. An error ends the import.
 	BeforeUnpacking func(bytes int64) error
+	// MakeRoom, if set, is told the size of each write of the disk or of a layer to TempDir, before it is made.
+	// Many goroutines call it at once.
+	MakeRoom func(bytes int64)
 	// Workers limits how many cores pack the layers. The default is all.
 	Workers int
 	// OnBadBase, if set, is told why a base cannot be shared. The import goes on without it.
@@ -106,7 +109,7 @@ func Import(ctx context.Context, host *client.Host, o ImportOptions) (_ *api.Sna
 	if err != nil {
 		return nil, err
 	}
-	j := &importJob{job: &job{host: host, encrypt: !o.NoEncryption, tempDir: o.TempDir, progress: o.Progress}, options: o}
+	j := &importJob{job: &job{host: host, encrypt: !o.NoEncryption, tempDir: o.TempDir, makeRoom: o.MakeRoom, progress: o.Progress}, options: o}
 	defer j.close()
 	if err := j.begin(ctx); err != nil {
 		return nil, err
@@ -156,7 +159,7 @@ func (j *importJob) begin(ctx context.Context) (err error) {
 	if err := j.file.Truncate(o.Size); err != nil {
 		return err
 	}
-	j.disk, err = j.image.NewDisk(o.withinScratchBudget(j.file), o.Size, cmp.Or(o.ListBudget, 1<<30))
+	j.disk, err = j.image.NewDisk(o.withinScratchBudget(j.makingRoom(j.file)), o.Size, cmp.Or(o.ListBudget, 1<<30))
 	return err
 }
 

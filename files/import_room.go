@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/layer"
 )
 
 // ErrScratchBudget says that an import would pass its ImportOptions.ScratchBudget.
@@ -36,4 +37,22 @@ func (f *budgetedFile) WriteAt(p []byte, offset int64) (int, error) {
 		}
 	}
 	return f.file.WriteAt(p, offset)
+}
+
+// A roomMakingFile calls makeRoom before each write.
+type roomMakingFile struct {
+	layer.Scratch
+	makeRoom func(bytes int64)
+}
+
+func (j *job) makingRoom(file layer.Scratch) layer.Scratch {
+	if j.makeRoom == nil {
+		return file
+	}
+	return roomMakingFile{file, j.makeRoom}
+}
+
+func (f roomMakingFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.makeRoom(int64(len(p)))
+	return f.Scratch.WriteAt(p, offset)
 }

@@ -127,13 +127,13 @@ func (a *agent) importOnce(ctx context.Context, host *client.Host, req *api.Impo
 	if err != nil {
 		return nil, err
 	}
-	share := a.importRoom.begin(a.freeDisk)
+	share := a.importRoom.begin(a.manager.Room())
 	defer share.end()
 	snapshot, err := files.Import(a.ImportFrom.Confine(ctx), host.WithGrant(req.Grant), files.ImportOptions{
 		Image: req.Image, Size: req.Size, Memory: req.MemoryBytes, Base: req.Base,
 		Namespace: req.Namespace, Labels: req.Labels, TTL: time.Duration(req.TtlMs) * time.Millisecond, Started: started,
 		NoEncryption: a.NoEncryption, TempDir: dir, ListBudget: a.MemoryBytes / 8, Workers: importWorkers,
-		ScratchBudget: share.alone, BeforeUnpacking: share.take,
+		ScratchBudget: share.alone, BeforeUnpacking: share.take, MakeRoom: a.manager.Room().Take,
 		OnBadBase: func(why error) { a.Log.Warn("an import cannot use its base", "error", why) },
 		BeforePublish: func(publish *api.PublishRequest) error {
 			r.SetPublish(publish)

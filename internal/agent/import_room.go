@@ -4,10 +4,12 @@ import (
 	"sync"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/room"
 )
 
 // importRoom lets all imports together take half of the state disk's free room, since the running VMs' unsaved
 // writes need that disk too. It counts unpacked bytes. Each of those may take a second one when it is packed.
+// The cache counts as free, because it gives way.
 type importRoom struct {
 	mu sync.Mutex
 	// Of the unpacked bytes, those of refused imports are leaving. They make no other import fail, so that one always ends.
@@ -24,10 +26,10 @@ type importShare struct {
 	unpacked, leaving int64
 }
 
-func (r *importRoom) begin(freeDisk func() (int64, bool)) *importShare {
+func (r *importRoom) begin(disk *room.Disk) *importShare {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	free, _ := freeDisk()
+	free := disk.Available()
 	return &importShare{room: r, alone: max(free/2+r.unpacked, 1), together: (free + r.unpacked) / 4}
 }
 

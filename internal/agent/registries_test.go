@@ -167,3 +167,15 @@ func TestImportsTogetherLeaveHalfOfTheStateDisk(t *testing.T) {
 	w.check(first.await())
 	w.check(h.beginImportOf(64*mib, "second", source).await())
 }
+
+func TestTheCacheGivesWayToAnImport(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost(fromLoopback)
+	w.diskOfSize(h.State, 64*mib) // so imports may unpack 16 MiB
+	h.start()
+	h.open("reader", w.push(files{"disk": noise(64 * mib)}))
+	_, err := os.ReadFile(h.Path("reader", "disk"))
+	w.check(err)
+	h.close("reader")
+	w.check(h.beginImportOf(32*mib, "acme", w.serveImageOf(12*mib, nil)).await())
+}

@@ -42,6 +42,6 @@ The two changes were not tried apart. The trial then passed three times. In the 
 
 ## Limits
 
-- A VM whose changed memory is larger than what is free cannot be captured. At most half of the disk is kept for that, and for one capture at a time. Each volume's first 64 MiB may take from it.
+- A VM whose changed memory is larger than what is free cannot be captured. At most half of the disk is kept for that, and for one capture at a time. Each volume's first 64 MiB [may take half of it](small-writers-took-the-room-for-captures.md).
 - A merge with no room reads its data from the store several times, and other checkpoints may wait for its memory. Its sums, 0.4% of its data, must fit on the disk.
-- An import does not make the cache give way. It still takes at most half of what is free.
+- Imports [joined the budget later](the-cache-kept-room-from-imports.md).

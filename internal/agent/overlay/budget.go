@@ -61,7 +61,8 @@ type priority int
 const (
 	ordinary      priority = iota
 	duringCapture          // such as a guest's last writes before its VM is paused
-	essential              // the VM's state and memory during a capture, and the pages of mappings
+	essential              // the VM's state and memory during a capture
+	unrepeatable           // the pages of mappings; see WithReserve
 )
 
 // UseReserve lets changes go beyond the budget until done is called. Those to the named files may use
@@ -90,7 +91,7 @@ func WithReserve(ctx context.Context) context.Context {
 // priorityOf returns the priority of a change to a file.
 func (b *budget) priorityOf(ctx context.Context, name string) priority {
 	if ctx.Value(reserveKey{}) != nil {
-		return essential
+		return unrepeatable
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -187,7 +188,7 @@ func (b *budget) mostPooledDeltas(p priority, removes bool) int64 {
 	const fewDeltas = 2 // a VM's disks, which volumes with many files must not keep it from writing
 	size := b.deltas.poolSize
 	switch {
-	case p == essential:
+	case p >= essential:
 		return size + size*3/4
 	case p == duringCapture || removes:
 		return size + size*3/8

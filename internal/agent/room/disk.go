@@ -1,10 +1,11 @@
 // Package room is the one budget of an agent's state disk. It ranks what the disk holds, and each kind
 // takes the room of those after it:
 //
-//  1. What a checkpoint must write, such as a VM's memory. It is never refused; see Disk.Take.
-//  2. Guests' writes. Each volume has a Share, and all together leave a reserve for the first kind.
-//  3. The chunks of layers that are being built, which can be made again; see Scratch.
-//  4. The cache, if it is on the same disk.
+//  1. Records and the sums of layers, without which no room is ever freed. They are never refused; see Disk.Take.
+//  2. Captured memory; see Disk.AdmitCapture.
+//  3. Guests' writes. Each volume has a Share, and all together leave a reserve for the kinds above.
+//  4. The chunks of layers that are being built, which can be made again; see Scratch.
+//  5. The cache, if it is on the same disk.
 //
 // Others may use the disk too, so the free room is always the kernel's figure.
 package room
@@ -25,13 +26,18 @@ const (
 	lookEvery = 4 << 20
 	// recordBytes is the reserve for records and VMs' states.
 	recordBytes = 64 << 20
+	// leastRecordBytes is the part of recordBytes that captures leave too.
+	leastRecordBytes = 8 << 20
 	// The sums of a layer are less than one part in sumsShare of its data.
 	sumsShare = 128
 	// cushionBytes is how early the cache gives way, because some file systems free deleted files late.
 	cushionBytes = 1 << 30
 )
 
-var errFull = fmt.Errorf("%w: the rest of the host's disk is kept for checkpoints; take one", syscall.ENOSPC)
+var (
+	errFull            = fmt.Errorf("%w: the rest of the host's disk is kept for checkpoints; take one", syscall.ENOSPC)
+	errNoRoomToCapture = fmt.Errorf("%w: the host's disk cannot hold this capture; checkpoint other volumes first", syscall.ENOSPC)
+)
 
 // A Cache has files that can be fetched again.
 type Cache interface {
@@ -64,8 +70,8 @@ func NewDisk(dir string, cache Cache) *Disk { return &Disk{path: dir, cache: cac
 // A look is the disk's state at one moment.
 type look struct {
 	size, free int64
-	// reserve is what guests' writes leave free, and cushion is what scratch files and the cache do.
-	reserve, cushion int64
+	// Captures leave the floor free, guests' writes the reserve, and scratch files and the cache the cushion.
+	floor, reserve, cushion int64
 }
 
 func (d *Disk) look() (look, error) {
@@ -78,7 +84,13 @@ func (d *Disk) look() (look, error) {
 	}
 	size := int64(stat.Blocks) * stat.Bsize
 	sums := (d.written.Load() + d.captured.Load()) / sumsShare
-	return look{size: size, free: int64(stat.Bavail) * stat.Bsize, reserve: min(size/32, recordBytes+sums), cushion: min(size/24, cushionBytes+sums)}, nil
+	return look{
+		size:    size,
+		free:    int64(stat.Bavail) * stat.Bsize,
+		floor:   min(size/64, leastRecordBytes+sums/2),
+		reserve: min(size/32, recordBytes+sums),
+		cushion: min(size/24, cushionBytes+sums),
+	}, nil
 }
 
 // step is how much may be written on the word of this look.
@@ -99,6 +111,24 @@ func (d *Disk) available(l look, enough int64) int64 {
 		available += d.cached()
 	}
 	return available
+}
+
+// Available returns the free room, with all that would be given up to make more.
+func (d *Disk) Available() int64 {
+	l, _ := d.look() // a disk that cannot be asked has no free room
+	return d.available(l, math.MaxInt64)
+}
+
+// AdmitCapture makes room for bytes of a capture, or returns ENOSPC. What a failed capture has written stays
+// until its volume is saved, so one that took the disk's last block would keep every volume from being saved.
+func (d *Disk) AdmitCapture(bytes int64) error {
+	if !errors.Is(d.admit(bytes), errFull) {
+		return nil // if the disk cannot be asked, the write itself tells
+	}
+	if l, err := d.look(); err == nil && l.free-bytes < l.floor {
+		return errNoRoomToCapture
+	}
+	return nil
 }
 
 // Take makes what room it can for bytes that are about to be written, and that nothing may refuse.

@@ -117,3 +117,12 @@ func TestAWriteTakesItsRoomBackFromOneThatWasUnderWay(t *testing.T) {
 	_, err := d.WriteAt(newFile(t, d), make([]byte, mib), 0)
 	must(t, err)
 }
+
+func TestAHugeVMOnACrowdedDiskLeavesVolumesTheirLeastShare(t *testing.T) {
+	d := newSmallDisk(t, 512*mib)
+	must(t, syscall.Fallocate(int(newFile(t, d).Fd()), 0, 0, 412*mib))
+	d.ExpectCaptures(1 << 40)
+	if written := write(t, d.NewShare(), 1000); written != 64 {
+		t.Errorf("the volume got %d MiB", written)
+	}
+}

@@ -6,7 +6,7 @@ import (
 	"syscall"
 )
 
-// leastShare is what a volume may write whatever the others have taken, as long as the disk has room.
+// leastShare is what a volume may write whatever the others have taken, apart from the room for checkpoints.
 const leastShare = 64 << 20
 
 // A Share bounds one volume's unsaved writes at half of the room that the others leave. It also leaves
@@ -64,12 +64,15 @@ func (s *Share) AdmitOverhead(bytes int64) error { return s.disk.admit(bytes) }
 
 func (s *Share) check(bytes, recent int64) error {
 	written := s.written.Load() + bytes
-	if bytes == 0 || max(written, recent) <= leastShare || s.credit.Add(-bytes) >= 0 {
+	if bytes == 0 || s.credit.Add(-bytes) >= 0 {
 		return nil
 	}
 	l, err := s.disk.look()
 	if err != nil {
 		return err
+	}
+	if left := leastShare - max(written, recent); left >= 0 {
+		return s.checkWithinLeast(l, bytes, left)
 	}
 	forCaptures := min(s.disk.largestCapture(), l.size/2)
 	mustLeave := max(max(written, forCaptures)-s.disk.captured.Load(), recent)
@@ -81,4 +84,20 @@ func (s *Share) check(bytes, recent int64) error {
 			syscall.ENOSPC, max(written, recent)>>20)
 	}
 	return nil
+}
+
+// checkWithinLeast is check for a write after which so much is left of leastShare. Such writes leave half as much for
+// captures as others do, so greedy volumes cannot stop them. They leave at most a quarter of the agent's own
+// room, because no checkpoint frees what other programs have.
+func (s *Share) checkWithinLeast(l look, bytes, left int64) error {
+	d := s.disk
+	oneCopy, captured := d.largestCapture()/2+l.reserve, d.captured.Load()
+	available := d.available(l, oneCopy+bytes+2*lookEvery)
+	own := available + d.written.Load() + captured
+	spare := available - bytes - max(0, min(oneCopy, own/4)-captured)
+	s.credit.Store(min(spare/2, l.step(), left))
+	if spare >= 0 {
+		return nil
+	}
+	return errFull
 }
