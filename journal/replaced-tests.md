@@ -271,3 +271,23 @@ A model that wrote neither the fix nor these changes read them.
 |---|---|
 | `TestAnAncestorsDamagedSumsOnlyCostSpace` and `TestTheSumsOfALayerThatWasJustBuiltAreNotReadAgain` count only reads beyond a layer's chunks. | As strict about sums and indexes. Reading the chunks is the fix, and other tests require it. |
 | `TestACheckpointOnAnEncryptedChainNeedsNoRequest` gives only the changed block, without 8 MiB of equal ones. | Looser, by the fix's cost: equal blocks now need requests. It also asks the cache for fewer pages of sums. It still forbids any request. |
+
+## After the fixes to wrong answers, holes, hangs and leaks
+
+Models that did not write these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `TestAccess`, two audits and the rule `refused` take `unknown` as the refusal of another tenant's deletion. | The tests are as strict, and check that the snapshot stays. The rule was too loose, and was narrowed. |
+| `TestSnapshotsThatDisplaceNothingHoldUpNoPass` allows 23 listings, and not one. | Looser. One was possible only by ignoring old snapshots. |
+| A fenced host's read of memory must fail, and not wait. | As strict, but promise 67 is weaker. |
+| `TestAPushWithACacheReadsOnlyTheIndexesAgain` counts one more read for each ancestor. | As strict |
+| `TestTheLogLeavesBallastForADeletion` stops its load when a shard would. | **Weaker.** No test has the writers that ignore a full bucket, such as registrations and settings. |
+| `TestPinsGoOnAfterAFailoverWithTheBucketDown` wants `AddLayers` to work. The test of a new host without shard 0 uses real nodes. | Right, and as strict |
+| Two tests of the log in a full bucket set `log.keep` to 0. | They relied on the bug. With the default, the log does grow there. |
+| The test of an unfit store lets only four races go well after the restart. | As strict |
+| The test of keys that are not replaced reads standard error. | As strict for the bug, but any error with the word "credentials" passes. |
+| `TestNoEpochOutlivesARollback` runs without the copy in memory, which answered its read by chance. | **Narrower.** Its two commits are no longer tried with that copy. |
+| The test of a Draft's tokens wanted an expired one replaced. | **Wrong.** That hid a second snapshot, and the old assertion is back. |
+| The test of a released hold is split in two. | Stricter |
+| Firecracker's main job pauses again after the one documented refusal. | Accepted. It no longer demands that an owner's first pause can be saved. |

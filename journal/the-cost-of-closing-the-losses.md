@@ -20,6 +20,20 @@ cb26539d and f564827b ran in turn, three times each, on a quiet machine with 32 
 
 So callers with no ticket miss the 50 ms, with a store that is 20 ms away. A publish takes about 9 ms longer. The probe of checksums is the likely cause, but no fix was timed alone.
 
-The three commands together took 138 s in place of 114 s. That time is outside the measured 8 s, and its cause was not looked for.
+The three commands together took 138 s in place of 114 s. That is the loading of the working set, which takes 19 s in place of 12. Its loader probably waits for the bucket now.
 
-Capacity, a checkpoint's pause, a cold start and clusters of over five nodes were not measured. Nor were the fixes after f564827b.
+Capacity, a checkpoint's pause, a cold start and clusters of over five nodes were not measured.
+
+## After the fixes to wrong answers, holes and hangs
+
+The same commands ran again in the same way. The runs waited 30, 14 and 3 s for their host on cb26539d, and 4, 8 and 2 s on 2641dd57.
+
+| Milliseconds, in each run | cb26539d | 2641dd57 |
+|---|---|---|
+| 8,000/s with tickets: a pin's p99 | 12.2, 11.1, 10.8 | 10.0, 10.6, 10.1 |
+| A publish's p50 | 115, 114, 113 | 121, 121, 121 |
+| With no tickets: a pin's p99 | 10.3, 9.6, 11.0 | **71.2, 71.2, 73.7** |
+| 24,000/s with tickets: a pin's p99 | 53.2, 38.1, 21.6 | 29.4, 23.4, 20.6 |
+| The nodes' CPU for a reference, in µs | 275, 265, 264 | 266, 258, 249 |
+
+So these fixes add nothing that shows here. Each commit held 24,000 in only its last run. The new one's backlog grew in the other two.

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/store/s3"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestAPushThatCannotPrintLeavesNoUnknownHold(t *testing.T) {
@@ -108,5 +109,20 @@ func TestASandboxesCreationIsRepeatedAfterItsSourceHasGone(t *testing.T) {
 	w.cli(0, "rm", from.Source, "--yes")
 	if _, err := w.sdk.CreateSandbox(w.ctx, "acme/box", from); err != nil {
 		t.Errorf("the sandbox is what the repeat would make, and that got %v", err)
+	}
+}
+
+func TestAForkIsRepeatedAfterItsOriginalHasGone(t *testing.T) {
+	bug := knownbug.Open(t, "repeated-fork-needs-its-original")
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 1, time.Hour))
+	template := w.cli(0, "push", "--namespace", "acme", "disk="+w.file([]byte("template")))
+	original, err := w.sdk.CreateSandbox(w.ctx, "acme/original", client.SandboxOptions{Source: template})
+	w.check(err)
+	from := client.SandboxOptions{Source: original.Id}
+	w.check(failure(w.sdk.CreateSandbox(w.ctx, "acme/fork", from)))
+	w.cli(0, "sandbox", "delete", "acme/original")
+	if _, err := w.sdk.CreateSandbox(w.ctx, "acme/fork", from); err != nil {
+		bug.Errorf("the fork is what the repeat would make, and that got %v", err)
 	}
 }

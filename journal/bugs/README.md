@@ -22,19 +22,19 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
-| Lost data | 70 | 66 | 4 |
-| Wrong answer | 75 | 72 | 3 |
+| Lost data | 72 | 69 | 3 |
+| Wrong answer | 78 | 75 | 3 |
 | Hole | 12 | 9 | 3 |
-| Hang | 48 | 48 | 0 |
+| Hang | 57 | 53 | 4 |
 | Leak | 20 | 20 | 0 |
-| Slight | 40 | 40 | 0 |
+| Slight | 42 | 41 | 1 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
 | Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
 | Lost data | The host's `sync` and `sync -f` do not sync a volume. | Open | `TestASyncOfTheWholeMountKeepsItsWrites` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
-| Lost data | A sandbox's volume with a lost head is still closed while the catalog is silent. | Open | `TestASandboxsLostHeadKeepsItsVolumeThroughAnOutage` in `internal/agent` |  | [Journal](../../journal/bugs/known-damage-was-not-asked-about.md) |
 | Lost data | A node that was resumed from its memory lost an open volume's layers. | Fixed in part | `TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit` in `internal/engine/raft` | A node whose monotonic clock stands still for a second, as in a paused VM, passes the start gate again. If a majority does, deletion waits for a roll call. | [Journal](../../journal/bugs/a-node-was-resumed-from-its-memory.md) |
+| Lost data | A sandbox's volume with a lost head is still closed while the catalog is silent. | Fixed | `TestASandboxsLostHeadKeepsItsVolumeThroughAnOutage` and `TestARebootKeepsASandboxsVolumeAfterItsLossIsAccepted` in `internal/agent` | While the catalog or the bucket is down, a sandbox's volume that has saved writes closes only with `--discard`. | [Journal](../../journal/bugs/known-damage-was-not-asked-about.md) |
 | Lost data | A host that a salvage has lost, and that stays away for longer, is not waited for. | Fixed | `TestDeletionWaitsForALostHostThatStaysAway` in `test` | One PUT for each ticket. | [Journal](../../journal/bugs/deletion-did-not-wait-for-a-host-that-a-salvage-had-lost.md) |
 | Lost data | After `recover` from a live copy of the bucket, a snapshot's last objects are deleted. | Fixed | `TestACopyThatLacksALayerKeepsTheOrphansOfEveryShard` in `test` | After `recover`, deletion waits for a scan of every shard. | [Journal](../../journal/bugs/a-recovered-copy-deleted-its-last-objects.md) |
 | Lost data | A copy with other files replaces its original for good. | Fixed | `TestASnapshotThatAFalseCopyReplacesStaysInTheTrash` in `test` | The original keeps its room for 30 minutes. | [Journal](../../journal/bugs/a-false-copy-replaced-its-original.md) |
@@ -101,6 +101,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | In a namespace that keeps about 130,000 snapshots with many different labels, `abandoned_after` deletes recent checkpoints of a running VM that has changed its labels. | Fixed | `TestAWriterIsFollowedAcrossLabelsIfTheFamiliesDoNotFitInMemory` in `internal/tenancy/retention` | If a writer there changes its labels, or there are over a million writers, a pass lists the namespace once more for each 45,000 snapshots. Up to 32 MiB more for a pass. | [Journal](../../journal/bugs/a-division-by-labels-cut-living-branches.md) |
 | Lost data | A copy of the bucket did not reach the time of its backup. | Fixed | `TestACopyOfABusyBucketReachesTheTimeOfItsBackup` in `test` | `backup take` writes a segment and two more heads on each shard. | [Journal](../../journal/bugs/a-copy-of-the-bucket-missed-its-backups-time.md) |
 | Lost data | A salvage ignored its own disk when the log was not whole. | Fixed | `TestASalvageTakesNoDamagedLogThatIsBehindItsOwnDisk` in `test` | To salvage a damaged log beside a better disk, give `--disk`, `--to` or an empty `dir`. | [Journal](../../journal/bugs/salvage-ignored-its-own-disk.md) |
+| Lost data | A salvage destroyed the end of a log whose root key was lost, so finding the key did not bring it back. | Fixed | `TestASalvageKeepsTheEndOfALogWhoseKeyIsFoundLater` in `test` | One more object for each such shard. | [Journal](../../journal/bugs/a-salvage-destroyed-a-head-that-it-could-not-open.md) |
+| Lost data | A revert was missed against a node that had been cut off. | Fixed | `TestALapseIsFoundAgainstANodeThatWasCutOffDuringAnEarlierOne` and `TestALapseIsFoundAgainstANodeThatOnlyOthersHadReached` in `internal/engine/raft/cluster/gossip` | A roster has an uptime for each live node. One long pause of a VM may count as several lapses. | [Journal](../../journal/bugs/a-revert-was-missed-against-a-cut-off-node.md) |
 | Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Open |  |  | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
 | Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  |  |
 | Wrong answer | If the leader changes during a deletion that began just after an undeletion, the deletion can get `snapshot_undeleted`. | Open | `TestAnUndeletionKeepsItsAgeUnderANewLeader` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/an-undeletion-did-not-age.md) |
@@ -117,7 +119,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | Of two `quota set` commands that run at once, one can undo the other's limit. | Fixed | `TestSettingOneLimitOfAQuotaUndoesNoOther` in `test` |  | [Journal](../../journal/bugs/one-limit-of-a-quota-undid-another.md) |
 | Wrong answer | With fewer founders than replicas, `node may-stop` allows a stop that takes the majority. | Fixed | `TestMayStopCountsTheVotersOfAClusterThatHasGrown` in `test` | None. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
 | Wrong answer | Beside a dead node, `node may-stop` says yes as soon as another stalls. | Fixed | `TestMayStopGoesOnRefusingWhenAnotherNodeStalls` in `test` | Turning a cluster off node by node waits a minute on the last ones too. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
-| Wrong answer | For 10 s after a node's disk hangs, `node may-stop` still counts on it. | Fixed | `TestAReplicaWhoseLogHangsIsNotReady` in `internal/engine/raft` | `status` and `/readyz` complain while one write has taken over 0.5 s. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
+| Wrong answer | For 10 s after a node's disk hangs, `node may-stop` still counts on it. | Fixed | `TestAReplicaWhoseLogHangsIsNotReady` in `internal/engine/raft` | `status` complains while one write has taken over 0.5 s. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
 | Wrong answer | An API key that is made just after `keys add-root` can have the old root key. | Fixed | `TestAKeyThatIsMadeAfterANewRootOutlivesTheOldRoot` in `test` | One more read for each new key. No key is made while the bucket's keyring is damaged. | [Journal](../../journal/bugs/a-new-api-key-got-the-old-root-key.md) |
 | Wrong answer | With the stores in the wrong order, `doctor` passes and `backup list` shows nothing. | Fixed | `TestToolsRefuseStoresInTheWrongOrder` in `test` | `backup list` needs every bucket to answer. | [Journal](../../journal/bugs/tools-accepted-stores-in-the-wrong-order.md) |
 | Wrong answer | A late `volume extend` with an older grant replaces a newer one, so saving stops early. | Fixed | `TestALateRenewalDoesNotShortenTheGrant` in `internal/agent` | A grant that was signed before the volume's present one is refused. | [Journal](../../journal/bugs/a-late-renewal-shortened-the-grant.md) |
@@ -176,6 +178,9 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | `gc status` said paused while the collector ran. | Fixed | `TestTheCollectorIsNotShownAsPausedUnlessTheBucketConfirmsIt` in `test` | While the bucket is down, `gc status` takes up to 3 s and exits with 1, and `DryRunMark` fails. | [Journal](../../journal/bugs/gc-status-showed-a-pause-that-had-ended.md) |
 | Wrong answer | The scrub hid a full bucket. | Fixed | `TestTheScrubDoesNotHideAFullBucket` in `internal/store` | None. | [Journal](../../journal/bugs/the-scrub-hid-a-full-bucket.md) |
 | Wrong answer | A full bucket deleted the times to go back to. | Fixed | `TestAFullBucketKeepsTheTimesToGoBackTo` in `internal/shipper` | In a bucket that stays full and busy, the log uses up the ballast sooner, and pins and restores then wait for room. | [Journal](../../journal/bugs/a-full-bucket-deleted-the-times-to-go-back-to.md) |
+| Wrong answer | A volume whose writes a reboot had taken was closed as if it were saved. | Fixed | `TestAVolumeThatARebootHasRobbedOfWritesIsNotClosedAsIfSaved` in `internal/agent` | Such a close needs `--discard`. | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
+| Wrong answer | During the upgrade from cb26539d, `node may-stop` allows a stop that takes a grown cluster's majority. | Fixed | `TestWithoutAListOfVotersEachSilentNodeMayBeOne` in `internal/cli` | When a node of cb26539d answers, a silent node counts as a voter even if it is none. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
+| Wrong answer | A repeated `Publish` of a Go `Draft` made a second snapshot, once the first was deleted and its token had expired. | Fixed | `TestARepeatedPublishBringsNoDeletedSnapshotBack` in `test` | A Draft whose layers are sealed keeps an expired token. | [Journal](../../journal/bugs/a-repeated-publish-made-a-second-snapshot.md) |
 | Hole | Clients send their API key to a server with a revoked node's certificate. | Open | `TestAClientSendsNoKeyToARevokedNode` in `test` |  |  |
 | Hole | A released hold gets fresh URLs while its shard is down, and a new hold after any `gc accept-loss`. | Fixed in part | `TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess` and `TestAReleasedHoldGetsNoURLsWhileItsShardIsDown` in `test` | Each renewal checks its proof. A new field, which nodes set. | [Journal](../../journal/bugs/a-released-hold-still-reads.md) |
 | Hole | A tenant that calls its uploads merges stores twice its quota. | Open | `TestAFalseMergeGetsNoMoreThanTheQuota` in `test` |  | [Journal](../../journal/bugs/a-deleted-layer-can-be-uploaded-again.md) |
@@ -188,6 +193,10 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | A template's false block sum put its bytes into a file that a descendant had written. | Fixed | `TestAnAncestorsFalseSumChangesNoWrittenBlock` in `layer` | A merge decompresses and hashes the chunks that it copies whole. Not measured. | [Journal](../../journal/bugs/a-false-sum-replaced-written-bytes.md) |
 | Hole | `certs revoke` confirms a mistyped ID that nobody has. | Fixed | `TestTheRevocationOfACertificateThatNobodyHasIsRefused` in `test` | It needs `issued.txt` or `--unlisted` to exit with 0. | [Journal](../../journal/bugs/a-mistyped-revocation-was-confirmed.md) |
 | Hole | A starting node called peers that it knew to be revoked. | Fixed | `TestAStartingNodeCallsNoPeerThatItKnowsToBeRevoked` in `internal/node` | None. | [Journal](../../journal/bugs/a-starting-node-called-revoked-peers.md) |
+| Hang | A rolling restart while a further bucket is down stops every shard. | Open | `TestANodeThatStartsWhileAFurtherBucketIsDownWritesHeads` in `internal/store` | None. | [Journal](../../journal/bugs/a-restart-without-a-further-bucket.md) |
+| Hang | A VM whose changed memory is larger than the free room of the state disk cannot be saved. | Open | `TestAVMWithMoreMemoryThanTheStateDiskIsSaved` in `internal/agent` |  | [Journal](../../journal/bugs/a-capture-needs-room-for-all-changed-memory.md) |
+| Hang | Two VMs whose captures have failed can keep each other's room, so that neither is saved. | Open | `TestTwoVMsWhoseCapturesHaveFailedAreSavedInTurn` in `internal/agent` |  | [Journal](../../journal/bugs/failed-captures-keep-their-room.md) |
+| Hang | A fault that begins just as Firecracker is paused, and lasts over 30 s, leaves it unable to be saved. | Open | `TestAFirecrackerCanBeSavedAfterAFaultThatMetItsPause` in `internal/agent` |  | [Journal](../../journal/bugs/an-outage-ruined-a-firecrackers-pauses.md) |
 | Hang | A merge can need room for all of a volume's data, so checkpoints stop at depth 60 on a smaller state disk. | Fixed | `TestCheckpointsGoOnWhenAVolumeOutgrowsTheStateDisk` in `internal/agent` | A layer for which the disk has no room is compressed up to four times. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
 | Hang | The cache can take the room that a checkpoint needs. | Fixed | `TestTheCacheLeavesRoomForACheckpoint` in `internal/agent` | Writes and checkpoints evict the cache. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
 | Hang | An agent confirms checkpoints of very many files whose indexes it cannot open again. | Fixed | `TestAnAgentCanOpenWhatItHasSaved` in `internal/agent` | One open may take a quarter of `--max-memory`. | [Journal](../../journal/bugs/an-agent-could-not-open-the-indexes-that-it-had-saved.md) |
@@ -236,6 +245,11 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | Three imports at once could fill an agent's state disk. It came with the fix for slow registries. | Fixed | `TestImportsTogetherLeaveHalfOfTheStateDisk` in `internal/agent` | On a small disk, an import may have to be repeated. | [Journal](../../journal/bugs/three-imports-filled-the-state-disk.md) |
 | Hang | The local store exited when it ran out of descriptors. | Fixed | `TestTheStoreOutlastsALackOfDescriptors` in `internal/store/localstore` | Such a shortage ends the store's open connections, and clients repeat their requests. | [Journal](../../journal/bugs/the-local-store-exited-without-descriptors.md) |
 | Hang | With grants, an overload halved what was served, and outlasted its cause. | Fixed | `TestACallerThatIsAloneIsNeverSlowed` and `TestRefusedCallsDoNotKeepACallerSlowed` in `internal/server/fair` |  | [Journal](../../journal/bugs/the-governor-kept-an-overload-going.md) |
+| Hang | While a further bucket hangs only on writes, each pin takes 10 s or more. | Fixed | `TestAFurtherBucketThatTakesNoWritesIsSentNoMoreRecords` in `test`, `TestABucketThatHangsGetsOnlyItsShareOfARoundsTime` in `internal/store` | After a failed write, seals and deletions wait about 2 s longer. Each leader still waits for 5 s once. | [Journal](../../journal/bugs/a-further-bucket-that-hung-on-writes.md) |
+| Hang | While a further bucket is down, a change of leader stops `AddLayers` under `wait_for_store = "never"`. | Fixed | `TestLayersAreAddedAfterAChangeOfLeaderWhileAFurtherBucketIsDown` in `test` | None. | [Journal](../../journal/bugs/a-new-leader-without-a-further-bucket-added-nothing.md) |
+| Hang | A node that missed `keys add-root`, and could not read the bucket's keyring, kept shards that it could not serve. | Fixed | `TestANodeThatCannotLearnTheLogsKeyHandsItsShardsOver` in `test` |  | [Journal](../../journal/bugs/a-leader-without-the-logs-key-kept-its-shard.md) |
+| Hang | A capture that does not fit fills the state disk, so no volume of the host can be saved. | Fixed | `TestACaptureThatDoesNotFitLeavesOtherVolumesAWayToBeSaved` in `internal/agent` | A capture fails up to 8 MiB and 0.4% of the unsaved bytes sooner. | [Journal](../../journal/bugs/a-failed-capture-took-the-last-block.md) |
+| Hang | Each volume's first 64 MiB can take all the room that is kept for captures. | Fixed | `TestManySmallWritersLeaveRoomToCaptureAVM` in `internal/agent` | Such writes get `ENOSPC` sooner, and take a `statfs` for each 4 MiB. | [Journal](../../journal/bugs/small-writers-took-the-room-for-captures.md) |
 | Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Fixed | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test` | 400 new containers an hour, and not 500. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
 | Leak | Nothing reports the holds of a command that died with its state directory. | Fixed | `TestTheHoldsOfACommandThatDiedWithItsDirectoryAreReported` in `test` | One more call when a command ends. | [Journal](../../journal/bugs/a-dead-containers-holds-stay-unreported.md) |
 | Leak | If one key makes its whole DELETE request fail, the other layers of that batch stay too. | Fixed | `TestAKeyThatFailsItsWholeDeleteRequestKeepsNoOtherLayer` in `test`, `TestTheSweepWorksOffABacklogBesideABadKey` in `internal/collector` | 14 more requests to find one bad key among 128. | [Journal](../../journal/bugs/a-bad-key-kept-its-batch.md) |
@@ -256,6 +270,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | A background job that kept failing was silent, or held up other items. | Fixed | `TestAJobThatKeepsFailingIsAProblemUntilItIsMended` in `internal/server`, `TestDeletionsWithNamesAreFinishedBesideOneThatNeverIs` in `internal/tenancy/retention` | None. | [Journal](../../journal/bugs/a-job-that-kept-failing-was-silent.md) |
 | Leak | A snapshot stayed for good if its deletion failed and its successor was abandoned. | Fixed | `TestPassesOverChangesDeleteWhatFullPassesDo` in `internal/tenancy/retention` | A group's abandoned branches wait while the deletion of a displaced snapshot of that group fails. | [Journal](../../journal/bugs/an-abandoned-branch-went-before-what-it-displaced.md) |
 | Leak | A salvage forgot the silent hosts. | Fixed | `TestASilentHostIsStillReportedAfterASalvage` in `test`, `TestTheAgentSparesAHostThatWasNotHeardSinceASalvage` in `internal/hosts` | One flag in a row. A host that does not come back after a salvage is reported until it is fenced by hand. | [Journal](../../journal/bugs/a-salvage-forgot-the-silent-hosts.md) |
+| Slight | A repeated fork is refused once its original is deleted. | Open | `TestAForkIsRepeatedAfterItsOriginalHasGone` in `test` |  |  |
 | Slight | Checkpoints fail once a volume's folder in the state directory is deleted. | Fixed | `TestAVolumeIsSavedAfterItsFolderWasDeleted` in `internal/agent` |  | [Journal](../../journal/bugs/a-deleted-folder-stopped-checkpoints.md) |
 | Slight | A lack of descriptors makes a node give up old parts of its Raft log, or deny their entries, so replicas are rebuilt. | Fixed | `TestALackOfDescriptorsDoesNotShortenTheLog` in `internal/engine/raft/raftlog` |  | [Journal](../../journal/bugs/a-shortage-was-taken-for-damage.md) |
 | Slight | A checkpoint that timed out and then succeeded keeps `agent_volume_failed` on. | Fixed | `TestACheckpointThatSucceedsLateIsNoFailure` in `internal/agent` | None. | [Journal](../../journal/bugs/a-late-success-stayed-a-failure.md) |
@@ -296,6 +311,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | No alert fired for nodes that started without PostgreSQL. | Fixed | `TestANodeThatKnowsNoShardReportsThatItLeadsNone` in `internal/server/status` | None. | [Journal](../../journal/bugs/no-alert-fired-without-the-database.md) |
 | Slight | Damage that `recover` had seen was forgotten. | Fixed | `TestARecoveryGivesTheLogANewBase` in `test` | Each shard writes a base after a recovery. | [Journal](../../journal/bugs/damage-that-recover-saw-was-forgotten.md) |
 | Slight | After `gc accept-loss`, `gc resume` could be refused for a layer that was back. | Fixed | `TestAcceptLossSparesALayerThatWasPutBack` in `test`, which shows it only by chance |  | [Journal](../../journal/bugs/a-layer-that-was-back-still-stopped-a-resume.md) |
+| Slight | An import is refused as too large because the cache has filled the state disk. | Fixed | `TestTheCacheGivesWayToAnImport` in `internal/agent` | Imports evict the cache. | [Journal](../../journal/bugs/the-cache-kept-room-from-imports.md) |
 
 ## Found since 1d1ce3a
 
