@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -284,7 +285,11 @@ func (l *Local) GetCollector(ctx context.Context, req *api.GetCollectorRequest) 
 		const patience = 3 * time.Second
 		confirming, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		if err := l.AwaitRecord(confirming); err != nil {
+		err := l.AwaitRecord(confirming)
+		if errors.Is(err, arbiter.ErrEnded) { // The next leader can confirm its answer.
+			return nil, err
+		}
+		if err != nil {
 			status.Unconfirmed = err.Error()
 		}
 	}
