@@ -284,7 +284,7 @@ Models that did not write these changes read them.
 | `TestAPushWithACacheReadsOnlyTheIndexesAgain` counts one more read for each ancestor. | As strict |
 | `TestTheLogLeavesBallastForADeletion` stops its load when a shard would. | **Weaker.** No test has the writers that ignore a full bucket, such as registrations and settings. |
 | `TestPinsGoOnAfterAFailoverWithTheBucketDown` wants `AddLayers` to work. The test of a new host without shard 0 uses real nodes. | Right, and as strict |
-| Two tests of the log in a full bucket set `log.keep` to 0. | They relied on the bug. With the default, the log does grow there. |
+| Two tests of the log in a full bucket set `log.keep` to 0. | **Weaker.** They relied on the bug. With the default, the log does grow there. |
 | The test of an unfit store lets only four races go well after the restart. | As strict |
 | The test of keys that are not replaced reads standard error. | As strict for the bug, but any error with the word "credentials" passes. |
 | `TestNoEpochOutlivesARollback` runs without the copy in memory, which answered its read by chance. | **Narrower.** Its two commits are no longer tried with that copy. |
