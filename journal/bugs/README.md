@@ -27,7 +27,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | 12 | 9 | 3 |
 | Hang | 57 | 53 | 4 |
 | Leak | 20 | 20 | 0 |
-| Slight | 43 | 42 | 1 |
+| Slight | 44 | 43 | 1 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
@@ -313,6 +313,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | After `gc accept-loss`, `gc resume` could be refused for a layer that was back. | Fixed | `TestAcceptLossSparesALayerThatWasPutBack` in `test`, which shows it only by chance |  | [Journal](../../journal/bugs/a-layer-that-was-back-still-stopped-a-resume.md) |
 | Slight | An import is refused as too large because the cache has filled the state disk. | Fixed | `TestTheCacheGivesWayToAnImport` in `internal/agent` | Imports evict the cache. | [Journal](../../journal/bugs/the-cache-kept-room-from-imports.md) |
 | Slight | `gc status` failed at a failover, and blamed the bucket. | Fixed | `TestAChangeOfLeaderIsNotShownAsAnUnconfirmedCollector` in `test` | None. | [Journal](../../journal/bugs/gc-status-failed-at-a-failover.md) |
+| Slight | A push exited with 1 when the store froze for a minute. | Fixed | `TestTheCheckOfAnIndexWaitsForAFrozenStore` in `volume/cache` |  | [Journal](../../journal/bugs/a-push-gave-up-on-a-frozen-store.md) |
 
 ## Found since 1d1ce3a
 

@@ -41,6 +41,7 @@ func (c *Chain) checkIndex(ctx context.Context, i int) error {
 		switch limit := c.cache.options.GiveUpAfter; {
 		case err == nil, errors.Is(err, client.ErrReleased), errors.Is(err, client.ErrClosed), errors.Is(err, fs.ErrClosed):
 			return err
+		case errors.Is(err, errStalled):
 		case limit != 0 && time.Since(began) >= limit:
 			return err
 		case !isSignOfDamage(err):
