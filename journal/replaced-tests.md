@@ -291,3 +291,6 @@ Models that did not write these changes read them.
 | The test of a Draft's tokens wanted an expired one replaced. | **Wrong.** That hid a second snapshot, and the old assertion is back. |
 | The test of a released hold is split in two. | Stricter |
 | Firecracker's main job pauses again after the one documented refusal. | Accepted. It no longer demands that an owner's first pause can be saved. |
+| The test of commands' holders has a quota of 10, and not 4. | **Weaker.** Below 10, commands can still keep the agent out for an hour. |
+| The rule `never_early` allows the deletion of tickets' stubs. | **Looser.** It would miss that of a live ticket's. |
+| The rule `true_refusals` lets a full node refuse a new name. | It was too loose, and was narrowed as its reader proposed. |

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // pushFrom runs a command as a container with that state directory does.
@@ -115,6 +116,7 @@ func (w *world) handOverFromNewContainer() *exec.Cmd {
 
 func TestCommandsThatHandOverAHoldLeaveRoomForTheAgent(t *testing.T) {
 	t.Parallel()
+	bug := knownbug.Open(t, "commands-fill-holder-quota")
 	const quota, lasting = 10, 5
 	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2, Configure: quickSuspicion})
 	w.run(w.handOverFromNewContainer(), 0)
@@ -135,6 +137,8 @@ func TestCommandsThatHandOverAHoldLeaveRoomForTheAgent(t *testing.T) {
 			w.cli(0, "release", hold)
 		}
 	}
-	eventually(w, "the emptied holders for one run are fenced", func() bool { return len(w.holdersOfCommands()) == lasting+1 })
+	if !comesTrueWithin(10*time.Second, func() bool { return len(w.holdersOfCommands()) == lasting+1 }) {
+		bug.Errorf("the emptied holders for one run keep their room")
+	}
 	w.expect(len(w.holds(w.sdk.Host(holders[0].Id))) == 1, "a hold that was handed over to have ended")
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // Commands looks after the holders of the command line, which send no heartbeats. It reports those whose command
-// has fallen silent and left holds. It fences those whose last command has ended, once they hold nothing.
+// has fallen silent and left holds.
 type Commands struct {
 	arbiter  arbiter.Arbiter
 	peers    api.PeerServiceClient
@@ -88,8 +88,7 @@ func (c *Commands) Task() task.Task {
 func (c *Commands) look(ctx context.Context, number uint32) error {
 	view := c.arbiter.Committed()
 	state := view.State()
-	var row schema.Command // It is read before the holds, so that Last vouches for them.
-	if !view.Get(schema.CommandKey(number), &row) || state.MayLackHolds() {
+	if !view.Has(schema.CommandKey(number)) || state.MayLackHolds() {
 		return view.Err()
 	}
 	holder := view.SignedHolder([]byte(state.Secret), number)
@@ -98,7 +97,7 @@ func (c *Commands) look(ctx context.Context, number uint32) error {
 	case err != nil:
 		return err
 	case holder.Fenced:
-	case len(holds.GetHolds()) > 0 && !row.Last:
+	case len(holds.GetHolds()) > 0:
 		c.note(number, fmt.Sprintf("%q (holder %v)", holder.Host, holder.ID))
 		return nil
 	case holds != nil:
@@ -107,11 +106,7 @@ func (c *Commands) look(ctx context.Context, number uint32) error {
 	}
 	c.note(number, "")
 	return c.arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
-		if row.Last {
-			registry.RetireCommands(tx, holder.ID)
-		} else {
-			registry.NoteCommand(tx, number, api.CommandState_COMMAND_STATE_ENDED)
-		}
+		registry.NoteCommand(tx, number, api.CommandState_COMMAND_STATE_ENDED)
 	})
 }
 

@@ -22,11 +22,11 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
-| Lost data | 72 | 69 | 3 |
+| Lost data | 73 | 70 | 3 |
 | Wrong answer | 78 | 75 | 3 |
 | Hole | 12 | 9 | 3 |
 | Hang | 57 | 53 | 4 |
-| Leak | 20 | 20 | 0 |
+| Leak | 20 | 19 | 1 |
 | Slight | 44 | 43 | 1 |
 
 | Class | What goes wrong | State | Tests | Cost | |
@@ -103,6 +103,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A salvage ignored its own disk when the log was not whole. | Fixed | `TestASalvageTakesNoDamagedLogThatIsBehindItsOwnDisk` in `test` | To salvage a damaged log beside a better disk, give `--disk`, `--to` or an empty `dir`. | [Journal](../../journal/bugs/salvage-ignored-its-own-disk.md) |
 | Lost data | A salvage destroyed the end of a log whose root key was lost, so finding the key did not bring it back. | Fixed | `TestASalvageKeepsTheEndOfALogWhoseKeyIsFoundLater` in `test` | One more object for each such shard. | [Journal](../../journal/bugs/a-salvage-destroyed-a-head-that-it-could-not-open.md) |
 | Lost data | A revert was missed against a node that had been cut off. | Fixed | `TestALapseIsFoundAgainstANodeThatWasCutOffDuringAnEarlierOne` and `TestALapseIsFoundAgainstANodeThatOnlyOthersHadReached` in `internal/engine/raft/cluster/gossip` | A roster has an uptime for each live node. One long pause of a VM may count as several lapses. | [Journal](../../journal/bugs/a-revert-was-missed-against-a-cut-off-node.md) |
+| Lost data | The automatic fence of such a holder ended a new hold. | Fixed | None. That fence was undone. | The leak is back. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
 | Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Open |  |  | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
 | Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  |  |
 | Wrong answer | If the leader changes during a deletion that began just after an undeletion, the deletion can get `snapshot_undeleted`. | Open | `TestAnUndeletionKeepsItsAgeUnderANewLeader` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/an-undeletion-did-not-age.md) |
@@ -250,7 +251,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | A node that missed `keys add-root`, and could not read the bucket's keyring, kept shards that it could not serve. | Fixed | `TestANodeThatCannotLearnTheLogsKeyHandsItsShardsOver` in `test` |  | [Journal](../../journal/bugs/a-leader-without-the-logs-key-kept-its-shard.md) |
 | Hang | A capture that does not fit fills the state disk, so no volume of the host can be saved. | Fixed | `TestACaptureThatDoesNotFitLeavesOtherVolumesAWayToBeSaved` in `internal/agent` | A capture fails up to 8 MiB and 0.4% of the unsaved bytes sooner. | [Journal](../../journal/bugs/a-failed-capture-took-the-last-block.md) |
 | Hang | Each volume's first 64 MiB can take all the room that is kept for captures. | Fixed | `TestManySmallWritersLeaveRoomToCaptureAVM` in `internal/agent` | Such writes get `ENOSPC` sooner, and take a `statfs` for each 4 MiB. | [Journal](../../journal/bugs/small-writers-took-the-room-for-captures.md) |
-| Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Fixed | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test` | 400 new containers an hour, and not 500. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
+| Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Fixed in part | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test` | 400 new containers an hour, and not 500. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
 | Leak | Nothing reports the holds of a command that died with its state directory. | Fixed | `TestTheHoldsOfACommandThatDiedWithItsDirectoryAreReported` in `test` | One more call when a command ends. | [Journal](../../journal/bugs/a-dead-containers-holds-stay-unreported.md) |
 | Leak | If one key makes its whole DELETE request fail, the other layers of that batch stay too. | Fixed | `TestAKeyThatFailsItsWholeDeleteRequestKeepsNoOtherLayer` in `test`, `TestTheSweepWorksOffABacklogBesideABadKey` in `internal/collector` | 14 more requests to find one bad key among 128. | [Journal](../../journal/bugs/a-bad-key-kept-its-batch.md) |
 | Leak | A stray object whose HEAD keeps failing stops its shard's scan and `fsck`, and `status` is silent. | Fixed | `TestAStrayObjectThatCannotBeReadDoesNotStopTheScan` in `test`, `TestTheScanWorksOffABacklogBesideABadObject` in `internal/collector` | A stale listing together with a failed HEAD can make `fsck` count a stray object that is gone. | [Journal](../../journal/bugs/a-stray-object-stopped-the-scan.md) |

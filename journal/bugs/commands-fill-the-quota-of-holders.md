@@ -1,6 +1,6 @@
 # Commands that hand over a hold filled the quota of holders
 
-- **Status:** fixed
+- **Status:** fixed in part; the automatic fence was undone
 - **Tests:** `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test`
 - **Cost:** With the default quota, one credential can start 400 new containers an hour, and not 500.
 - **Found by:** A model that tested [the fix for containers' holders](containers-shared-the-holder-of-their-commands.md).
@@ -25,3 +25,9 @@ Two designs would have needed no new holders, and were not built. One holder for
 ## What is left
 
 The rate of new containers is still limited, which it was not in cb26539d. A holder stays if its command's last report is lost. A hold that somebody takes by hand under such a holder, just as its last one ends, can end with the fence.
+
+## The fence was undone
+
+A model that tested it showed that last case on real processes, in one of two runs. With one shard frozen, it released such a holder's last hold, and pinned again under that holder. The pin was confirmed, and the fence then ended it, because shard 0 went by listings that were up to a minute old.
+
+A lost hold is worse than this leak, so shard 0 no longer fences these holders. [The code is kept](../../lab/alternatives/fence-emptied-holders.patch). The agent still has its tenth, which is nothing below a quota of 10. A safe fence would have each shard refuse the holder's new holds before it is listed. That is left to try.
