@@ -271,6 +271,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | A background job that kept failing was silent, or held up other items. | Fixed | `TestAJobThatKeepsFailingIsAProblemUntilItIsMended` in `internal/server`, `TestDeletionsWithNamesAreFinishedBesideOneThatNeverIs` in `internal/tenancy/retention` | None. | [Journal](../../journal/bugs/a-job-that-kept-failing-was-silent.md) |
 | Leak | A snapshot stayed for good if its deletion failed and its successor was abandoned. | Fixed | `TestPassesOverChangesDeleteWhatFullPassesDo` in `internal/tenancy/retention` | A group's abandoned branches wait while the deletion of a displaced snapshot of that group fails. | [Journal](../../journal/bugs/an-abandoned-branch-went-before-what-it-displaced.md) |
 | Leak | A salvage forgot the silent hosts. | Fixed | `TestASilentHostIsStillReportedAfterASalvage` in `test`, `TestTheAgentSparesAHostThatWasNotHeardSinceASalvage` in `internal/hosts` | One flag in a row. A host that does not come back after a salvage is reported until it is fenced by hand. | [Journal](../../journal/bugs/a-salvage-forgot-the-silent-hosts.md) |
+| Leak | An outage of the bucket just after an upgrade can stop deletion until an operator comes. | Fixed | `TestAnOutageKeepsNoBlockBelowTheFloor` in `internal/catalog/recovery`, and `TestUpgrades` in `lab/sim` |  | [Journal](../../journal/bugs/an-outage-kept-a-block-below-the-floor.md) |
 | Slight | A repeated fork is refused once its original is deleted. | Open | `TestAForkIsRepeatedAfterItsOriginalHasGone` in `test` |  |  |
 | Slight | Checkpoints fail once a volume's folder in the state directory is deleted. | Fixed | `TestAVolumeIsSavedAfterItsFolderWasDeleted` in `internal/agent` |  | [Journal](../../journal/bugs/a-deleted-folder-stopped-checkpoints.md) |
 | Slight | A lack of descriptors makes a node give up old parts of its Raft log, or deny their entries, so replicas are rebuilt. | Fixed | `TestALackOfDescriptorsDoesNotShortenTheLog` in `internal/engine/raft/raftlog` |  | [Journal](../../journal/bugs/a-shortage-was-taken-for-damage.md) |

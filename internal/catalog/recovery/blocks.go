@@ -68,5 +68,5 @@ func TakeSerials(tx *catalog.Tx, block, skip, firstBlock uint64) (taken bool) {
 func KeepSerials(tx *catalog.Tx) {
 	s := &tx.State.Serials
 	// Below the floor, the upload of a lost grant would be unaccounted for (L5).
-	s.Claimed = s.Claimed || tx.State.Serving() == nil && s.Floor != 0
+	s.Claimed = s.Claimed || tx.State.Serving() == nil && s.AboveFloor(s.Next)
 }

@@ -75,6 +75,9 @@ func (s *Serials) fields(c *codec, version int) {
 // Block returns the block that the counter is in.
 func (s *Serials) Block() uint64 { return BlockOf(s.Next) }
 
+// AboveFloor reports whether there is a floor, and serial has reached it. The counter has not while the floor's block is only reserved.
+func (s *Serials) AboveFloor(serial uint64) bool { return s.Floor != 0 && serial >= s.Floor }
+
 // left returns how many serials the counter's block still has.
 func (s *Serials) left() uint64 { return FirstSerial(s.Block()+1) - s.Next }
 
@@ -141,8 +144,7 @@ func (v *View) WasIssued(state *State, serial uint64) bool {
 // was deleted or was an early grant that has been lost, and such a layer is never restored (L5).
 func (v *View) AccountsFor(state *State, serial uint64) bool {
 	s := &state.Serials
-	aboveFloor := s.Floor != 0 && serial >= s.Floor
-	if aboveFloor {
+	if s.AboveFloor(serial) {
 		return serial < s.Next
 	}
 	return v.WasIssued(state, serial)
