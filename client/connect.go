@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 
 	"github.com/tidemark/tidemark/client/route"
 	"github.com/tidemark/tidemark/internal/base/textfile"
@@ -30,10 +31,11 @@ func (cfg Config) HTTP() (*http.Client, error) {
 	if cfg.APIKey == "" {
 		return nodes, nil
 	}
-	if _, err := apikey.ParseKey(cfg.APIKey); err != nil {
+	key, err := apikey.ParseKey(cfg.APIKey)
+	if err != nil {
 		return nil, err
 	}
-	nodes.Transport = bearer{Transport: nodes.Transport.(*http.Transport), header: "Bearer " + cfg.APIKey}
+	nodes.Transport = bearer{Transport: nodes.Transport.(*http.Transport), key: key}
 	nodes.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return nodes, nil
 }
@@ -58,17 +60,21 @@ func (cfg Config) tls() (*tls.Config, error) {
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots}, nil
 }
 
-// A bearer is an HTTP transport that adds an API key to each request. It never sends the key
-// without TLS. A node that runs without TLS does not ask for one.
+// A bearer is an HTTP transport that adds an API key to each request, bound to the server's certificate.
+// It adds nothing without TLS. A node that runs without TLS does not ask for a key.
 type bearer struct {
 	*http.Transport
-	header string
+	key *apikey.Key
 }
 
 func (b bearer) RoundTrip(req *http.Request) (*http.Response, error) {
-	if req.URL.Scheme == "https" {
-		req = req.Clone(req.Context())
-		req.Header.Set("Authorization", b.header)
+	var sent *http.Request
+	// The transport calls this for each connection that it tries, before it writes the request there.
+	bind := func(chosen httptrace.GotConnInfo) {
+		if conn, isSecure := chosen.Conn.(*tls.Conn); isSecure {
+			sent.Header.Set("Authorization", "Bearer "+b.key.BoundTo(conn.ConnectionState().PeerCertificates[0].SerialNumber))
+		}
 	}
-	return b.Transport.RoundTrip(req)
+	sent = req.Clone(httptrace.WithClientTrace(req.Context(), &httptrace.ClientTrace{GotConn: bind}))
+	return b.Transport.RoundTrip(sent)
 }

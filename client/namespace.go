@@ -2,7 +2,6 @@ package client
 
 import (
 	"net/http"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/security/apikey"
 )
@@ -12,10 +11,9 @@ func (c *Client) UsualNamespace() string { return c.writes.Usual() }
 
 // writeScopeOf returns the namespaces of the API key that an HTTP client from Config.HTTP presents, if it has one.
 func writeScopeOf(nodes *http.Client) apikey.Scope {
-	transport, _ := nodes.Transport.(bearer)
-	key, err := apikey.ParseKey(strings.TrimPrefix(transport.header, "Bearer "))
-	if err != nil {
+	transport, hasKey := nodes.Transport.(bearer)
+	if !hasKey {
 		return nil
 	}
-	return key.Write
+	return transport.key.Write
 }

@@ -3,6 +3,7 @@ package test
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -22,7 +25,6 @@ import (
 
 func TestAClientSendsNoKeyToARevokedNode(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "key-goes-to-a-revoked-node")
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
 	file := filepath.Join(t.TempDir(), "node.pem")
 	revoked, err := certs.Issue(w.cluster.Authority(), certs.Order{Role: certs.Node, Name: "127.0.0.1"}, file)
@@ -31,10 +33,12 @@ func TestAClientSendsNoKeyToARevokedNode(t *testing.T) {
 	key := w.cli(0, "api-key", "create", "ada", "--write", "default")
 
 	var told atomic.Bool
+	var heard atomic.Pointer[string]
 	mock := httptest.NewUnstartedServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
 		if strings.Contains(r.Header.Get("Authorization"), key) {
 			told.Store(true)
 		}
+		heard.Store(new(r.Header.Get("Authorization")))
 		reply.WriteHeader(http.StatusServiceUnavailable)
 	}))
 	certificate, err := tls.LoadX509KeyPair(file, file)
@@ -49,8 +53,19 @@ func TestAClientSendsNoKeyToARevokedNode(t *testing.T) {
 		w.check(errors.Join(failure(sdk.Raw().GetTopology(w.ctx, &api.GetTopologyRequest{})), sdk.Close(w.ctx)))
 	}
 	if told.Load() {
-		bug.Errorf("a server with a revoked certificate was sent a key that was made later")
+		t.Errorf("a server with a revoked certificate was sent a key that was made later")
 	}
+
+	// Nor does a client that reaches only that server tell it anything which a node accepts.
+	withKey, err := client.Config{APIKey: key, Authority: w.authorityFile()}.HTTP()
+	w.check(err)
+	_, _ = api.NewRepositoryServiceClient(withKey, mock.URL).GetTopology(w.ctx, &api.GetTopologyRequest{})
+	stranger, err := client.Config{Authority: w.authorityFile()}.HTTP()
+	w.check(err)
+	ctx, call := connect.NewClientContext(w.ctx)
+	call.RequestHeader().Set("Authorization", *heard.Load())
+	_, err = api.NewRepositoryServiceClient(stranger, w.cluster.Nodes()[0].URL).GetTopology(ctx, &api.GetTopologyRequest{})
+	w.wantText(fmt.Sprint(err), "revoked certificate "+revoked.ID)
 }
 
 // releasedHold returns a host, and what it was told of a hold that an operator has released since.

@@ -182,7 +182,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | A volume whose writes a reboot had taken was closed as if it were saved. | Fixed | `TestAVolumeThatARebootHasRobbedOfWritesIsNotClosedAsIfSaved` in `internal/agent` | Such a close needs `--discard`. | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
 | Wrong answer | During the upgrade from cb26539d, `node may-stop` allows a stop that takes a grown cluster's majority. | Fixed | `TestWithoutAListOfVotersEachSilentNodeMayBeOne` in `internal/cli` | When a node of cb26539d answers, a silent node counts as a voter even if it is none. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
 | Wrong answer | A repeated `Publish` of a Go `Draft` made a second snapshot, once the first was deleted and its token had expired. | Fixed | `TestARepeatedPublishBringsNoDeletedSnapshotBack` in `test` | A Draft whose layers are sealed keeps an expired token. | [Journal](../../journal/bugs/a-repeated-publish-made-a-second-snapshot.md) |
-| Hole | Clients send their API key to a server with a revoked node's certificate. | Open | `TestAClientSendsNoKeyToARevokedNode` in `test` |  |  |
+| Hole | Clients send their API key to a server with a revoked node's certificate. | Fixed in part | `TestAClientSendsNoKeyToARevokedNode` in `test`, `TestWhatAnSDKTellsAServerEndsWithThatServersCertificate` in `test/sdk` | New clients with an API key need upgraded nodes. One HMAC at each end of a plain request. | [Journal](../../journal/bugs/clients-believe-a-revoked-node.md) |
 | Hole | A released hold gets fresh URLs while its shard is down, and a new hold after any `gc accept-loss`. | Fixed in part | `TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess` and `TestAReleasedHoldGetsNoURLsWhileItsShardIsDown` in `test` | Each renewal checks its proof. A new field, which nodes set. | [Journal](../../journal/bugs/a-released-hold-still-reads.md) |
 | Hole | A tenant that calls its uploads merges stores twice its quota. | Open | `TestAFalseMergeGetsNoMoreThanTheQuota` in `test` |  | [Journal](../../journal/bugs/a-deleted-layer-can-be-uploaded-again.md) |
 | Hole | After `keys rotate` and `keys add-root`, the old keys still read new names and labels from the bucket. | Fixed | `TestTheLogIsWrittenUnderTheNewestRootKey`, `TestAChangeOfKeyIsFollowedByABase` and `TestARootKeyThatANodeHasYetToHearOfIsNotLost` in `internal/shipper` | If every copy of the newest root key is lost, so is the log's past, and only the nodes' disks have the catalog. | [Journal](../../journal/bugs/the-log-stays-under-the-first-root-key.md) |

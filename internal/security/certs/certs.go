@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"math/big"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -43,6 +44,7 @@ type Identity struct {
 	SignsGrants bool
 	Metrics     bool     // it may scrape the metrics of every namespace
 	Hosts       []string // those that it may list and fence
+	ShownTo     string   // of a bound key: the ID of the certificate to which its client sent it
 }
 
 const serialSize = 10
@@ -55,13 +57,16 @@ var idForm = regexp.MustCompile(`^(host|user|admin|node)-[0-9a-f]{20}$`)
 // IsID reports whether id has the form of a credential's ID.
 func IsID(id string) bool { return idForm.MatchString(id) }
 
+// ID returns the ID of a certificate.
+func ID(role Role, serial *big.Int) string { return fmt.Sprintf("%s-%0*x", role, 2*serialSize, serial) }
+
 // IdentityOf reads a certificate. It does not verify it.
 func IdentityOf(c *x509.Certificate) *Identity {
 	who := &Identity{Name: c.Subject.CommonName, Namespaces: c.Subject.Organization, Expires: c.NotAfter}
 	if roles := c.Subject.OrganizationalUnit; len(roles) == 1 {
 		who.Role = Role(roles[0])
 	}
-	who.ID = fmt.Sprintf("%s-%0*x", who.Role, 2*serialSize, c.SerialNumber)
+	who.ID = ID(who.Role, c.SerialNumber)
 	return who
 }
 

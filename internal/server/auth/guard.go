@@ -297,9 +297,9 @@ func (t *trunk) Allow(ctx context.Context, procedure string, size int) (done fun
 	if err == nil && procedure != "" {
 		err = v.guard.allow(v.who, procedure)
 	}
-	// Close another node's connection instead of only refusing its call. It would just
+	// If a node's certificate is at fault, close the connection instead of only refusing the call. The caller would just
 	// retry on this connection, and a new one may use a newer certificate.
-	if err != nil && v.who.Role == certs.Node {
+	if err != nil && (v.who.Role == certs.Node || v.guard.wasShownToRevoked(v.who)) {
 		t.conn.Close()
 	}
 	return v.end, err
@@ -332,12 +332,18 @@ func (g *Guard) authenticate(who *certs.Identity) error {
 		return api.Errorf(refusal, "the credential %s is revoked; ask an admin for another", who.ID)
 	case who.IsKey && g.revoked.contains(who.Root):
 		return api.Errorf(refusal, "the credential %s is revoked, with all keys of %s; ask an admin for another", who.ID, who.Root)
+	case g.wasShownToRevoked(who): // An honest client succeeds on another connection.
+		return api.Errorf(api.Unavailable, "this request was sent to a server with the revoked certificate %s; try another node", who.ShownTo)
 	}
 	expired, err := g.Grants.Clocks.Passed(who.Expires)
 	if expired {
 		return api.Errorf(refusal, "the credential %s has expired; ask an admin for another", who.ID)
 	}
 	return err
+}
+
+func (g *Guard) wasShownToRevoked(who *certs.Identity) bool {
+	return who.ShownTo != "" && g.revoked.contains(who.ShownTo)
 }
 
 // servedOnAnOldList has the calls that a node answers even if it may have missed a revocation. With

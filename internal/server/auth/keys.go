@@ -81,14 +81,14 @@ func (g *Guard) identify(req *http.Request) (*certs.Identity, error) {
 }
 
 func (g *Guard) identifyKey(secret string) (*certs.Identity, error) {
-	claims, err := g.Grants.Keys.Key(secret)
+	who, err := g.Grants.Keys.Bearer(secret)
 	if errors.Is(err, apikey.ErrNoRoot) {
 		return nil, api.Errorf(api.Unavailable, "the API key: %v", err)
 	}
 	if err != nil {
 		return nil, api.Errorf(api.Unauthenticated, "the API key: %v", err)
 	}
-	return claims.Identity(), nil
+	return who, nil
 }
 
 // CreateApiKey implements api.AccessServiceHandler.

@@ -4,8 +4,10 @@ import { statSync } from "node:fs";
 import http from "node:http";
 import https from "node:https";
 import { join } from "node:path";
+import type { TLSSocket } from "node:tls";
 
 import { ConfigurationError, TidemarkError } from "./errors.js";
+import { bindKey } from "./grants.js";
 import { protocolHeader } from "./protocol.js";
 
 export interface Reply {
@@ -30,9 +32,11 @@ export interface Certificates {
 
 // Node closes an idle connection after this timeout, which is shorter than a node's.
 const pooling = { keepAlive: true, maxFreeSockets: 64, timeout: 60_000 };
+// A resumed session does not show the server's certificate.
+const fullHandshakes = { maxCachedSessions: 0 };
 const json = { "Content-Type": "application/json", ...protocolHeader };
 
-function exchange(request: http.ClientRequest, body: string): Promise<Reply> {
+function exchange(request: http.ClientRequest, body: string, apiKey?: string): Promise<Reply> {
   return new Promise((resolve, reject) => {
     request.on("error", reject);
     request.on("response", (response) => {
@@ -42,14 +46,28 @@ function exchange(request: http.ClientRequest, body: string): Promise<Reply> {
       response.on("data", (chunk: Buffer) => chunks.push(chunk));
       response.on("end", () => resolve({ status: response.statusCode ?? 0, body: Buffer.concat(chunks).toString(), groups }));
     });
-    request.end(body);
+    if (apiKey) sendWithKey(request, body, apiKey);
+    else request.end(body);
+  });
+}
+
+/** Waits for the server's certificate, and binds the key to it. */
+function sendWithKey(request: http.ClientRequest, body: string, apiKey: string): void {
+  request.once("socket", (socket) => {
+    const send = () => {
+      const serial = (socket as TLSSocket).getPeerCertificate()?.serialNumber;
+      if (serial) request.setHeader("Authorization", `Bearer ${bindKey(apiKey, serial)}`).end(body);
+      else request.destroy(new Error("the connection has closed"));
+    };
+    if (request.reusedSocket) send();
+    else socket.once("secureConnect", send);
   });
 }
 
 export class NodeEndpoint implements Endpoint {
   readonly #url: URL;
   readonly #pool: http.Agent;
-  readonly #headers: Record<string, string> = { ...json };
+  readonly #apiKey: string | undefined;
 
   constructor(
     readonly name: string,
@@ -61,15 +79,15 @@ export class NodeEndpoint implements Endpoint {
     }
     this.#url = new URL(name);
     const secure = this.#url.protocol === "https:";
-    this.#pool = secure ? new https.Agent({ ...pooling, ...certificates }) : new http.Agent(pooling);
+    this.#pool = secure ? new https.Agent({ ...pooling, ...certificates, ...fullHandshakes }) : new http.Agent(pooling);
     // A node without TLS has no use for a key, and a mistyped URL must not reveal one.
-    if (secure && apiKey) this.#headers.Authorization = `Bearer ${apiKey}`;
+    this.#apiKey = secure ? apiKey : undefined;
   }
 
   async post(path: string, body: string, signal: AbortSignal): Promise<Reply> {
     const client = this.#url.protocol === "https:" ? https : http;
-    const request = client.request(new URL(path, this.#url), { method: "POST", headers: this.#headers, agent: this.#pool, signal });
-    const reply = await exchange(request, body).catch((error: NodeJS.ErrnoException) => {
+    const request = client.request(new URL(path, this.#url), { method: "POST", headers: json, agent: this.#pool, signal });
+    const reply = await exchange(request, body, this.#apiKey).catch((error: NodeJS.ErrnoException) => {
       throw this.#explain(error);
     });
     if (reply.status === 400 && reply.body.startsWith("Client sent an HTTP request to an HTTPS server")) {

@@ -1,4 +1,4 @@
-// Signs grants. docs/how-to/grants.md has the format.
+// Signs grants and bound keys. docs/how-to/grants.md has the format.
 
 import { createHmac } from "node:crypto";
 
@@ -50,7 +50,16 @@ export function signGrant(apiKey: string, options: GrantOptions): string {
   const deadline = namespace ? Date.now() + milliseconds(validForMs) : undefined;
   const opens = { sandbox: sandbox?.id, take_over: takeOver ? String(takeOver) : undefined };
   const text = JSON.stringify({ host, token, snapshot, namespace, labels, host_labels: hostLabels, deadline_unix_ms: deadline, ...opens });
+  return sign(apiKey, "tmg1", Buffer.from(text).toString("base64url"));
+}
+
+/** Returns what to send in a key's place to a server whose certificate has this serial number. */
+export function bindKey(apiKey: string, serial: string): string {
+  return sign(apiKey, "tmb1", serial);
+}
+
+function sign(apiKey: string, kind: string, content: string): string {
   const { claims, secret } = splitKey(apiKey);
-  const signed = `tmg1.${claims}.${Buffer.from(text).toString("base64url")}`;
+  const signed = `${kind}.${claims}.${content}`;
   return `${signed}.${createHmac("sha256", secret).update(signed).digest("base64url")}`;
 }

@@ -10,6 +10,7 @@ import threading
 import urllib.parse
 
 from ._failure import ConfigurationError
+from ._grants import bind_key
 from ._protocol import PROTOCOL_HEADER
 from .errors import PermissionDeniedError
 
@@ -27,7 +28,6 @@ class Endpoint:
 
     def __init__(self, name: str) -> None:
         self.name = name
-        self._headers = {"Content-Type": "application/json", **PROTOCOL_HEADER}
         self._lock = threading.Lock()
         self._idle: list[http.client.HTTPConnection] = []
 
@@ -39,7 +39,7 @@ class Endpoint:
             if probe_every < timeout:
                 threading.Thread(target=self._watch, args=(connection.sock, probe_every, ended), daemon=True).start()
             connection.sock.settimeout(timeout)
-            connection.request("POST", path, body, self._headers)
+            connection.request("POST", path, body, self._headers(connection.sock))
             response = connection.getresponse()
             reply = response.read()
         except BaseException:
@@ -54,6 +54,9 @@ class Endpoint:
             else:
                 self._idle.append(connection)
         return response.status, reply, response.getheader("Tidemark-Group", "")
+
+    def _headers(self, _connected: socket.socket) -> dict[str, str]:
+        return {"Content-Type": "application/json", **PROTOCOL_HEADER}
 
     def _watch(self, waiting: socket.socket, period: float, ended: threading.Event) -> None:
         """Breaks a long call's connection if its node does not answer a short one."""
@@ -97,9 +100,15 @@ class NodeEndpoint(Endpoint):
             raise ConfigurationError(f'{url!r} is not a node\'s URL; give one like "https://host:7401"')
         self._address = parts.netloc
         self._tls = tls if parts.scheme == "https" else None
+        self._api_key = api_key
+
+    def _headers(self, connected: socket.socket) -> dict[str, str]:
+        headers = super()._headers(connected)
         # A node without TLS has no use for a key, and a mistyped URL must not reveal one.
-        if api_key and self._tls:
-            self._headers["Authorization"] = f"Bearer {api_key}"
+        if self._api_key and isinstance(connected, ssl.SSLSocket):
+            certificate = connected.getpeercert() or {}
+            headers["Authorization"] = "Bearer " + bind_key(self._api_key, str(certificate["serialNumber"]))
+        return headers
 
     def post(self, path: str, body: bytes, timeout: float, probe_every: float = math.inf) -> tuple[int, bytes, str]:
         try:

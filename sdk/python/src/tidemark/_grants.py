@@ -1,4 +1,4 @@
-"""Signs grants. docs/how-to/grants.md has the format."""
+"""Signs grants and bound keys. docs/how-to/grants.md has the format."""
 
 import base64
 import hmac
@@ -73,8 +73,17 @@ def sign_grant(
         "take_over": take_over and str(take_over),
     }
     text = json.dumps({name: value for name, value in fields.items() if value}, separators=(",", ":"))
+    return _sign(api_key, "tmg1", _base64(text.encode()))
+
+
+def bind_key(api_key: str, serial: str) -> str:
+    """Returns what to send in a key's place to a server whose certificate has this serial number."""
+    return _sign(api_key, "tmb1", serial)
+
+
+def _sign(api_key: str, kind: str, content: str) -> str:
     claims, secret = split_key(api_key)
-    signed = f"tmg1.{claims}.{_base64(text.encode())}"
+    signed = f"{kind}.{claims}.{content}"
     return f"{signed}.{_base64(hmac.digest(secret, signed.encode(), 'sha256'))}"
 
 
