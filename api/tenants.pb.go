@@ -1703,7 +1703,7 @@ func (x *SetExpiryResponse) GetSnapshot() *Snapshot {
 	return nil
 }
 
-// Call this with the token of a SetName, SetExpiry, SetRetention or SetQuota before you first send that
+// Call this with the token of a SetName, SetExpiry, SetRetention, SetTrash or SetQuota before you first send that
 // request. The request is then refused with `token_expired` once one that was begun later has changed the
 // same setting, whatever the callers' clocks say. Without this call the request is refused, unless it is a SetName
 // that has `expected` or makes a new name. Even that is refused for five minutes after a change that was begun.

@@ -95,6 +95,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Trying to break the new core](breaking-the-new-core.md)
 - [A committee of witnesses, and batches of seals](witness-committee.md)
 - [The cost of closing the losses](the-cost-of-closing-the-losses.md)
+- [Where the documents promised less](where-documents-promised-less.md)
 - [A cheaper publish](lean-publish.md)
 - [The disk, on one machine](log-sync.md)
 - [Young rows stay in memory](write-back.md)

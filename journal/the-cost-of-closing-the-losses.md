@@ -37,3 +37,18 @@ The same commands ran again in the same way. The runs waited 30, 14 and 3 s for 
 | The nodes' CPU for a reference, in µs | 275, 265, 264 | 266, 258, 249 |
 
 So these fixes add nothing that shows here. Each commit held 24,000 in only its last run. The new one's backlog grew in the other two.
+
+## A real VM
+
+`benchvm -rounds 2 long` ran beside `benchvm -rounds 1 resume`, on cb26539d and b1949c4d in turn, three times each.
+
+| In each run | cb26539d | b1949c4d |
+|---|---|---|
+| 10 MiB changed: the pause, in ms | 11.9, 11.5, 12.1 | 8.9, 10.4, 9.2 |
+| Until it is durable, in ms | 241, 224, 217 | 260, 274, 266 |
+| A turn of work: the pause, in ms | 16.5, 11.6, 13.7 | **17.4, 35.8, 16.3**; one pause took 55.7 |
+| Until it is durable, in ms | 213, 212, 198 | **351, 378, 305** |
+| 1 GiB changed: until it is durable, in s | 3.57, 3.09, 2.89 | 3.50, 3.14, 3.35 |
+| A cold start's first answer, in ms | 330, 299, 267 | 255, 257, 287 |
+
+A checkpoint now reads an ancestor's copy of each block that it leaves out, which is the likely cause of the slower turns. No fix was timed alone.
