@@ -76,14 +76,12 @@ func (o *Origins) checkPath(path string) error {
 	return nil
 }
 
-// sharedAddresses are private to a provider (RFC 6598).
-var sharedAddresses = netip.MustParsePrefix("100.64.0.0/10")
-
 func (o *Origins) checkAddress(address netip.Addr) error {
 	address = address.Unmap()
-	isPublic := address.IsGlobalUnicast() && !address.IsPrivate() && !sharedAddresses.Contains(address)
-	if !isPublic && !slices.ContainsFunc(o.networks, func(n netip.Prefix) bool { return n.Contains(address) }) {
-		return notAllowed(address.String())
+	target := destinationOf(address)
+	allows := func(n netip.Prefix) bool { return n.Contains(address) || n.Contains(target) }
+	if !isPublic(target) && !slices.ContainsFunc(o.networks, allows) {
+		return notAllowed(target.String())
 	}
 	return nil
 }
