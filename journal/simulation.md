@@ -68,7 +68,7 @@ Two weak spots were found by reading, and are not fixed:
   more than a window ahead when a repository is founded, every right token is expired until the true time
   catches up. The simulation founds with a right clock.
 - A forged holder ID with the number 0 is refused, but skips the check for tokens from the future. Its
-  refusal's record stays until the horizon passes that token.
+  refusal's record stays until the horizon passes that token. That no longer shows: see `TestAHolderWithTheNumberOfLinksMayUseNoFutureToken` in `internal/shard`.
 
 ## A mutant that rested on luck
 

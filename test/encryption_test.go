@@ -515,7 +515,7 @@ func TestANodeWithOtherRootKeysStoresNoKey(t *testing.T) {
 	withSecondRoot := func() []byte {
 		w.check(os.WriteFile(keyring, first, 0o600))
 		w.check(os.RemoveAll(filepath.Join(filepath.Dir(keyring), "roots"))) // The whole bucket has gone back.
-		w.cli(0, "keys", "add-root", "--config", odd.Config)
+		w.cli(0, "keys", "add-root", "--config", odd.Config, "--nodes-stopped")
 		text, err := os.ReadFile(keyring)
 		w.check(err)
 		return text
@@ -584,7 +584,7 @@ func TestNoRootKeyIsAddedToAKeyringThatHasGoneBack(t *testing.T) {
 	eventually(w, "the node has the second root key", func() bool { return !bytes.Equal(rootsIn(node.Dir), before) })
 	node.Stop()
 	w.check(os.WriteFile(keyring, first, 0o600))
-	w.wantText(w.cli(1, addRoot...), "root key 2 was added before")
+	w.wantText(w.cli(1, append(addRoot, "--nodes-stopped")...), "root key 2 was added before")
 
 	w.start(node)
 	eventually(w, "the node has put its root keys back", func() bool {

@@ -57,6 +57,23 @@ func TestNoRootKeyIsAddedThatMostNodesCannotOpen(t *testing.T) {
 	}
 }
 
+// Nodes that the operator cannot reach look the same as these.
+func TestNoKeyChangesWhileAllNodesAreSilent(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 1, time.Hour))
+	node := w.cluster.Nodes()[0]
+	node.Stop()
+	fingerprint := w.cli(0, "keys", "add", w.cluster.MasterKey())
+	before := w.cli(0, "keys", "status", "--config", node.Config)
+	for _, change := range []string{"rotate", "add-root"} {
+		if w.exitsWell("keys", change, "--config", node.Config) {
+			t.Errorf("keys %s went on, although no node had answered", change)
+		}
+	}
+	w.wantText(w.cli(0, "keys", "status", "--config", node.Config), before)
+	w.wantText(w.cli(0, "keys", "rotate", "--config", node.Config, "--nodes-stopped"), "wrapped by:  "+fingerprint)
+}
+
 func TestTheRevocationOfACertificateThatNobodyHasIsRefused(t *testing.T) {
 	t.Parallel()
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))

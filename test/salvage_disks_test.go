@@ -63,7 +63,7 @@ func TestASalvageKeepsARootKeyThatOnlyTheDisksHave(t *testing.T) {
 
 	rollBack()
 	w.check(os.Remove(filepath.Join(filepath.Dir(keyring), "roots/2")))
-	w.cli(0, "keys", "add-root", "--config", node.Config)
+	w.cli(0, "keys", "add-root", "--config", node.Config, "--nodes-stopped")
 	w.wantText(w.salvageAccount("--disk", node.Dir), "are not those on this node's disk")
 	rollBack()
 	w.salvageDisks(node)

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -55,23 +54,32 @@ first. The older root keys stay, since snapshots depend on them. Replace the API
 next, and end the old ones with "tidemark api-key revoke root-1".`,
 		Example: `  tidemark keys add-root --config /etc/tidemark/node.toml`,
 	}
+	var change keyChange
+	for _, cmd := range []*cobra.Command{rotate, addRoot} {
+		cmd.Flags().BoolVar(&change.nodesStopped, "nodes-stopped", false, "go on if no node answers; you vouch that each has the master key")
+	}
 	onKeyring(status, nil)
-	onKeyring(rotate, func(ctx context.Context, layers *store.Layers, c config.Node) error {
-		masters := keyring.MastersIn(c.MasterKey)
-		if err := requireOnNodes(ctx, c, masters[len(masters)-1]); err != nil {
-			return err
-		}
-		return keyring.Rotate(ctx, layers, c.MasterKey)
-	})
-	onKeyring(addRoot, claimAndAddRoot)
+	onKeyring(rotate, change.rotate)
+	onKeyring(addRoot, change.addRoot)
 	commandGroup("keys", "Make and rotate the master key, which protects the layers' encryption keys").AddCommand(add, status, rotate, addRoot)
 }
 
-// claimAndAddRoot adds a root key unless the keyring has lost one, with which the new one would conflict.
-func claimAndAddRoot(ctx context.Context, layers *store.Layers, c config.Node) error {
+// A keyChange has the flags of the commands that change the keyring.
+type keyChange struct{ nodesStopped bool }
+
+func (k *keyChange) rotate(ctx context.Context, layers *store.Layers, c config.Node) error {
+	masters := keyring.MastersIn(c.MasterKey)
+	if err := k.requireOnNodes(ctx, c, masters[len(masters)-1]); err != nil {
+		return err
+	}
+	return keyring.Rotate(ctx, layers, c.MasterKey)
+}
+
+// addRoot adds a root key unless the keyring has lost one, with which the new one would conflict.
+func (k *keyChange) addRoot(ctx context.Context, layers *store.Layers, c config.Node) error {
 	status, err := keyring.Inspect(ctx, layers, c.MasterKey)
 	if err == nil {
-		err = requireOnNodes(ctx, c, status.WrappedBy)
+		err = k.requireOnNodes(ctx, c, status.WrappedBy)
 	}
 	// Without a master key AddRoot refuses, and that must use up no number.
 	if err == nil && c.MasterKey != "" {
@@ -84,8 +92,8 @@ func claimAndAddRoot(ctx context.Context, layers *store.Layers, c config.Node) e
 }
 
 // requireOnNodes fails if a running node lacks a master key, and so could not learn of another root key.
-// Most nodes must show that they have it, unless none answers, as in a cluster that was stopped for this.
-func requireOnNodes(ctx context.Context, c config.Node, master string) error {
+// Most nodes must show that they have it, unless none answers and the operator says that all are stopped.
+func (k *keyChange) requireOnNodes(ctx context.Context, c config.Node, master string) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	r := &remote{}
@@ -96,8 +104,10 @@ func requireOnNodes(ctx context.Context, c config.Node, master string) error {
 	defer r.disconnect(ctx)
 	status, err := r.Raw().GetStatus(ctx, &api.GetStatusRequest{})
 	if api.ReasonOf(err).Retryable() {
-		fmt.Fprintln(os.Stderr, "No node answers, so check yourself that each has the master key", master)
-		return nil
+		if k.nodesStopped {
+			return nil
+		}
+		return fmt.Errorf("%w: no node says whether it has the master key %s; if all are stopped and have it, give --nodes-stopped", api.Unavailable, master)
 	} else if err != nil {
 		return err
 	}

@@ -183,6 +183,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | During the upgrade from cb26539d, `node may-stop` allows a stop that takes a grown cluster's majority. | Fixed | `TestWithoutAListOfVotersEachSilentNodeMayBeOne` in `internal/cli` | When a node of cb26539d answers, a silent node counts as a voter even if it is none. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
 | Wrong answer | A repeated `Publish` of a Go `Draft` made a second snapshot, once the first was deleted and its token had expired. | Fixed | `TestARepeatedPublishBringsNoDeletedSnapshotBack` in `test` | A Draft whose layers are sealed keeps an expired token. | [Journal](../../journal/bugs/a-repeated-publish-made-a-second-snapshot.md) |
 | Hole | Clients send their API key to a server with a revoked node's certificate. | Fixed in part | `TestAClientSendsNoKeyToARevokedNode` in `test`, `TestWhatAnSDKTellsAServerEndsWithThatServersCertificate` in `test/sdk` | New clients with an API key need upgraded nodes. One HMAC at each end of a plain request. | [Journal](../../journal/bugs/clients-believe-a-revoked-node.md) |
+| Hole | The guard of imports passes private addresses in NAT64 or 6to4 form, and reserved networks. | Fixed | `TestOnlyPublicAndAllowedOriginsPass` in `internal/image` | A registry in a reserved network needs `--import-from`. | [Journal](../../journal/bugs/the-import-guard-passed-translated-addresses.md) |
 | Hole | A released hold gets fresh URLs while its shard is down, and a new hold after any `gc accept-loss`. | Fixed in part | `TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess` and `TestAReleasedHoldGetsNoURLsWhileItsShardIsDown` in `test` | Each renewal checks its proof. A new field, which nodes set. | [Journal](../../journal/bugs/a-released-hold-still-reads.md) |
 | Hole | A tenant that calls its uploads merges stores twice its quota. | Open | `TestAFalseMergeGetsNoMoreThanTheQuota` in `test` |  | [Journal](../../journal/bugs/a-deleted-layer-can-be-uploaded-again.md) |
 | Hole | After `keys rotate` and `keys add-root`, the old keys still read new names and labels from the bucket. | Fixed | `TestTheLogIsWrittenUnderTheNewestRootKey`, `TestAChangeOfKeyIsFollowedByABase` and `TestARootKeyThatANodeHasYetToHearOfIsNotLost` in `internal/shipper` | If every copy of the newest root key is lost, so is the log's past, and only the nodes' disks have the catalog. | [Journal](../../journal/bugs/the-log-stays-under-the-first-root-key.md) |
@@ -215,6 +216,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | Nodes cannot connect through PgBouncer, even in session mode. | Fixed | `TestANodeSendsOnlyStartupParametersThatPgBouncerAccepts` in `internal/engine/postgres` | One round trip for each connection. | [Journal](../../journal/bugs/pgbouncer-refused-every-connection.md) |
 | Hang | A role that may list only its prefix cannot found a repository. | Fixed | `TestARoleThatMayListOnlyItsPrefixLearnsThatAKeyIsMissing` in `internal/store/s3` | One more request for each 404, with such a role. | [Journal](../../journal/bugs/a-role-for-one-prefix-could-not-found-a-repository.md) |
 | Hang | `keys rotate` and `keys add-root` succeed although only one node has the new master key, and the others then cannot restore new snapshots. | Fixed | `TestNoRootKeyIsAddedThatMostNodesCannotOpen` in `test` | Both commands take 10 s in a stopped cluster. | [Journal](../../journal/bugs/a-root-key-was-added-that-only-one-node-could-open.md) |
+| Hang | `keys rotate` and `keys add-root` go on if no node answers. | Fixed | `TestNoKeyChangesWhileAllNodesAreSilent` in `test` | A stopped cluster needs `--nodes-stopped`. | [Journal](../../journal/bugs/keys-changed-while-all-nodes-were-silent.md) |
 | Hang | Once listing the revocations takes over 5 s, a cluster that restarts refuses every caller. | Fixed | `TestANodeServesAlthoughListingTheRevocationsTakesLong` in `internal/server/auth` |  | [Journal](../../journal/bugs/many-revocations-stopped-a-restart.md) |
 | Hang | While a shard is down, a key's event feeds hold up its other listings. | Fixed | `TestFeedsThatWaitForADeadShardDelayNoOtherListing` in `internal/server/auth` | A caller's listings can take twice the CPU. | [Journal](../../journal/bugs/feeds-blocked-other-listings.md) |
 | Hang | With TLS, a node whose disk hangs stays ready, but serves no new host. | Fixed | `TestANewHostIsLearntWhileTheFileOfHostsHangs` in `internal/server/auth` | None. | [Journal](../../journal/bugs/a-hung-disk-stopped-new-hosts.md) |

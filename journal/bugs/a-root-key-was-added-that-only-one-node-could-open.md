@@ -15,4 +15,4 @@ One node confirmed snapshots that the other two could not restore.
 
 ## How it was fixed
 
-Each node's status names the master keys in its file. Both commands refuse if a node lacks the one that they would use, or if half are silent. If no node answers at all they go on and say so, because rotating in a stopped cluster works today. That is a gap for an operator who is cut off from the nodes.
+Each node's status names the master keys in its file. Both commands refuse if a node lacks the one that they would use, or if half are silent. At first they [went on if no node answered](keys-changed-while-all-nodes-were-silent.md).
