@@ -2804,7 +2804,7 @@ func (x *PackedChain) GetSpread() []bool {
 type ReleaseRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Hold       string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
-	ByOperator bool                   `protobuf:"varint,2,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"` // it is accepted, and has no effect; see `for_another`
+	ByOperator bool                   `protobuf:"varint,2,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"` // nodes set this for an admin, whatever the caller says; see `for_another`
 	Durable    bool                   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`                        // as in PinRequest
 	// Set this if the hold is not your own. The request is then checked as FenceHost is, and so needs shard 0.
 	ForAnother    bool   `protobuf:"varint,63,opt,name=for_another,json=forAnother,proto3" json:"for_another,omitempty"`

@@ -20,7 +20,6 @@ import (
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/security/certs"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestAClientSendsNoKeyToARevokedNode(t *testing.T) {
@@ -101,7 +100,6 @@ func TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess(t *testing.T) {
 
 func TestAReleasedHoldGetsNoURLsWhileItsShardIsDown(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "released-hold-still-reads")
 	w := enter(t, startClusterWithGrants(t, 1))
 	host, held := w.releasedHold()
 	for _, node := range w.cluster.Nodes()[1:] {
@@ -112,6 +110,21 @@ func TestAReleasedHoldGetsNoURLsWhileItsShardIsDown(t *testing.T) {
 		renewed, _ := survivor.GetHold(w.within(10*time.Second), &api.GetHoldRequest{Hold: held.Hold.Id, Proof: held.Renewal.Proof})
 		return len(renewed.GetChain()) > 0
 	}) {
-		bug.Errorf("while its shard was down, the released hold got fresh URLs")
+		t.Errorf("while its shard was down, the released hold got fresh URLs")
 	}
+}
+
+func TestASalvageGivesAReleasedHoldNoMoreAccess(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startClusterWithGrants(t, 1))
+	host, held := w.releasedHold()
+	life := ask(w, w.sdk.Raw().ListHolders, &api.ListHoldersRequest{Host: host.Name}).Holders[0]
+	w.salvageAfter()
+	again, err := host.sdk.Register(w.ctx, life.Host, life.BootId)
+	w.check(err)
+	_, err = host.sdk.Raw().Pin(w.ctx, &api.PinRequest{
+		Token: token(), Holder: again.ID(), Target: &api.PinRequest_Layer{Layer: held.Hold.Layer},
+		LostHold: held.Hold.Id, LostProof: held.Renewal.Proof, EncryptionKey: held.EncryptionKey,
+	})
+	w.wantError(err, api.NotGranted)
 }

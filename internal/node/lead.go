@@ -104,6 +104,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	local.Stubs = n.layers.TicketStubs(shipper.Archive.Keys)
 	if n.guard != nil {
 		local.Grants = n.guard.Grants
+		local.Withdrawals = n.layers.Withdrawals()
 		local.Collector.Revoked = n.guard.IsRevoked
 		local.Admission = shard.NewAdmission(n.governor)
 	}
@@ -213,7 +214,8 @@ func (n *node) watchHosts(ctx context.Context, group *errgroup.Group, local *ser
 	local.Detector = hosts.New(local.Arbiter, &n.clock, hostList, n.log)
 	local.Commands = hosts.NewCommands(local.Arbiter, local.Peers, &n.clock, hostList)
 	group.Go(func() error {
-		task.Run(ctx, n.log, append(local.Detector.Tasks(), local.Commands.Task()))
+		forget := task.Task{Name: "forget withdrawn proofs", Step: local.ForgetWithdrawals}
+		task.Run(ctx, n.log, append(local.Detector.Tasks(), local.Commands.Task(), forget))
 		return nil
 	})
 	if agent := hosts.NewAgent(hostList.FenceAgent); agent != nil {

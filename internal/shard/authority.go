@@ -57,10 +57,15 @@ var finalDenials = map[api.Reason]schema.Refusal{
 
 // replacesLostHold reports whether a pin proves that its caller held the layer, by a hold that this shard may
 // have lost. The guard has checked that the hold was the caller's. A hold is on the shard of its layer.
-func (s *Shard) replacesLostHold(req *api.PinRequest, layer ids.Layer) bool {
+func (s *Shard) replacesLostHold(ctx context.Context, req *api.PinRequest, layer ids.Layer) (bool, error) {
 	hold, err := ids.ParseHold(req.LostHold)
 	isProven := layer.Serial != 0 && ProvenLayer(s.Proofs, req.LostHold, req.LostProof) == layer
-	return err == nil && isProven && s.Arbiter.Committed().MayHaveLost(hold, layer)
+	mayBeLost := err == nil && isProven && s.Arbiter.Committed().MayHaveLost(hold, layer)
+	if !mayBeLost {
+		return false, nil
+	}
+	withdrawn, err := s.isWithdrawn(ctx, hold)
+	return !withdrawn, err
 }
 
 // forwardPermit sends the result of authorisation along with a forwarded request.

@@ -57,9 +57,14 @@ func (c *pinCall) Prepare(ctx context.Context) (err error) {
 	pin.SameMachine = s.sameMachineAs(pin.Holder, req.Grant)
 	permit, denied := s.authorisePin(ctx, req, pin)
 	lacksHold := api.ReasonOf(denied) == api.NotGranted || errors.Is(denied, grants.ErrCitedHoldInDoubt)
-	if lacksHold && s.replacesLostHold(req, pin.Layer) {
-		permit = grants.ForLostHold(req)
-		denied = nil
+	if lacksHold {
+		replaces, err := s.replacesLostHold(ctx, req, pin.Layer)
+		if err != nil {
+			return err
+		}
+		if replaces {
+			permit, denied = grants.ForLostHold(req), nil
+		}
 	}
 	applyPermit(&pin.Request, permit, denied)
 	c.turn, err = s.Admission.admit(ctx, req.Caller, permit, denied, pinCost(req))
@@ -214,14 +219,17 @@ type releaseCall struct {
 	stamp   uint64
 }
 
-func (c *releaseCall) Prepare(context.Context) (err error) {
+func (c *releaseCall) Prepare(ctx context.Context) (err error) {
 	f := newForm("release")
 	c.hold = field(f, "hold", c.req.Hold, ids.ParseHold)
 	if f.err != nil {
 		return f.err
 	}
 	c.receipt, err = c.s.openReceipt(c.hold, c.req.Receipt)
-	return err
+	if err != nil || !c.req.ByOperator {
+		return err
+	}
+	return c.s.withdrawProofs(ctx, c.hold)
 }
 
 func (c *releaseCall) Decide(tx *catalog.Tx) error {

@@ -91,6 +91,8 @@ type Shard struct {
 	Rest *task.Rest
 	// Stubs may be nil. Only the log then has the tickets.
 	Stubs TicketStubs
+	// Withdrawals is nil on a node with no credential.
+	Withdrawals Withdrawals
 	// Events reads the log that Owner ships. Without it, the shard has no feed of events.
 	Events *events.Feed
 

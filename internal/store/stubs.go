@@ -65,13 +65,18 @@ func (t TicketStubs) Read(ctx context.Context, name string) (stub schema.TicketS
 
 // Delete deletes some stubs.
 func (t TicketStubs) Delete(ctx context.Context, names []string) error {
+	return t.layers.deleteUnder(ctx, stubPrefix, names)
+}
+
+// deleteUnder deletes some of the repository's own objects, whose names follow a prefix.
+func (l *Layers) deleteUnder(ctx context.Context, prefix string, names []string) error {
 	const atOnce = 128
 	for some := range slices.Chunk(names, atOnce) {
 		var keys []string
 		for _, name := range some {
-			keys = append(keys, t.layers.ownKey(stubPrefix+name))
+			keys = append(keys, l.ownKey(prefix+name))
 		}
-		if err := cmp.Or(t.layers.guards[0].Delete(ctx, keys)...); err != nil {
+		if err := cmp.Or(l.guards[0].Delete(ctx, keys)...); err != nil {
 			return err
 		}
 	}

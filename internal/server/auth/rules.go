@@ -183,6 +183,8 @@ func setCaller(request any, who *certs.Identity) {
 		req.Caller = callerOf(who)
 	case *api.FenceHostsRequest:
 		req.Caller = callerOf(who)
+	case *api.ReleaseRequest:
+		req.ByOperator = who.Role == certs.Admin && len(req.Ticket) == 0 // Only the hold's own holder has a ticket.
 	case *api.HeartbeatRequest:
 		req.Credential = &api.HeartbeatCredential{Id: who.ID, Root: who.Root, ExpiresUnixMs: who.Expires.UnixMilli()}
 	default:

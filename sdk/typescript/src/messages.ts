@@ -1534,7 +1534,7 @@ export interface RegisterHostResponse {
 /** Idempotent: releasing a released or forgotten hold succeeds. */
 export interface ReleaseRequest {
   hold: string;
-  /** it is accepted, and has no effect; see `for_another` */
+  /** nodes set this for an admin, whatever the caller says; see `for_another` */
   byOperator: boolean;
   /** as in PinRequest */
   durable: boolean;

@@ -1642,7 +1642,7 @@ class ReleaseRequest:
     """Idempotent: releasing a released or forgotten hold succeeds."""
     hold: str = ""
     by_operator: bool = False
-    """it is accepted, and has no effect; see `for_another`"""
+    """nodes set this for an admin, whatever the caller says; see `for_another`"""
     durable: bool = False
     """as in PinRequest"""
     for_another: bool = False
