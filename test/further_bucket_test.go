@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -67,4 +68,29 @@ func TestLayersAreAddedAfterAChangeOfLeaderWhileAFurtherBucketIsDown(t *testing.
 	before := add()
 	w.leadingNode(0).Kill()
 	w.expect(add() != before, "two leaders to give out one key")
+}
+
+func TestARollingRestartWhileABucketIsDownLeavesTheOtherBucketsShardServing(t *testing.T) {
+	t.Parallel()
+	for down := range 2 {
+		t.Run(fmt.Sprint("store ", down+1), func(t *testing.T) {
+			t.Parallel()
+			ailing := new(ailingStore)
+			w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 2, Stores: 2, Configure: func(_ int, c *config.Node) {
+				c.CacheMiB = 32
+				c.Stores[down].URL = startTap(t, &storetap.Tap{Request: ailing.serve}, c.Stores[down].URL)
+			}}))
+			kept := w.publishOnEveryShard()[1-down]
+			ailing.fail(http.StatusServiceUnavailable, anyRequest)
+			defer ailing.heal()
+			for _, node := range w.cluster.Nodes() {
+				node.Stop()
+				w.restart(node)
+				ask(w, w.sdk.Raw().Pin, w.barePin(kept.Id))
+			}
+
+			ailing.heal()
+			w.restore(w.publish("", 2))
+		})
+	}
 }

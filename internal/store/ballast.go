@@ -46,7 +46,8 @@ type ballast struct {
 	// until the ballast is whole again.
 	full fault
 	// scarce says that the bucket is full, and that only lastPieces are left.
-	scarce atomic.Bool
+	scarce    atomic.Bool
+	allowance allowance
 
 	mu sync.Mutex
 	// awaited is the size of the largest upload that was allowed and has not been seen to arrive.
@@ -76,6 +77,9 @@ func pieceDelay(piece int) time.Duration {
 	return secondPieceAfter << (piece - 1)
 }
 
+// isDue reports whether the bucket has been full for so long that a piece may be deleted.
+func (b *ballast) isDue(piece int) bool { return b.full.after(pieceDelay(piece)) != nil }
+
 // notice records that the bucket is full, if the error of a write says so. It returns the error
 // unchanged.
 func (b *ballast) notice(err error) error {
@@ -90,12 +94,13 @@ func (b *ballast) notice(err error) error {
 func (b *ballast) withRoom(ctx context.Context, write func() error) error {
 	err := b.notice(write())
 	for piece := 0; piece < ballastPieces && errors.Is(err, s3.ErrFull); piece++ {
-		if b.full.after(pieceDelay(piece)) == nil {
+		if !b.isDue(piece) {
 			break
 		}
 		if left := ballastPieces - 1 - piece; left <= lastPieces {
 			b.scarce.Store(true)
 		}
+		b.allowance.noteDeleted(piece)
 		// Errors are ignored, because the next write shows whether this has made room.
 		b.bucket.Delete(ctx, append(pieceKeys(piece), wholeKey, trialKey))
 		err = b.notice(write())
@@ -156,6 +161,7 @@ func (b *ballast) refill(ctx context.Context, size int64) error {
 	}
 	wasFull := b.full.err() != nil
 	b.scarce.Store(wasFull && piecesIn(listed) <= lastPieces)
+	b.allowance.renew(listed, b.isDue)
 	if wasFull {
 		if err := b.tryRoom(ctx, headroom(size)); err != nil {
 			return err

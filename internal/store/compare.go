@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -28,8 +27,6 @@ var (
 	errUncompared   = errors.New("this node has yet to compare its buckets with those of the other nodes")
 	errOtherBuckets = errors.New("a bucket of this node is not the one that other nodes have, so either it is a copy or theirs is")
 	errUnheard      = errors.New("this node has been given other buckets, and some nodes have not yet said whether they have those too")
-
-	probeName = regexp.MustCompile(`^[A-Z2-7]{26}$`)
 )
 
 const (
@@ -89,6 +86,9 @@ type Comparison struct {
 	confirmed bool // a majority of all nodes has these buckets
 	rechecked time.Time
 	nextPeer  int // how many successors have had no say in this recheck
+	// comparedEach is when compareEach last ran, and confirmedAlone has the buckets for which it has found a majority.
+	comparedEach   time.Time
+	confirmedAlone []*guard
 	// objections are the votes by which this node has failed, by the peer's URL. They stand while
 	// their peers are silent, or this node would begin to write whenever it is cut off.
 	objections map[string]vote
@@ -157,12 +157,16 @@ func (c *Comparison) step(ctx context.Context) (time.Duration, error) {
 			return pollEvery, nil
 		}
 	}
-	if c.layers.recognised() != nil {
+	if recognised(c.layers.guards...) != nil {
+		if c.layers.hasFailedCheck() {
+			c.compareEach(ctx)
+		}
 		return checkPause, nil
 	}
 	leading := c.leading.Load() > 0
-	votes, err := c.collectVotes(ctx)
+	votes, err := c.collectVotes(ctx, c.layers.guards)
 	if err != nil {
+		c.compareEach(ctx)
 		return 0, err
 	}
 	verdict := votes.judge(c.layers.inUse(), leading, c.Moved)
@@ -173,6 +177,7 @@ func (c *Comparison) step(ctx context.Context) (time.Duration, error) {
 		c.objections = votes.disagree
 	}
 	c.layers.unshared.set(verdict)
+	c.supersedeSingleVerdicts()
 	c.report()
 	return pollEvery, c.remember(verdict)
 }
@@ -197,7 +202,7 @@ func (c *Comparison) recheck(ctx context.Context) (differs bool) {
 	if time.Since(c.rechecked) < recheckEvery || len(urls) == 0 {
 		return false
 	}
-	result, err := c.exchange(ctx, urls[c.nextPeer%len(urls)])
+	result, err := c.exchange(ctx, urls[c.nextPeer%len(urls)], c.layers.guards)
 	c.nextPeer++
 	if err != nil || result.inUse || c.nextPeer >= len(urls) {
 		c.rechecked = time.Now()
@@ -254,9 +259,9 @@ func (v votes) judge(inUse, leading, moved bool) error {
 	return errUncompared
 }
 
-// collectVotes compares the buckets with every peer's. It fails if this node's own requests to the
+// collectVotes compares all the buckets, or one, with every peer's. It fails if this node's own requests to the
 // store do, because a peer that could have objected has then not been asked.
-func (c *Comparison) collectVotes(ctx context.Context) (votes, error) {
+func (c *Comparison) collectVotes(ctx context.Context, guards []*guard) (votes, error) {
 	urls := c.peers.Others()
 	if len(urls) == 0 {
 		return votes{}, nil
@@ -265,7 +270,7 @@ func (c *Comparison) collectVotes(ctx context.Context) (votes, error) {
 	errs := make([]error, len(urls))
 	inParallelUpTo(len(urls), comparePeersAtOnce, func(i int) {
 		for range compareTries {
-			results[i], errs[i] = c.exchange(ctx, urls[i])
+			results[i], errs[i] = c.exchange(ctx, urls[i], guards)
 			if !results[i].cast || results[i].same {
 				return
 			}
@@ -302,12 +307,12 @@ func (c *Comparison) collectVotes(ctx context.Context) (votes, error) {
 // A vote is what one probe has shown. A peer that is down, or cannot use its store, is silent.
 type vote struct{ silent, cast, same, inUse bool }
 
-func (c *Comparison) exchange(ctx context.Context, url string) (vote, error) {
+func (c *Comparison) exchange(ctx context.Context, url string, guards []*guard) (vote, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	name := rand.Text()
+	name := c.layers.newProbeName(guards)
 	key := probe.Prefix + name
-	for _, g := range c.layers.guards {
+	for _, g := range guards {
 		defer g.Bucket.Delete(ctx, []string{key}) // probe.RemoveOld deletes what this leaves
 		err := g.writeScratch(ctx, func() error { return g.Bucket.Create(ctx, key, []byte(name)) })
 		if err != nil {
@@ -320,7 +325,7 @@ func (c *Comparison) exchange(ctx context.Context, url string) (vote, error) {
 	if err != nil || answer.Stale {
 		return vote{silent: err != nil}, nil
 	}
-	for _, g := range c.layers.guards {
+	for _, g := range guards {
 		value, _, err := g.Bucket.Read(ctx, key)
 		if err != nil {
 			return vote{}, err
@@ -332,25 +337,28 @@ func (c *Comparison) exchange(ctx context.Context, url string) (vote, error) {
 	return vote{cast: true, same: true, inUse: answer.InUse}, nil
 }
 
-// AnswerProbe overwrites a peer's probe in each of this node's buckets. It fails if this node
+// AnswerProbe overwrites a peer's probe in each of the buckets that it is for. It fails if this node
 // cannot use them.
 func (l *Layers) AnswerProbe(ctx context.Context, name string) (ProbeAnswer, error) {
-	if !probeName.MatchString(name) {
+	guards := l.guardsOfProbe(name)
+	if guards == nil {
 		return ProbeAnswer{}, errors.New("that is not the name of a probe")
 	}
 	// Nodes often start together, and one that is a moment behind must not lose its vote.
-	for slices.ContainsFunc(l.guards, (*guard).awaitsFirstCheck) && ctx.Err() == nil {
+	for slices.ContainsFunc(guards, (*guard).awaitsFirstCheck) && ctx.Err() == nil {
 		clock.Sleep(ctx, checkPause)
-	}
-	if err := l.recognised(); err != nil {
-		return ProbeAnswer{}, err
 	}
 	if l.stale.err() != nil {
 		return ProbeAnswer{Stale: true}, nil
 	}
 	key := probe.Prefix + name
 	value := rand.Text()
-	for _, g := range l.guards {
+	var unusable error
+	for _, g := range guards {
+		if err := g.recognisedAlone(); err != nil { // The node may be writing heads to another bucket, and must object if that differs.
+			unusable = err
+			continue
+		}
 		_, version, err := g.Bucket.Read(ctx, key)
 		if errors.Is(err, s3.ErrMissing) {
 			// A 404 proves nothing (I13), but this write fails if there is a probe after all. probe.RemoveOld deletes what it leaves.
@@ -358,7 +366,7 @@ func (l *Layers) AnswerProbe(ctx context.Context, name string) (ProbeAnswer, err
 			if errors.Is(err, s3.ErrExists) {
 				return ProbeAnswer{}, errors.New("the store denies a probe that it has")
 			}
-			return ProbeAnswer{InUse: l.inUse()}, nil
+			return ProbeAnswer{InUse: g.inUse()}, nil
 		}
 		if err != nil {
 			return ProbeAnswer{}, err
@@ -370,6 +378,12 @@ func (l *Layers) AnswerProbe(ctx context.Context, name string) (ProbeAnswer, err
 		if err != nil {
 			return ProbeAnswer{}, err
 		}
+	}
+	if unusable != nil {
+		return ProbeAnswer{}, unusable
+	}
+	if len(guards) == 1 {
+		return ProbeAnswer{Value: value, InUse: guards[0].inUse()}, nil
 	}
 	return ProbeAnswer{Value: value, InUse: l.inUse()}, nil
 }

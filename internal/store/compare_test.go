@@ -106,7 +106,11 @@ func (c *comparingCluster) start(name string, bucket s3.Bucket) *comparingNode {
 
 // startMoved is start for a node that may have had other buckets before.
 func (c *comparingCluster) startMoved(name string, bucket s3.Bucket, moved bool) *comparingNode {
-	n := &comparingNode{testNode: startNode(c.t, c.repository, bucket), cluster: c, name: name}
+	return c.join(name, startNode(c.t, c.repository, bucket), moved)
+}
+
+func (c *comparingCluster) join(name string, started *testNode, moved bool) *comparingNode {
+	n := &comparingNode{testNode: started, cluster: c, name: name}
 	n.Comparison = n.CompareWith(n, &n.health)
 	n.Moved = moved
 	c.running.Store(name, n)

@@ -3,12 +3,11 @@ package store
 import (
 	"context"
 	"errors"
+	"maps"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A stuckBucket never answers the Replace of a record.
@@ -47,7 +46,6 @@ func (unreadBucket) Read(context.Context, string) ([]byte, string, error) {
 }
 
 func TestANodeThatStartsWhileAFurtherBucketIsDownWritesHeads(t *testing.T) {
-	bug := knownbug.Open(t, "restart-without-a-further-bucket")
 	var refusal error
 	synctest.Test(t, func(t *testing.T) {
 		first, second := newMemoryBucket(), newMemoryBucket()
@@ -57,6 +55,46 @@ func TestANodeThatStartsWhileAFurtherBucketIsDownWritesHeads(t *testing.T) {
 		_, refusal = n.WriteHead(t.Context(), 0, read, []byte("next"))
 	})
 	if refusal != nil {
-		bug.Errorf("it writes no head: %v", refusal)
+		t.Errorf("it writes no head: %v", refusal)
 	}
+}
+
+func TestWhileAFurtherBucketIsDownOnlyTheSharedBucketGetsHeads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, twin, further := newMemoryBucket(), newMemoryBucket(), newMemoryBucket()
+		c := &comparingCluster{t: t, names: []string{"a", "b", "c"}, repository: found(t, first, further)}
+		start := func(name string, bucket *memoryBucket, moved bool) *comparingNode {
+			return c.join(name, startNodeWith(t, MonitorOptions{CheckedBefore: true}, c.repository, bucket, further), moved)
+		}
+		wantHeads := func(what string, n *comparingNode, want bool) {
+			t.Helper()
+			read, err := n.ReadHeadRecord(t.Context(), 0)
+			wantError(t, "reading", err, nil)
+			if _, err := n.WriteHead(t.Context(), 0, read, []byte(what)); (err == nil) != want {
+				t.Errorf("the head of %s gets: %v", what, err)
+			}
+			if n.allowUpload(1) == nil || n.deleteFrom(0) == nil {
+				t.Errorf("%s uses layers", what)
+			}
+		}
+		wantError(t, "the first record", startNode(t, c.repository, first, further).advance(), nil)
+		first.with(func() { twin.objects = maps.Clone(first.objects) })
+		further.with(func() { further.down = true })
+
+		a := start("a", first, false)
+		defer a.Lead(t.Context())()
+		time.Sleep(3 * pollEvery)
+		wantHeads("a leader that nobody answers", a, false)
+		wantHeads("a second node", start("b", first, false), true)
+		wantHeads("the first node", a, true)
+		wantHeads("a node that has moved", start("c", first, true), false)
+		onCopy := start("c", twin, false)
+		defer onCopy.Lead(t.Context())()
+		time.Sleep(3 * pollEvery)
+		wantHeads("a leader on a copy", onCopy, false)
+
+		further.with(func() { further.down = false })
+		time.Sleep(3 * pollEvery)
+		c.wantWriting("ab")
+	})
 }

@@ -32,6 +32,7 @@ var errUnchecked = errors.New("its marker and its conditional writes have not be
 //     Tidemark's own objects, but no other use of layers than download URLs.
 //   - On a node that has not shown that it has the same buckets as its peers, it
 //     allows no write but revocations, and no other use of layers than download URLs.
+//   - Either way, a bucket that has passed by itself takes Tidemark's own objects while another is down (see alone.go).
 //   - While the bucket is unfit, it refuses deletions and every write that relies
 //     on its condition.
 //   - While the bucket is full, it refuses uploads, and deletes
@@ -58,10 +59,15 @@ type guard struct {
 	refusesLayers fault
 	// recognised says that the bucket has no marker, but is fit and has other objects of this repository.
 	recognised atomic.Bool
-	ballast    ballast
-	deletes    [6]hedge.Hedger // see deletesOf
-	heads      hedge.Hedger
-	records    hedge.Transfers
+	// sharedAlone says that the peers have this bucket, while the comparison of all buckets has no verdict.
+	sharedAlone atomic.Bool
+	// checkedBefore is MonitorOptions.CheckedBefore.
+	checkedBefore atomic.Bool
+
+	ballast ballast
+	deletes [6]hedge.Hedger // see deletesOf
+	heads   hedge.Hedger
+	records hedge.Transfers
 
 	raced atomic.Pointer[time.Time] // when the bucket last passed a probe with races
 }
@@ -174,12 +180,12 @@ func (g *guard) mayRely() error {
 // grants nothing after a cold start. Those objects are the same in every bucket, so they can be
 // written even if the marker, which records the order of the buckets, is missing.
 func (g *guard) mayClaim() error {
-	return cmp.Or(g.layers.recognised(), g.refuse(g.unfit.err()), g.layers.unshared.err())
+	return cmp.Or(g.recognisedAlone(), g.refuse(g.unfit.err()), g.unshared())
 }
 
-// recognised returns nil once every bucket has passed its check, or lacks only its marker.
-func (l *Layers) recognised() error {
-	for _, g := range l.guards {
+// recognised returns nil once each of some buckets has passed its check, or lacks only its marker.
+func recognised(guards ...*guard) error {
+	for _, g := range guards {
 		cause := g.unchecked.err()
 		if cause != nil && !(g.recognised.Load() && errors.Is(cause, s3.ErrMissing)) {
 			return g.refuse(cause)

@@ -114,7 +114,7 @@ var errLastRoom = errors.New("the bucket is full, and its last room is kept for 
 
 // LacksRoom returns an error once the log must take only the entries that help to make room. It does not block.
 func (l Log) LacksRoom() error {
-	if l.guard.ballast.scarce.Load() {
+	if l.guard.ballast.scarce.Load() || l.guard.ballast.isOutpaced() {
 		return errLastRoom
 	}
 	return nil

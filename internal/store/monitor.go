@@ -164,6 +164,7 @@ func (l *Layers) Monitor(ctx context.Context, o MonitorOptions) error {
 	for _, g := range l.guards {
 		m := &monitor{guard: g, MonitorOptions: o, reported: map[string]bool{}}
 		m.recallVerdict()
+		g.checkedBefore.Store(o.CheckedBefore)
 		group.Go(func() error { return m.keepPolling(ctx) })
 		group.Go(func() error {
 			m.keepBallast(ctx)

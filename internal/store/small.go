@@ -3,11 +3,8 @@ package store
 import (
 	"context"
 	"maps"
-	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -25,8 +22,6 @@ const (
 
 // smallReadsTime is how long the lean GETs may delay the full check, if the store is slow.
 var smallReadsTime = 3 * time.Second
-
-var smallReads = sync.OnceValue(func() *semaphore.Weighted { return semaphore.NewWeighted(int64(s3.MostSmallReads())) })
 
 type fullCheck func(context.Context, []schema.Layer) (catalog.Verdicts, error)
 
@@ -70,10 +65,9 @@ func (l *Layers) readSmall(ctx context.Context, layers []schema.Layer) (intact [
 	inParallelUpTo(len(layers), atOnce, func(i int) {
 		layer := &layers[i]
 		g := l.guardOf(layer.ID)
-		if err := smallReads().Acquire(ctx, 1); err != nil {
+		if ctx.Err() != nil {
 			return
 		}
-		defer smallReads().Release(1)
 		key := l.Key(layer.ID)
 		if failures.Load() >= mostFailures || g.mayRead(key) != nil {
 			return

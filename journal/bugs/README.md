@@ -195,7 +195,6 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | A template's false block sum put its bytes into a file that a descendant had written. | Fixed | `TestAnAncestorsFalseSumChangesNoWrittenBlock` in `layer` | A merge decompresses and hashes the chunks that it copies whole. Not measured. | [Journal](../../journal/bugs/a-false-sum-replaced-written-bytes.md) |
 | Hole | `certs revoke` confirms a mistyped ID that nobody has. | Fixed | `TestTheRevocationOfACertificateThatNobodyHasIsRefused` in `test` | It needs `issued.txt` or `--unlisted` to exit with 0. | [Journal](../../journal/bugs/a-mistyped-revocation-was-confirmed.md) |
 | Hole | A starting node called peers that it knew to be revoked. | Fixed | `TestAStartingNodeCallsNoPeerThatItKnowsToBeRevoked` in `internal/node` | None. | [Journal](../../journal/bugs/a-starting-node-called-revoked-peers.md) |
-| Hang | A rolling restart while a further bucket is down stops every shard. | Open | `TestANodeThatStartsWhileAFurtherBucketIsDownWritesHeads` in `internal/store` | None. | [Journal](../../journal/bugs/a-restart-without-a-further-bucket.md) |
 | Hang | A VM whose changed memory is larger than the free room of the state disk cannot be saved. | Open | `TestAVMWithMoreMemoryThanTheStateDiskIsSaved` in `internal/agent` |  | [Journal](../../journal/bugs/a-capture-needs-room-for-all-changed-memory.md) |
 | Hang | Two VMs whose captures have failed can keep each other's room, so that neither is saved. | Open | `TestTwoVMsWhoseCapturesHaveFailedAreSavedInTurn` in `internal/agent` |  | [Journal](../../journal/bugs/failed-captures-keep-their-room.md) |
 | Hang | A fault that begins just as Firecracker is paused, and lasts over 30 s, leaves it unable to be saved. | Open | `TestAFirecrackerCanBeSavedAfterAFaultThatMetItsPause` in `internal/agent` |  | [Journal](../../journal/bugs/an-outage-ruined-a-firecrackers-pauses.md) |
@@ -207,6 +206,10 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | On a small state disk, captured memory spends the volume's budget, so the guest's writes get `ENOSPC` during the upload. | Fixed | `TestCapturedMemoryDoesNotSpendTheGuestsBudget` in `internal/agent` | Guests leave room to capture the largest VM. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
 | Hang | Several volumes can together fill the state disk, so that their checkpoints have no room. | Fixed | `TestVolumesThatHaveFilledTheDiskTogetherAreAllSaved` in `internal/agent` | Guests leave a reserve. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
 | Hang | An agent that restarts while only the nodes lack the bucket serves no uncached reads. | Fixed | `TestAHostRecoversItsHoldsWhileOnlyTheNodesLackTheBucket` in `test` | A journal keeps each held chain's specs and key. | [Journal](../../journal/bugs/a-restarted-agent-reads-nothing-in-the-nodes-outage.md) |
+| Hang | A rolling restart while a further bucket is down stops every shard. | Fixed | `TestARollingRestartWhileABucketIsDownLeavesTheOtherBucketsShardServing` in `test`, `TestANodeThatStartsWhileAFurtherBucketIsDownWritesHeads` in `internal/store`, `TestWhileAFurtherBucketIsDownOnlyTheSharedBucketGetsHeads` in `internal/store` | A node that starts in such an outage probes its peers once for each bucket. | [Journal](../../journal/bugs/a-restart-without-a-further-bucket.md) |
+| Hang | Pins in a full bucket use the ballast faster than it is released, so releases and deletions wait for minutes. | Fixed | `TestGrantsInAFullBucketLeaveRoomForHeadsUntilTheNextPieceIsDue` in `internal/store` | In a full bucket, a heavy load of pins and names gets `unavailable` earlier, and so do restores. | [Journal](../../journal/bugs/pins-outran-the-ballast.md) |
+| Hang | With several buckets, reads of small layers can take all of a slow one's connections for seals. | Fixed | `TestReadsOfSmallLayersLeaveSealsConnectionsInEachBucket` in `internal/store/s3` | With several buckets, fewer small layers are read from each at once. | [Journal](../../journal/bugs/small-reads-took-a-buckets-connections.md) |
+| Hang | A panic in one of several calls that run side by side ends the node. | Fixed | `TestAPanicInOneOfSeveralCallsComesToTheirCaller` in `internal/base/task` | None. | [Journal](../../journal/bugs/a-panic-beside-a-call-ended-the-node.md) |
 | Hang | Under a long load on a full bucket, the log uses up the ballast, and deletions wait. | Fixed | `TestTheLastBallastIsKeptForDeletions` in `test`, `TestTheLogLeavesBallastForADeletion` in `internal/store`, `TestALogInAFullBucketStaysNearTheSizeOfItsRows` in `internal/shipper` | Once a full bucket has only a quarter of its ballast, new pins and names wait for room, and so do restores. Such a bucket also gets more bases. | [Journal](../../journal/bugs/the-log-used-up-the-ballast.md) |
 | Hang | A leader that can read the bucket but not write it keeps its shards, which confirm nothing. | Fixed | `TestALeaderThatCanOnlyReadTheBucketHandsOver` in `test` | If no node can write, a shard may move once to each node that has not yet noticed. | [Journal](../../journal/bugs/a-leader-that-could-not-write-stayed.md) |
 | Hang | Nothing is confirmed while each request to the store takes over 2.5 s. | Fixed | `TestAStoreThatTakesSecondsForEachRequestStillConfirms` in `test`, `TestAStoreThatIsSlowerThanTheLeaseIsNotDown` in `test` | A round with several buckets can take longer to fail: 5 s for each. | [Journal](../../journal/bugs/a-slow-store-confirmed-nothing.md) |

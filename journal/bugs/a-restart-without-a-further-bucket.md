@@ -1,8 +1,9 @@
 # A rolling restart while a further bucket is down stops every shard
 
 - **Bugs:** restart-without-a-further-bucket
-- **Status:** open
-- **Tests:** `TestANodeThatStartsWhileAFurtherBucketIsDownWritesHeads` in `internal/store`
+- **Status:** fixed
+- **Tests:** `TestARollingRestartWhileABucketIsDownLeavesTheOtherBucketsShardServing` in `test`, `TestANodeThatStartsWhileAFurtherBucketIsDownWritesHeads` in `internal/store`, `TestWhileAFurtherBucketIsDownOnlyTheSharedBucketGetsHeads` in `internal/store`
+- **Cost:** A node that starts in such an outage probes its peers once for each bucket.
 - **Found by:** A model that tested [rule G23](a-further-bucket-stopped-every-shard.md).
 
 ## How it showed
@@ -11,8 +12,20 @@ With the second of two buckets down, three nodes were restarted in turn. `node m
 
 ## What caused it
 
-A node writes nothing until every bucket has passed its check since the node started, and it has compared its buckets with its peers'. It votes meanwhile, so it counts as ready.
+A node wrote nothing until every bucket had passed its check since the node started, and it had compared them all with its peers'. It votes meanwhile, so it counts as ready.
 
-## Why it is open
+## How it was fixed
 
-No fix was tried. Those checks keep a node from writing to the wrong bucket, and would have to give a verdict for each bucket. Or `node may-stop` could spare the last voter that can write, but `GetStatus` lacks that fact.
+While there is no verdict for all buckets, a node compares each one that has passed its check by itself. If the peers share that bucket, it takes heads and logs. Layers still need all buckets.
+
+The node must have checked the same addresses in an earlier run, and no bucket may be foreign. A node that has been given other buckets waits for all of them, as before.
+Even a leader needs the vote of one peer. The bucket's index is in the probe's name, and not in a new field: cb26539d would ignore a field and object, but it refuses the name, and so has no vote.
+
+The first attempt failed its own test. A leader on a copy was rightly refused during the outage. But it was the first to check the bucket that came back, found its peers unable to answer, and displaced them.
+Now a peer objects to any bucket that differs, even while it cannot use another, and an objection to one bucket stands while its peer is silent.
+
+Having `node may-stop` spare the last voter that can write was the other option. It would not help after a crash.
+
+## What is left
+
+The record of a salvage is in the first bucket. A node of the old cluster that starts without that bucket learns of the salvage only from the heads, as one that has been frozen does.

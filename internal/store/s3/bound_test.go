@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/config"
 )
 
 func TestReadsOfLayersTakeFewConnectionsAndHoldUpNothingElse(t *testing.T) {
@@ -64,5 +66,40 @@ func TestManyBucketsLeaveMostDescriptorsFree(t *testing.T) {
 	buckets := max(limit/256, 1)
 	if conns := 2 * buckets * maxLayerConns(buckets); conns > limit/4 {
 		t.Errorf("%d buckets may take %d of %d descriptors", buckets, conns, limit)
+	}
+}
+
+func TestReadsOfSmallLayersLeaveSealsConnectionsInEachBucket(t *testing.T) {
+	const buckets = 64
+	conns := maxLayerConns(buckets)
+	arrived := make(chan struct{}, conns)
+	ctx, release := context.WithCancel(t.Context())
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", "0")
+		if r.Method == http.MethodGet {
+			arrived <- struct{}{}
+			<-ctx.Done()
+		}
+	}))
+	defer server.Close()
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	defer release()
+	bucket, err := newOneOf(config.Store{URL: server.URL, Bucket: "bucket", AccessKey: "a", SecretKey: "s"}, buckets)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range conns {
+		reads.Go(func() { HasBytes(ctx, bucket, LayersPrefix+"small", 0, [32]byte{}) })
+	}
+	for range conns / 2 {
+		<-arrived
+	}
+	time.Sleep(200 * time.Millisecond) // The others take connections too, if they can.
+
+	patiently, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	if heads := Glance(patiently, bucket, []string{LayersPrefix + "new"}); heads[0] == nil {
+		t.Error("a seal gets no connection")
 	}
 }

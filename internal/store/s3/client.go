@@ -83,6 +83,7 @@ func newOneOf(c config.Store, buckets int) (Bucket, error) {
 	transport.layersPrefix = s.prefix + LayersPrefix
 	transport.layerConns = maxLayerConns(buckets)
 	s.glances.inUse = make(chan struct{}, transport.layerConns)
+	s.glances.reading = make(chan struct{}, transport.layerConns/2)
 	s.uploadHeaders = uploadHeaders(s3utils.IsAmazonEndpoint(*u))
 	s.credentials = newCredentialCache(c, region, s.ClockOffset)
 	options := minio.Options{

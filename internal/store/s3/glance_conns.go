@@ -26,9 +26,10 @@ const (
 // glanceConns has the idle connections for Glance, and knows how quickly the store answers on them.
 type glanceConns struct {
 	// origin returns the store's scheme and host, or nil if it is reached through a proxy.
-	origin func() *url.URL
-	tls    *tls.Config   // nil for the system's roots
-	inUse  chan struct{} // bounds the connections
+	origin  func() *url.URL
+	tls     *tls.Config   // nil for the system's roots
+	inUse   chan struct{} // bounds the connections
+	reading chan struct{} // bounds those of HasBytes, which leaves seals the other half
 
 	mu       sync.Mutex
 	idle     []*glanceConn // the latest last

@@ -21,6 +21,12 @@ func HasBytes(ctx context.Context, bucket Bucket, key string, size int64, sum [s
 		return false
 	}
 	select {
+	case s.glances.reading <- struct{}{}:
+		defer func() { <-s.glances.reading }()
+	case <-ctx.Done():
+		return false
+	}
+	select {
 	case s.glances.inUse <- struct{}{}:
 		defer func() { <-s.glances.inUse }()
 	case <-ctx.Done():
@@ -48,9 +54,6 @@ func HasBytes(ctx context.Context, bucket Bucket, key string, size int64, sum [s
 	}
 	return intact
 }
-
-// MostSmallReads is how many calls of HasBytes a node should have under way. It leaves seals half of the connections.
-func MostSmallReads() int { return maxLayerConns(1) / 2 }
 
 // fetchAndCompare sends the request. Unless it returns true, the connection must be closed.
 func (c *glanceConn) fetchAndCompare(size int64, sum [sha256.Size]byte) bool {
