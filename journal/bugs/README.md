@@ -90,6 +90,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A fork ran on its parent's drive. | Fixed | `TestAForkIsNotResumedOnItsParentsDrive` in `internal/agent` | Each attach that loads a VM makes one more request, and reads the process's descriptors. | [Journal](../../journal/bugs/a-fork-ran-on-its-parents-drive.md) |
 | Lost data | Suspend killed a VM that had run since its capture. | Fixed | `TestASuspensionSavesWhatAQEMUDidDuringTheUpload` and `TestASuspensionSavesWhatAFirecrackerDidDuringTheUpload` in `internal/agent` | QEMU's monitor is taken for the whole suspension. A needless request to pause a Firecracker, or a signal, causes a second checkpoint. | [Journal](../../journal/bugs/suspend-killed-a-vm-that-had-run-since.md) |
 | Lost data | A signal left an Async drive's requests out of a checkpoint. | Fixed | `TestAStateThatLacksADrivesRequestsIsTakenAgain` in `internal/agent` | The pause includes a look at Firecracker's descriptors. An untracked VM's second try is a full snapshot. | [Journal](../../journal/bugs/a-signal-left-a-drives-requests-unfinished.md) |
+| Lost data | Before Linux 5.16, a signal still left an Async drive's requests out of a checkpoint. | Fixed | `TestAnUncollectedRequestShowsWhereTheKernelPrintsNoCounts`, `TestARingWhoseCountsCannotBeReadIsNotTakenForDrained` in `internal/agent/firecracker` | There, an agent that may not use io_uring refuses such a VM. | [Journal](../../journal/bugs/an-old-kernel-hid-a-drives-requests.md) |
 | Lost data | After a stall, Firecracker's checkpoints had an earlier one's registers. | Fixed | `TestAFirecrackerWhoseProcessorsAnsweredLateIsNotSavedAgain` in `internal/agent` | Such a VM runs on, but only its disks can be saved. | [Journal](../../journal/bugs/a-stalled-firecracker-saved-old-registers.md) |
 | Lost data | `salvage import` dropped chains that only a hold protected. | Fixed | `TestAChainThatOnlyAHoldProtectedIsImportedOnce` in `internal/salvage/format4` |  | [Journal](../../journal/bugs/an-import-dropped-what-only-a-hold-protected.md) |
 | Lost data | A guest's fsync on Firecracker's default drive synced nothing. | Fixed | `TestWritesToADriveWithoutFlushesOutlastAReboot` in `internal/agent` | Each write to such a drive is synced: about 2,500 requests a second, against 28,000 with `Writeback`. | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |

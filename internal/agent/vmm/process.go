@@ -3,6 +3,7 @@ package vmm
 import (
 	"fmt"
 	"io"
+	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -50,4 +51,23 @@ func readProcess(pid int, to []byte, from []unix.RemoteIovec) error {
 		return fmt.Errorf("copying the memory of process %d: %w", pid, err)
 	}
 	return nil
+}
+
+// CopyDescriptor returns a copy of another process's descriptor, which must be of some kind, such as "io_uring".
+func CopyDescriptor(pid, theirs int, kind string) (int, error) {
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return 0, os.NewSyscallError("pidfd_open", err)
+	}
+	defer unix.Close(process)
+	fd, err := unix.PidfdGetfd(process, theirs, 0)
+	if err != nil {
+		return 0, os.NewSyscallError("pidfd_getfd", err)
+	}
+	// A VMM that its guest has taken over could have put any file there.
+	if target, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", fd)); target != "anon_inode:["+kind+"]" {
+		unix.Close(fd)
+		return 0, fmt.Errorf("descriptor %d of process %d is no %s", theirs, pid, kind)
+	}
+	return fd, nil
 }

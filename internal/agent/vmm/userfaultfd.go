@@ -97,21 +97,8 @@ func MakeUserfaultfd(ctx context.Context, process remotecall.Process, features F
 
 // CopyUserfaultfd returns a Userfaultfd that a process has kept open since MakeUserfaultfd.
 func CopyUserfaultfd(pid, theirs int) (Userfaultfd, error) {
-	process, err := unix.PidfdOpen(pid, 0)
-	if err != nil {
-		return Userfaultfd{}, os.NewSyscallError("pidfd_open", err)
-	}
-	defer unix.Close(process)
-	fd, err := unix.PidfdGetfd(process, theirs, 0)
-	if err != nil {
-		return Userfaultfd{}, os.NewSyscallError("pidfd_getfd", err)
-	}
-	// A VMM that its guest has taken over could have put any file there.
-	if kind, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", fd)); kind != "anon_inode:[userfaultfd]" {
-		unix.Close(fd)
-		return Userfaultfd{}, fmt.Errorf("descriptor %d of process %d is no userfaultfd", theirs, pid)
-	}
-	return Userfaultfd{fd: fd}, nil
+	fd, err := CopyDescriptor(pid, theirs, "userfaultfd")
+	return Userfaultfd{fd: fd}, err
 }
 
 // enable makes a new descriptor usable, or else closes it.
