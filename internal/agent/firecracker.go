@@ -14,7 +14,7 @@ import (
 
 func (a *agent) firecrackers() firecracker.Capturer {
 	return firecracker.Capturer{
-		Dir: filepath.Join(a.State, "firecracker"), FS: a.fs, Files: a.filesOf, Lock: a.locks.lock,
+		Dir: filepath.Join(a.State, "firecracker"), FS: a.fs, Log: a.Log, Files: a.filesOf, Lock: a.locks.lock,
 		Trackers: &a.trackers, Allowance: a.captures, NeedsFullCapture: a.needsFullCapture, CheckVMM: a.checkVMM,
 		Suspending: func(v *volume.Volume) *firecracker.Control { return suspending[*firecracker.Control](a, v) },
 	}

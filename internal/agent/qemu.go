@@ -195,6 +195,7 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 		QMP: socket, Files: a.filesOf(v), WorkDir: a.qemuWorkDir(), Allowance: a.captures, Last: last,
 		Begin: func() error { return a.fs.NoteCapture(v) }, Freeze: watch.Freeze,
 		Check: a.qemuCheck(v, socket), Suspending: suspending[*vmm.QEMUControl](a, v),
+		AddOutput: func(output vmm.Output) (string, func()) { return a.addOutput(v, output) },
 	})
 	if errors.Is(err, vmm.ErrNotRunning) {
 		return captured{}, fmt.Errorf("%w; --no-vm saves the disks without the VM", err)
@@ -211,6 +212,14 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 		return captured{}, err
 	}
 	return captured{checkpoint: checkpoint, stats: stats}, nil
+}
+
+func (a *agent) addOutput(v *volume.Volume, output vmm.Output) (path string, remove func()) {
+	name, remove := a.fs.AddPort(v, volumefs.Port{
+		PID: output.PID, Closing: output.Closing,
+		Writing: func(_ int, data []byte, _ int64) bool { return output.Writing(data) },
+	})
+	return filepath.Join(a.path(v), name), remove
 }
 
 // takeMemoryForQEMU makes sure that a capture replaces whatever others have written to the memory diff.

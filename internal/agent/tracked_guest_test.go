@@ -167,7 +167,7 @@ func (q *drivenQEMU) evict(address, length int) {
 }
 
 // expectStop returns a function that waits until the VM has next been stopped.
-func (q *drivenQEMU) expectStop() (await func()) {
+func (q *qemu) expectStop() (await func()) {
 	events, err := net.Dial("unix", q.events)
 	q.w.check(err)
 	q.w.Cleanup(func() { events.Close() })

@@ -9,7 +9,6 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"time"
@@ -29,7 +28,9 @@ func init() {
 			_, _ = io.ReadAll(os.Stdin) // that ends when the test does
 			os.Exit(0)
 		}()
-		select {}
+		for work := range onMainThread {
+			work()
+		}
 	}
 }
 
@@ -43,10 +44,11 @@ const (
 // regions, and its state is the checksum of each page at the moment of the snapshot.
 type standIn struct {
 	fakeFirecracker
-	regions  [][]byte
-	isLoaded bool
-	quirk    string
-	ring     *ring
+	regions    [][]byte
+	isLoaded   bool
+	quirk      string
+	ring       *ring
+	waitsWhile string
 }
 
 // An order is the body of the request PUT /test, which tells a standIn what to do.
@@ -57,6 +59,10 @@ type order struct {
 	Drives         []string // paths that it opens for writing
 	// Undrained is for how many snapshots it leaves a request of an io_uring uncollected.
 	Undrained int
+	// WaitsWhile is a file that its next snapshot makes. That snapshot goes on once the file is gone.
+	WaitsWhile string
+	// Stalls makes a processor answer the next pause too late.
+	Stalls bool
 }
 
 // These are what another release might do differently.
@@ -78,11 +84,7 @@ func serveStandIn(socket string) {
 	mux.Handle("PUT /snapshot/load", handlerOf(s, s.load))
 	mux.Handle("PUT /snapshot/create", handlerOf(s, s.create))
 	mux.Handle("PUT /test", handlerOf(s, s.obey))
-	listener, err := net.Listen("unix", socket)
-	if err == nil {
-		err = http.Serve(listener, mux)
-	}
-	log.Fatal(err)
+	log.Fatal(serveOnOneThread(socket, mux))
 }
 
 func handlerOf[Body any](s *standIn, handle func(Body) error) http.HandlerFunc {
@@ -159,7 +161,10 @@ func (s *standIn) obey(o order) (err error) {
 		s.version = o.Version
 	}
 	err = errors.Join(err, s.addDevices(o))
-	s.quirk = o.Quirk
+	s.quirk, s.waitsWhile = o.Quirk, o.WaitsWhile
+	if o.Stalls {
+		s.beforePause = func() { s.beforePause, s.patchError = nil, pauseStalledProcessor() }
+	}
 	if s.quirk == directDrive {
 		s.config = `{"drives": [{"is_read_only": true, "io_engine": "Async"}]}`
 		err = unix.Pipe2(make([]int, 2), unix.O_DIRECT)
@@ -194,6 +199,12 @@ func appendPageSums(sums, memory []byte) []byte {
 func (s *standIn) create(request map[string]string) error {
 	if s.state != "Paused" {
 		return errors.New("the VM is not paused")
+	}
+	if s.waitsWhile != "" {
+		for err := os.WriteFile(s.waitsWhile, nil, 0o600); err == nil; _, err = os.Stat(s.waitsWhile) {
+			time.Sleep(time.Millisecond)
+		}
+		s.waitsWhile = ""
 	}
 	s.drain()
 	s.page(0)[0]++ // saving a device can write to the memory

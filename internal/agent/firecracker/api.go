@@ -1,6 +1,7 @@
 package firecracker
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -23,9 +24,11 @@ type process struct {
 	socket string
 	// outOfStepNote is the path of a file that names the process once it has refused a pause or a resume.
 	outOfStepNote string
+	// conn, if set, carries all calls. A call whose context ends closes it.
+	conn net.Conn
 }
 
-func (p process) dial(ctx context.Context, _, _ string) (net.Conn, error) {
+func (p process) dial(ctx context.Context) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "unix", p.socket)
 }
 
@@ -43,24 +46,43 @@ func (p process) call(ctx context.Context, method, path string, body, result any
 		return err
 	}
 	req.Header.Set("Content-Type", "application/json")
-	transport := &http.Transport{DialContext: p.dial, DisableCompression: true}
-	defer transport.CloseIdleConnections()
-	resp, err := transport.RoundTrip(req)
+	status, reply, err := p.exchange(req)
 	if err != nil {
-		return fmt.Errorf("calling Firecracker: %w", err)
+		return fmt.Errorf("calling Firecracker: %w", cmp.Or(ctx.Err(), err))
 	}
-	defer resp.Body.Close()
-	reply, err := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
-	if err != nil {
-		return fmt.Errorf("calling Firecracker: %w", err)
-	}
-	if resp.StatusCode/100 != 2 {
+	if status/100 != 2 {
 		return fmt.Errorf("%s %s was %w: %q", method, path, errRefused, reasonIn(reply))
 	}
 	if result == nil {
 		return nil
 	}
 	return json.Unmarshal(reply, result)
+}
+
+func (p process) exchange(req *http.Request) (status int, reply []byte, err error) {
+	conn := p.conn
+	if conn == nil {
+		conn, err = p.dial(req.Context())
+		if err != nil {
+			return 0, nil, err
+		}
+		defer conn.Close()
+	}
+	defer context.AfterFunc(req.Context(), func() { conn.Close() })()
+	if err := req.Write(conn); err != nil {
+		return 0, nil, err
+	}
+	answer := bufio.NewReader(io.LimitReader(conn, maxReplyBytes))
+	if _, err := answer.Peek(1); err != nil {
+		return 0, nil, err // callers know a Firecracker that has exited by io.EOF, which ReadResponse would replace
+	}
+	resp, err := http.ReadResponse(answer, req)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer resp.Body.Close()
+	reply, err = io.ReadAll(resp.Body)
+	return resp.StatusCode, reply, err
 }
 
 // reasonIn returns the message of a refusal, or all of a reply that has none.
@@ -73,6 +95,7 @@ func reasonIn(reply []byte) string {
 }
 
 func (p process) setState(ctx context.Context, state string) error {
+	defer p.suspendTimeout()()
 	err := p.call(ctx, http.MethodPatch, "/vm", map[string]string{"state": state}, nil)
 	if errors.Is(err, errRefused) {
 		return errors.Join(err, p.noteOutOfStep(context.WithoutCancel(ctx)))

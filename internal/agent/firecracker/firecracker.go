@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net/http"
 	"os"
 	"path"
@@ -33,6 +34,7 @@ type Capturer struct {
 	// VM outlives the machine.
 	Dir string
 	FS  *volumefs.FS
+	Log *slog.Logger
 	// Files says how to recognise a volume's files in another process.
 	Files func(*volume.Volume) vmm.Files
 	// Lock keeps two captures of one process apart, even if they are for different volumes.
@@ -114,7 +116,8 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 	if err != nil {
 		return Capture{}, err
 	}
-	pause, err := c.whilePaused(ctx, v, p, pid, last, func() (err error) {
+	pause, err := c.whilePaused(ctx, v, p, pid, last, func(paused process) (err error) {
+		todo.process = paused
 		capture.Checkpoint, err = c.snapshot(ctx, v, todo, directory)
 		return err
 	})
@@ -146,13 +149,21 @@ func (c Capturer) acceptState(v *volume.Volume, pid int) error {
 }
 
 // whilePaused pauses a VM, calls work, and resumes the VM even if that fails. It returns how long it has paused the VM.
-func (c Capturer) whilePaused(ctx context.Context, v *volume.Volume, p process, pid int, last bool, work func() error) (time.Duration, error) {
+// Firecracker takes no new connection meanwhile, so work must call the process that it is given.
+func (c Capturer) whilePaused(ctx context.Context, v *volume.Volume, p process, pid int, last bool, work func(process) error) (time.Duration, error) {
 	if err := p.checkInStep(pid); err != nil {
 		return 0, err
 	}
 	if err := c.awaitPages(ctx, v, pid); err != nil {
 		return 0, err
 	}
+	conn, err := c.connectAlone(ctx, p, pid)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	p.conn = conn
+	capture := func() error { return work(p) }
 	// Preparing may have taken long, and a VM that its owner has paused meanwhile must stay paused.
 	info, err := p.inspect(ctx)
 	if err != nil {
@@ -167,7 +178,7 @@ func (c Capturer) whilePaused(ctx context.Context, v *volume.Volume, p process, 
 		if err := checkBetweenInstructions(pid, info); err != nil {
 			return 0, err
 		}
-		return 0, untilDrained(work)
+		return 0, untilDrained(capture)
 	}
 	if last {
 		return 0, vmm.ErrNotPaused
@@ -180,7 +191,7 @@ func (c Capturer) whilePaused(ctx context.Context, v *volume.Volume, p process, 
 	start := time.Now()
 	err = p.pause(ctx, pid, info)
 	if err == nil {
-		err = untilDrained(work)
+		err = untilDrained(capture)
 	}
 	resumeErr := p.resume()
 	pause := time.Since(start)
@@ -307,6 +318,11 @@ func (p process) resume() error {
 	ctx, cancel := context.WithTimeout(context.Background(), resumeTimeout)
 	defer cancel()
 	err := p.setState(ctx, "Resumed")
+	if p.conn != nil && err != nil && !errors.Is(err, errRefused) { // a broken connection must not leave the VM paused
+		p.conn.Close()
+		p.conn = nil
+		err = p.setState(ctx, "Resumed")
+	}
 	if err != nil && !isNotListening(err) {
 		return fmt.Errorf("the VM may still be paused: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/agent/vmm/tracee"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/waits"
@@ -54,6 +56,51 @@ func mayWaitFor(pid int, reads map[uint64]int) bool {
 	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
 		stat, _ := thread.Stat() // a thread that has gone waits for nothing
 		return stat.State == "D" || slices.Contains(readers, thread.PID)
+	})
+}
+
+// stallCheckInterval is how often an unanswered request makes us look for a stalled processor.
+const stallCheckInterval = 250 * time.Millisecond
+
+// suspendTimeout keeps Firecracker from giving up on a processor that is stalled in the kernel, until the returned function
+// is called. Its main thread looks for an answer before it looks at its deadline, so we stop that thread until the answer is there.
+func (p process) suspendTimeout() (end func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		if !clock.Sleep(ctx, stallCheckInterval) {
+			return
+		}
+		pid, err := p.pid(ctx)
+		for isWaiting := err == nil; isWaiting; isWaiting = clock.Sleep(ctx, stallCheckInterval) {
+			if hasStalledProcessor(pid) {
+				_ = tracee.Hold(pid, func() { awaitProcessors(ctx, pid) }) // without this, a late answer is noted as such
+			}
+		}
+	}()
+	return cancel
+}
+
+// awaitProcessors returns once the processors have answered a request to pause.
+func awaitProcessors(ctx context.Context, pid int) {
+	for hasStalledProcessor(pid) {
+		if !clock.Sleep(ctx, 20*time.Millisecond) {
+			return
+		}
+	}
+	if ctx.Err() == nil {
+		_, _ = countWakeups(pid) // each answers before it sleeps
+	}
+}
+
+// pendingSignal matches the status of a processor's thread that has yet to take a signal.
+var pendingSignal = regexp.MustCompile(`(?s)^Name:\tfc_vcpu.*\nSigPnd:\t0*[1-9a-f]`)
+
+// hasStalledProcessor reports whether a processor has not taken the signal that Firecracker sends with each request.
+func hasStalledProcessor(pid int) bool {
+	threads, _ := procfs.AllThreads(pid) // the request finds that the process has gone
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/status", pid, thread.PID))
+		return pendingSignal.Match(status)
 	})
 }
 

@@ -113,5 +113,5 @@ func (c *trackedCapture) snapshotInto(ctx context.Context, kind string, state, m
 		request[field] = path.Join(c.directory, name)
 	}
 	// Like the request to pause, this one must have its answer before we resume the VM.
-	return c.process.call(context.WithoutCancel(ctx), http.MethodPut, "/snapshot/create", request, nil)
+	return c.paused.call(context.WithoutCancel(ctx), http.MethodPut, "/snapshot/create", request, nil)
 }

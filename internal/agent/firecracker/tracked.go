@@ -21,6 +21,8 @@ type trackedCapture struct {
 	directory string // where Firecracker sees the volume
 	last      bool
 	result    *Capture
+	// paused takes the place of process within pauseFor.
+	paused process
 }
 
 // run fills in the result. After an error that has no checkpoint, but it still counts the pauses.
@@ -139,7 +141,10 @@ func (c *trackedCapture) capture(ctx context.Context, tracker *vmm.Tracker) erro
 }
 
 func (c *trackedCapture) pauseFor(ctx context.Context, work func() error) error {
-	pause, err := c.whilePaused(ctx, c.volume, c.process, c.result.PID, c.last, work)
+	pause, err := c.whilePaused(ctx, c.volume, c.process, c.result.PID, c.last, func(paused process) error {
+		c.paused = paused
+		return work()
+	})
 	c.result.Pause += pause
 	return err
 }

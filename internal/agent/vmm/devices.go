@@ -27,6 +27,7 @@ type devices struct {
 
 	output *os.File // QEMU writes to it through a descriptor that we pass
 	fdset  int
+	saved  []byte // what saveAround has collected, if that was the last to save
 
 	firmwareAddress int64 // in QEMU's address space
 	firmware        []byte
@@ -40,6 +41,8 @@ const (
 	maxFirmwareBytes = 16 << 20
 	maxDeviceBytes   = 16 << 20
 )
+
+var errHugeDevices = fmt.Errorf("the state of QEMU's devices has more than %d MiB", maxDeviceBytes>>20)
 
 // openDevices prepares to save the devices. It does all the work that does not need the VM to be
 // paused.
@@ -151,12 +154,23 @@ func (d *devices) passOutput() error {
 
 // save must be called once, while the VM is stopped.
 func (d *devices) save() error {
-	// With "live", QEMU would release its disks, as if the VM had migrated away.
-	err := d.monitor.Run("xen-save-devices-state", qmp.Arguments{"filename": fmt.Sprintf("/dev/fdset/%d", d.fdset), "live": false}, nil)
-	if err != nil || d.firmware == nil {
+	d.saved = nil
+	if err := d.saveTo(fmt.Sprintf("/dev/fdset/%d", d.fdset)); err != nil {
 		return err
 	}
-	_, err = processReader{d.pid, d.firmwareAddress}.ReadAt(d.firmware, 0)
+	return d.readFirmware()
+}
+
+func (d *devices) saveTo(path string) error {
+	// With "live", QEMU would release its disks, as if the VM had migrated away.
+	return d.monitor.Run("xen-save-devices-state", qmp.Arguments{"filename": path, "live": false}, nil)
+}
+
+func (d *devices) readFirmware() error {
+	if d.firmware == nil {
+		return nil
+	}
+	_, err := processReader{d.pid, d.firmwareAddress}.ReadAt(d.firmware, 0)
 	return err
 }
 
@@ -173,13 +187,16 @@ const (
 )
 
 // stream returns what was saved, as a migration stream that QEMU's -incoming loads.
-func (d *devices) stream() ([]byte, error) {
-	saved, err := io.ReadAll(io.LimitReader(d.output, maxDeviceBytes+1))
+func (d *devices) stream() (_ []byte, err error) {
+	saved := d.saved
+	if saved == nil {
+		saved, err = io.ReadAll(io.LimitReader(d.output, maxDeviceBytes+1))
+	}
 	if err != nil {
 		return nil, err
 	}
 	if len(saved) > maxDeviceBytes {
-		return nil, fmt.Errorf("the state of QEMU's devices has more than %d MiB", maxDeviceBytes>>20)
+		return nil, errHugeDevices
 	}
 	sections, ok := bytes.CutPrefix(saved, []byte(streamHeader))
 	if !ok {

@@ -22,6 +22,8 @@ type QEMUOptions struct {
 	Begin func() error
 	// Freeze begins the volume's checkpoint. It is called while the VM is stopped.
 	Freeze func(context.Context) (*volume.Checkpoint, error)
+	// AddOutput, if set, gives an Output a path. None of its calls is under way once remove has returned.
+	AddOutput func(Output) (path string, remove func())
 	// Last says that this is the VM's last checkpoint, so its owner must have paused it.
 	Last bool
 	// Check, if set, returns an error unless a process is the volume's QEMU.
@@ -33,7 +35,7 @@ type QEMUOptions struct {
 // Stats describe one capture.
 type Stats struct {
 	PID        int
-	Pause      time.Duration // from before "stop" until the answer to "cont"
+	Pause      time.Duration // from before the command that stops the VM until the answer to the one that resumes it
 	DirtyBytes int64         // how much of the VM's memory was copied
 }
 
@@ -64,7 +66,7 @@ func CaptureQEMU(ctx context.Context, v *volume.Volume, o QEMUOptions) (*volume.
 	if err != nil {
 		return nil, Stats{}, err
 	}
-	pause, err := whileStopped(c.monitor, c.mapping.pid, o, func() error { return c.take(ctx) })
+	pause, err := c.atOneMoment(func() error { return c.take(ctx) })
 	c.pages.unmap()
 	if err == nil {
 		err = c.addToCheckpoint(ctx, before)
@@ -147,11 +149,6 @@ func (c *capture) connect(ctx context.Context) (err error) {
 
 // take runs while the VM is stopped, and waits for neither the store nor the catalog.
 func (c *capture) take(ctx context.Context) (err error) {
-	// Saving a device may write to the guest's memory, so that comes first.
-	err = c.devices.save()
-	if err != nil {
-		return err
-	}
 	c.dirty, err = c.mapping.ownPages()
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -68,14 +69,13 @@ func trackQEMU(ctx context.Context, m *mapping, files Files) (*Tracker, error) {
 }
 
 func (c *trackedCapture) run(ctx context.Context, tracker *Tracker) error {
-	// QEMU finishes all I/O when it stops, and promises that of no other command.
-	settle := func() error { return c.pauseFor(func() error { return nil }) }
+	settle := func() error { return c.count(c.finishIO()) }
 	rest, err := tracker.CopyAhead(ctx, c.volume, AheadOptions{WorkDir: c.options.WorkDir, Allowance: c.options.Allowance, Settle: settle})
 	if err != nil {
 		return err
 	}
 	defer rest.Close()
-	if err := c.pauseFor(func() error { return c.takeRest(ctx, rest) }); err != nil {
+	if err := c.count(c.atOneMoment(func() error { return c.takeRest(ctx, rest) })); err != nil {
 		return err
 	}
 	c.stats.DirtyBytes = rest.CopiedBytes
@@ -88,17 +88,13 @@ func (c *trackedCapture) run(ctx context.Context, tracker *Tracker) error {
 	return c.addDevices()
 }
 
-func (c *trackedCapture) pauseFor(work func() error) error {
-	pause, err := whileStopped(c.monitor, c.mapping.pid, c.options, work)
+func (c *trackedCapture) count(pause time.Duration, err error) error {
 	c.stats.Pause += pause
 	return err
 }
 
 // takeRest has the steps of capture.take, in the same order and for the same reasons.
 func (c *trackedCapture) takeRest(ctx context.Context, rest *Rest) (err error) {
-	if err := c.devices.save(); err != nil {
-		return err
-	}
 	if err := rest.Take(); err != nil {
 		return err
 	}

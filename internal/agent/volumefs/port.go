@@ -18,6 +18,8 @@ type Port struct {
 	Opening func() (isAllowed bool)
 	// Writing is called during a write by a thread of the process, which it may refuse. It must not keep the data.
 	Writing func(thread int, data []byte, offset int64) (isAllowed bool)
+	// Closing, if set, is called during a close. Linux before 5.16 may not report that.
+	Closing func()
 }
 
 // A port is the node of a Port. The next server does not know it, and so fails its requests.
@@ -55,12 +57,31 @@ func (p *port) open(in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	if int(in.Pid) != p.PID && processOf(in.Pid) != p.PID {
 		return fuse.EPERM
 	}
-	out.OpenFlags = fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH
+	out.OpenFlags = fuse.FOPEN_DIRECT_IO
+	if p.Closing == nil {
+		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
 	return p.ask(func() bool { return p.Opening == nil || p.Opening() })
 }
 
 func (p *port) write(in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	return uint32(len(data)), p.ask(func() bool { return p.Writing(int(in.Pid), data, int64(in.Offset)) })
+}
+
+// Flush is called when a process closes a port that has Closing. Every other file is opened with FOPEN_NOFLUSH.
+func (fs *FS) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	switch node := fs.node(in.NodeId).(type) {
+	case nil: // a port that has been removed, or was the last server's
+		return fuse.OK
+	case *port:
+		if node.Closing != nil {
+			return node.ask(func() bool {
+				node.Closing()
+				return true
+			})
+		}
+	}
+	return fuse.ENOSYS // This kernel ignores FOPEN_NOFLUSH, and from now on reports no close at all.
 }
 
 func (p *port) ask(isAllowed func() bool) fuse.Status {

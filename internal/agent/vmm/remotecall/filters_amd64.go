@@ -13,8 +13,8 @@ import (
 
 // checkFilters returns an error unless each seccomp filter of a stopped thread allows the system call in some
 // registers. A filter may kill the process, so we run the filters ourselves instead of trying the call.
-func (t *tracee) checkFilters(call unix.PtraceRegs) error {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", t.id))
+func (t caller) checkFilters(call unix.PtraceRegs) error {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", t.ID))
 	if err != nil || bytes.Contains(status, []byte("\nSeccomp:\t0\n")) {
 		return err
 	}
@@ -36,10 +36,10 @@ func (t *tracee) checkFilters(call unix.PtraceRegs) error {
 	}
 }
 
-func (t *tracee) filter(index int) (*bpf.VM, error) {
+func (t caller) filter(index int) (*bpf.VM, error) {
 	raw := make([]bpf.RawInstruction, unix.BPF_MAXINSNS)
 	length, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SECCOMP_GET_FILTER,
-		uintptr(t.id), uintptr(index), uintptr(unsafe.Pointer(&raw[0])), 0, 0)
+		uintptr(t.ID), uintptr(index), uintptr(unsafe.Pointer(&raw[0])), 0, 0)
 	if errno != 0 {
 		return nil, errno
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
+	"github.com/tidemark/tidemark/internal/agent/vmm/tracee"
 	"github.com/tidemark/tidemark/internal/agent/vmm/tracktest"
 	"github.com/tidemark/tidemark/internal/base/testreport"
 )
@@ -27,30 +28,30 @@ func TestMain(m *testing.M) {
 	}
 	runtime.LockOSThread()
 	for {
-		t := &tracee{id: pid}
+		t := caller{&tracee.Thread{ID: pid}}
 		err := t.takeSteps(steps)
 		if err != errBusy {
 			fmt.Print("dying with the error ", err)
 			_ = unix.Kill(os.Getpid(), unix.SIGKILL)
 		}
-		t.detach()
+		t.Detach()
 		time.Sleep(time.Millisecond)
 	}
 }
 
 const stepsOfACall = 6
 
-func (t *tracee) takeSteps(count int) (err error) {
+func (t caller) takeSteps(count int) (err error) {
 	var wait unix.PtraceRegs
 	steps := [stepsOfACall]func(){
-		func() { err = t.request(unix.PTRACE_SEIZE, unix.PTRACE_O_TRACESYSGOOD) },
+		func() { _, err = tracee.Seize(t.ID) },
 		func() { wait, err = t.stopAtEntryOf(unix.SYS_PPOLL) },
 		func() { err = t.replace(wait, unix.SYS_USERFAULTFD, unix.O_CLOEXEC) },
-		func() { err = t.request(unix.PTRACE_SYSCALL, 0) },
+		func() { err = t.Step() },
 		func() {
-			_ = unix.Waitid(unix.P_PID, t.id, new(unix.Siginfo), unix.WSTOPPED|unix.WNOWAIT|unix.WALL, nil)
+			_ = unix.Waitid(unix.P_PID, t.ID, new(unix.Siginfo), unix.WSTOPPED|unix.WNOWAIT|unix.WALL, nil)
 		},
-		func() { _, err = t.await() },
+		func() { _, err = t.Await() },
 	}
 	for i := 0; i < count && err == nil; i++ {
 		steps[i]()
