@@ -36,6 +36,7 @@ func TestAFirecrackerCanBeSavedAfterACheckpointDuringAnOutage(t *testing.T) {
 	}
 }
 
+// The fake gives up at once, so it stands for a Firecracker whose main thread the agent could not hold.
 func TestAFirecrackerCanBeSavedAfterAFaultThatMetItsPause(t *testing.T) {
 	bug := knownbug.Open(t, "fault-during-a-firecracker-pause")
 	w := newWorld(t, 1)

@@ -24,6 +24,7 @@ func TestAFirecrackerWhoseProcessorsAnsweredLateIsNotSavedAgain(t *testing.T) {
 	h.volume("checkpoint", "vm", "--no-vm")
 }
 
+// The fake has no thread for its API, so it stands for a Firecracker that the agent cannot trace.
 func TestTheOwnersPauseDuringACaptureIsKept(t *testing.T) {
 	bug := knownbug.Open(t, "pause-during-a-capture")
 	w := newWorld(t, 1)

@@ -188,11 +188,16 @@ func TestADiskWhoseWritesGoElsewhereIsRefused(t *testing.T) {
 // A server that is killed during a pause leaves the VM to the next, which may have to wait for the
 // monitor. Until it has resumed the VM, that pause must not be taken for the owner's.
 func TestAnInterruptedPauseIsNotTakenForTheOwners(t *testing.T) {
+	t.Run("WithinOneCommand", func(t *testing.T) { interruptPauses(t, host.startQEMU) })
+	t.Run("AfterStop", func(t *testing.T) { interruptPauses(t, host.startConfinedQEMU) })
+}
+
+func interruptPauses(t *testing.T, start func(host, string) *qemu) {
 	w := newWorld(t, 1)
 	h := w.startHost()
 	h.needResend()
 	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
-	q := h.startQEMU("vm")
+	q := start(h, "vm")
 	for range 3 {
 		q.io(`slow "aio_write -q 0 4k"`) // the agent's stop waits a second for this
 		caller, leave := context.WithCancel(w.ctx)

@@ -138,20 +138,25 @@ func TestAQEMUThatItsOwnerStopsDuringACaptureStaysStopped(t *testing.T) {
 	h.wantMemoryOfItsRegisters("fork", string(checkpoint.data))
 }
 
-// Such a QEMU is stopped with "stop", so it cannot go on by itself.
+// startConfinedQEMU starts one that cannot see the mount. A capture sends it "stop", so it cannot go on by itself.
+func (h host) startConfinedQEMU(volume string) *qemu {
+	cmd, dir := h.qemuCommand(volume)
+	confine := []string{"-chroot", h.w.TempDir()}
+	if help, _ := exec.Command(qemuProgram, "-help").Output(); strings.Contains(string(help), "chroot=") {
+		confine = []string{"-run-with", fmt.Sprint("chroot=", h.w.TempDir())}
+	}
+	cmd.Args = append(cmd.Args, confine...)
+	q := h.launchQEMU(cmd, dir)
+	q.awaitRunning()
+	return q
+}
+
 func TestAQEMUThatCannotSeeTheMountIsSavedAndOutlivesAKilledServer(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost()
 	h.needResend()
 	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
-	cmd, dir := h.qemuCommand("vm")
-	confine := []string{"-chroot", t.TempDir()}
-	if help, _ := exec.Command(qemuProgram, "-help").Output(); strings.Contains(string(help), "chroot=") {
-		confine = []string{"-run-with", fmt.Sprint("chroot=", t.TempDir())}
-	}
-	cmd.Args = append(cmd.Args, confine...)
-	q := h.launchQEMU(cmd, dir)
-	q.awaitRunning()
+	q := h.startConfinedQEMU("vm")
 	h.wantMemoryOfItsRegisters("fork", h.checkpoint("vm"))
 
 	w.eventually("a server has been killed during a pause", func() bool {

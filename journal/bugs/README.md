@@ -105,7 +105,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A salvage destroyed the end of a log whose root key was lost, so finding the key did not bring it back. | Fixed | `TestASalvageKeepsTheEndOfALogWhoseKeyIsFoundLater` in `test` | One more object for each such shard. | [Journal](../../journal/bugs/a-salvage-destroyed-a-head-that-it-could-not-open.md) |
 | Lost data | A revert was missed against a node that had been cut off. | Fixed | `TestALapseIsFoundAgainstANodeThatWasCutOffDuringAnEarlierOne` and `TestALapseIsFoundAgainstANodeThatOnlyOthersHadReached` in `internal/engine/raft/cluster/gossip` | A roster has an uptime for each live node. One long pause of a VM may count as several lapses. | [Journal](../../journal/bugs/a-revert-was-missed-against-a-cut-off-node.md) |
 | Lost data | The automatic fence of such a holder ended a new hold. | Fixed | None. That fence was undone. | The leak is back. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
-| Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Open |  |  | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
+| Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Fixed in part | `TestAQEMUThatItsOwnerStopsDuringACaptureStaysStopped`, `TestAFirecrackerThatItsOwnerPausesDuringACaptureStaysPaused`, `TestTheOwnersPauseDuringACaptureIsKept` in `internal/agent` | The owner's requests wait during a capture. Firecracker's API is traced during the pause. | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
 | Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  |  |
 | Wrong answer | If the leader changes during a deletion that began just after an undeletion, the deletion can get `snapshot_undeleted`. | Open | `TestAnUndeletionKeepsItsAgeUnderANewLeader` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/an-undeletion-did-not-age.md) |
 | Wrong answer | `agent warm` on a full disk reports bytes that it has not cached. | Fixed | `TestWarmingAdmitsWhatAFullDiskLeftOut` in `internal/agent` |  | [Journal](../../journal/bugs/warming-counted-what-the-cache-had-refused.md) |
@@ -198,7 +198,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | A starting node called peers that it knew to be revoked. | Fixed | `TestAStartingNodeCallsNoPeerThatItKnowsToBeRevoked` in `internal/node` | None. | [Journal](../../journal/bugs/a-starting-node-called-revoked-peers.md) |
 | Hang | A VM whose changed memory is larger than the free room of the state disk cannot be saved. | Open | `TestAVMWithMoreMemoryThanTheStateDiskIsSaved` in `internal/agent` |  | [Journal](../../journal/bugs/a-capture-needs-room-for-all-changed-memory.md) |
 | Hang | Two VMs whose captures have failed can keep each other's room, so that neither is saved. | Open | `TestTwoVMsWhoseCapturesHaveFailedAreSavedInTurn` in `internal/agent` |  | [Journal](../../journal/bugs/failed-captures-keep-their-room.md) |
-| Hang | A fault that begins just as Firecracker is paused, and lasts over 30 s, leaves it unable to be saved. | Open | `TestAFirecrackerCanBeSavedAfterAFaultThatMetItsPause` in `internal/agent` |  | [Journal](../../journal/bugs/an-outage-ruined-a-firecrackers-pauses.md) |
+| Hang | A fault that begins just as Firecracker is paused, and lasts over 30 s, leaves it unable to be saved. | Fixed in part | `TestAFirecrackerIsSavedAlthoughAProcessorStallsThroughItsPause`, `TestAFirecrackerCanBeSavedAfterAFaultThatMetItsPause` in `internal/agent` | Such a pause lasts until the store is back. | [Journal](../../journal/bugs/an-outage-ruined-a-firecrackers-pauses.md) |
 | Hang | A merge can need room for all of a volume's data, so checkpoints stop at depth 60 on a smaller state disk. | Fixed | `TestCheckpointsGoOnWhenAVolumeOutgrowsTheStateDisk` in `internal/agent` | A layer for which the disk has no room is compressed up to four times. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
 | Hang | The cache can take the room that a checkpoint needs. | Fixed | `TestTheCacheLeavesRoomForACheckpoint` in `internal/agent` | Writes and checkpoints evict the cache. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
 | Hang | An agent confirms checkpoints of very many files whose indexes it cannot open again. | Fixed | `TestAnAgentCanOpenWhatItHasSaved` in `internal/agent` | One open may take a quarter of `--max-memory`. | [Journal](../../journal/bugs/an-agent-could-not-open-the-indexes-that-it-had-saved.md) |
@@ -258,6 +258,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | A capture that does not fit fills the state disk, so no volume of the host can be saved. | Fixed | `TestACaptureThatDoesNotFitLeavesOtherVolumesAWayToBeSaved` in `internal/agent` | A capture fails up to 8 MiB and 0.4% of the unsaved bytes sooner. | [Journal](../../journal/bugs/a-failed-capture-took-the-last-block.md) |
 | Hang | Each volume's first 64 MiB can take all the room that is kept for captures. | Fixed | `TestManySmallWritersLeaveRoomToCaptureAVM` in `internal/agent` | Such writes get `ENOSPC` sooner, and take a `statfs` for each 4 MiB. | [Journal](../../journal/bugs/small-writers-took-the-room-for-captures.md) |
 | Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Fixed in part | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test` | 400 new containers an hour, and not 500. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
+| Leak | Each checkpoint with a wrong `--firecracker-dir` left another copy of the VM's memory there. | Fixed | `TestCheckpointsWithAWrongDirectoryDoNotFillIt` in `internal/agent` | None | [Journal](../../journal/bugs/a-wrong-directory-filled-with-copies-of-memory.md) |
 | Leak | Nothing reports the holds of a command that died with its state directory. | Fixed | `TestTheHoldsOfACommandThatDiedWithItsDirectoryAreReported` in `test` | One more call when a command ends. | [Journal](../../journal/bugs/a-dead-containers-holds-stay-unreported.md) |
 | Leak | If one key makes its whole DELETE request fail, the other layers of that batch stay too. | Fixed | `TestAKeyThatFailsItsWholeDeleteRequestKeepsNoOtherLayer` in `test`, `TestTheSweepWorksOffABacklogBesideABadKey` in `internal/collector` | 14 more requests to find one bad key among 128. | [Journal](../../journal/bugs/a-bad-key-kept-its-batch.md) |
 | Leak | A stray object whose HEAD keeps failing stops its shard's scan and `fsck`, and `status` is silent. | Fixed | `TestAStrayObjectThatCannotBeReadDoesNotStopTheScan` in `test`, `TestTheScanWorksOffABacklogBesideABadObject` in `internal/collector` | A stale listing together with a failed HEAD can make `fsck` count a stray object that is gone. | [Journal](../../journal/bugs/a-stray-object-stopped-the-scan.md) |

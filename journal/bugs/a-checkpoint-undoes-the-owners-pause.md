@@ -1,18 +1,42 @@
 # A checkpoint undoes a pause that comes during its own
 
-**Found by** a model that tested cb26539d with Firecracker 1.16.2. **Open.**
+**Found by** a tester (a model), at cb26539d with Firecracker 1.16.2. **Fixed in part.**
 
-**How it shows.** The owner pauses a VM while a scheduled checkpoint has it paused. That succeeds, and the checkpoint then resumes the VM. Nothing is lost, since `--last` refuses a VM that runs.
+**How it showed.** The owner paused a VM while a scheduled checkpoint had it paused. That succeeded, and the checkpoint then resumed the VM. Nothing was lost, since `--last` refuses a VM that runs.
 
-**Cause.** Neither Firecracker nor QEMU counts pauses.
+**Cause.** Neither VMM counts pauses. QEMU's `do_vm_stop` sends no event for a VM that is stopped already, and Firecracker's `pause_vm` only sets its state again. Even a way to tell would leave a gap before the resume. So the owner's request must wait instead.
 
-**What was tried.** Firecracker serves the requests of one write before any others. With the pause, the snapshot and the resume in one write, none of 255 other requests came in between, in 200 captures.
-But the snapshot is then asked for even if the pause has failed. After a processor had stalled through one such capture, five of five later ones succeeded with [the registers of the one before](a-stalled-firecracker-saved-old-registers.md). So it was not built into the agent.
-The agent now refuses such a Firecracker, which may make this safe. It would serve only tracked captures, since the others have work to do between the requests.
+**Fix for QEMU.** `xen-save-devices-state` stops a running VM itself, and resumes only one that it has stopped. QEMU runs no other command meanwhile. The agent gives it a port as its output, and copies the last pages and freezes the disks while QEMU waits in `close`. It sends neither `stop` nor `cont`.
 
-One write would also leave a gap. Its resume is sent before the agent can know whether the owner's pause came just after the agent's last look.
-A pause through the agent would close that, but is a new call that owners would have to use.
+**Fix for Firecracker.** One thread serves all connections from a level-triggered epoll. From before its look at the VM's state until after its resume, the agent traces that thread, and removes other processes' events from what `epoll_wait` returns. The kernel reports those again, so a killed agent leaves nothing to put back.
 
-Counting how often the processors' threads wake would only narrow the race, and a signal would leave the VM paused for good.
+An owner paused at random for 25 s, while checkpoints ran back to back. Each cell is one run on the real VMM.
 
-**Test.** `TestTheOwnersPauseDuringACaptureIsKept` in `internal/agent`, which is expected to fail.
+| Pauses that were undone | Before | After |
+|---|--:|--:|
+| QEMU 7.2 | 9 of 260 | 0 of 258 |
+| Firecracker 1.16.2, tracked | 8 of 251 | 0 of 245 |
+| Firecracker 1.16.2, full snapshots | 7 of 80 | 0 of 77 |
+
+In another run, 81 faults were aimed at the tracing: in turn a kill of the server, and `SIGSTOP` with `SIGCONT` for Firecracker. The guest and five forks were right.
+
+**Other options.**
+
+| Option | Why not |
+|---|---|
+| Send Firecracker the pause, the snapshot and the resume in one write | None of 255 other requests came in between, in 200 captures. But the snapshot is asked for even if the pause has failed, and then has [old registers](a-stalled-firecracker-saved-old-registers.md). The resume is sent before the agent knows whether the owner's pause came just before. And untracked captures have work to do between the requests. |
+| Count how often the processors' threads wake, or watch their `immediate_exit` | That only narrows the race, and a signal or the owner's snapshot would leave the VM paused for good. Not built. |
+| Disable the other connections in a copy of Firecracker's epoll | A killed agent would leave the API dead. Not built. |
+| Give QEMU a pipe as its output | Nothing marks the last write, and saving a device may still change memory before that. Not built. |
+| A pause through the agent | Owners would have to use a new call. |
+
+**What is left.** The owner's pause is still undone in three cases.
+
+- The agent cannot trace Firecracker, or QEMU cannot be held at a port. Refusing such a VM's checkpoints would be worse.
+- The server is killed while it has a Firecracker paused. The owner's request is then served before the next server's resume.
+- A suspension fails. Its pause lasts through the upload, which is too long to keep the owner waiting.
+
+**Cost.** The owner's requests wait during a capture. Firecracker's API thread stops twice for each system call in the pause, and each of QEMU's short stops also saves its devices. The pause's length was not measured.
+
+**Tests.** `TestAQEMUThatItsOwnerStopsDuringACaptureStaysStopped`, `TestAFirecrackerThatItsOwnerPausesDuringACaptureStaysPaused`, `TestAFirecrackersOwnerIsAnsweredIfTheServerIsKilledDuringACapture` and `TestAQEMUThatCannotSeeTheMountIsSavedAndOutlivesAKilledServer` in `internal/agent`.
+`TestTheOwnersPauseDuringACaptureIsKept` shows the first case that is left, and is expected to fail.

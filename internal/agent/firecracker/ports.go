@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"hash/crc64"
 	"net/http"
+	"os"
 	"path"
+	"sync/atomic"
 
+	"github.com/tidemark/tidemark/internal/agent/isolated"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
 )
@@ -106,12 +109,33 @@ func (c *trackedCapture) learnRegions(ctx context.Context) ([]vmm.Region, error)
 // snapshotInto asks a paused VM for a snapshot of some kind, and returns Firecracker's answer.
 func (c *trackedCapture) snapshotInto(ctx context.Context, kind string, state, memory volumefs.Port) error {
 	request := map[string]string{"snapshot_type": kind}
+	var wasOpened atomic.Bool
 	for field, port := range map[string]volumefs.Port{"snapshot_path": state, "mem_file_path": memory} {
 		port.PID = c.result.PID
+		opening := port.Opening
+		port.Opening = func() bool {
+			wasOpened.Store(true)
+			return opening == nil || opening()
+		}
 		name, remove := c.FS.AddPort(c.volume, port)
-		defer remove()
 		request[field] = path.Join(c.directory, name)
+		defer func() {
+			remove()
+			if !wasOpened.Load() {
+				removeStray(c.result.PID, request[field])
+			}
+		}()
 	}
 	// Like the request to pause, this one must have its answer before we resume the VM.
 	return c.paused.call(context.WithoutCancel(ctx), http.MethodPut, "/snapshot/create", request, nil)
+}
+
+// removeStray removes the plain file that a Firecracker has made for a port, because its directory was not the volume.
+// That file may have all of the VM's memory. Its name is random, so it can be nobody else's.
+func removeStray(pid int, file string) {
+	start := "cwd"
+	if path.IsAbs(file) {
+		start = "root"
+	}
+	_ = isolated.Do(func() error { return os.Remove(fmt.Sprintf("/proc/%d/%s/%s", pid, start, file)) }) // there may be none
 }
