@@ -9,6 +9,7 @@
 **Fix.** The agent lists the unanswered reads of each memory file. Before a pause it waits for those, for as long as the Firecracker has made one, or has a thread that waits for a page. Waiting for all of them would let one fork's unreadable page stop the others' checkpoints.
 
 **Second fix.** A processor can begin to wait in the moment between that look and the pause. Firecracker sends a signal with each request, so such a processor has one pending. If a pause has had no answer for 250 ms and that is so, the agent stops Firecracker's main thread with ptrace until the processor has answered. That thread looks for an answer before it looks at its deadline, so the pause succeeds however late.
+With Firecracker 1.16.2, an outage of 40 s began once a pause was waiting for a fault. Without this fix, that checkpoint and five later ones failed. With it, they succeeded (one run each). Three earlier set-ups missed the moment, because the guest had its page by then.
 `SIGSTOP` would stop the processor too, before its answer. Failing the read would kill the guest. And no request of the API takes a late answer out of the queue.
 
 **What is left.** If the agent may not trace Firecracker, or its server is replaced during that wait, Firecracker can still give up. The agent then refuses it as before, and saves only the disks.
