@@ -49,10 +49,28 @@ A minimal FUSE server on Linux 7.3, with protocol 7.46, showed what `sync -f` se
 | Option | Result |
 |---|---|
 | An ordinary mount | No SYNCFS arrived. |
-| A `fuseblk` mount on a loop device | SYNCFS arrived, so this is the fix left to try. It was not built. The agent would need a block device, even in a container, and we expect every `sync` of the host to wait while its server is down. |
+| A `fuseblk` mount on a loop device | SYNCFS arrived. It was built, and is not safe; see below. |
 | `FUSE_HAS_SYNCFS` | It comes with protocol 7.47, so this kernel could not test it. |
 | Sync every write | About ten times slower, as above. |
 | Read the unsynced maps after a reboot | A map may mark a block whose data never arrived, which would put zeros over saved data. |
+
+## The mount on a block device
+
+[The patch](../../lab/alternatives/fuseblk/README.md) makes the open bug's test pass on Linux 7.3. Its programs and those of cb26539d then ran the same steps, once each:
+
+| Step | The ordinary mount | `fuseblk` |
+|---|---|---|
+| The server is stopped, the supervisor gets SIGTERM, and the server is killed | The agent ends. | The supervisor hangs in `fuse_conn_destroy`. An unmount now waits for the answer to DESTROY, and only the supervisor can start a server. Aborting the connection ended it. |
+| `syncfs` while the agent is frozen | It returns. | It waits for the agent. |
+| cb26539d's `push --diff` of a volume's file | It is refused, as it must be. | It is accepted, because that program knows a volume by the type `fuse.tidemark`, and the kernel now says `fuseblk.tidemark`. The one snapshot that was tried had the right bytes. |
+
+The first could be mended in the supervisor, but the wait falls on whoever drops the last copy of the mount, such as a jail. The others come with the design:
+
+- A plain `sync` visits every mount. systemd keeps this one while the agent is stopped, so we expect each `sync` of the host to wait until then. That was not run, since the machine was shared.
+- cb26539d's supervisor and server look for the same type. From reading, they would neither clear such a mount nor find its device after a rollback.
+- An upgrade keeps the old mount for as long as VMs use it. A container with only `/dev/fuse` has no loop device, and Linux before 6.18 sends no SYNCFS to `fuseblk`. The loss would stay in all three.
+
+So it stays out. What is left is `FUSE_HAS_SYNCFS`, which needs no block device, no DESTROY and no other type, and can use the patch's handler. It still makes `sync` wait for a stopped agent.
 
 ## Limits
 
