@@ -171,6 +171,8 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 	}
 	if a.controlOf(v, req) != nil {
 		_ = v.Sync() // A VMM syncs its disks while its VM is paused, and then finds less to do, or this error.
+		done := v.AllowOffloads(ctx, optionsOf(req))
+		defer done()
 	}
 	switch req.Vmm.(type) {
 	case *api.CheckpointVolumeRequest_Firecracker:

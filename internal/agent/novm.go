@@ -44,7 +44,7 @@ func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (capture
 	sum, err := a.readVMFiles(ctx, v, true)
 	memory := vmMemoryOf(v)
 	if err == nil {
-		err = a.fs.Exclusively(v, memory, func(file *volume.File) error { return file.RepeatChanges(ctx) })
+		err = a.fs.Exclusively(v, memory, func(file *volume.File) error { return checkpoint.Keep(ctx, file) })
 	}
 	if err == nil {
 		err = leaveOutVMFiles(checkpoint)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
@@ -40,7 +41,6 @@ func TestManySmallWritersLeaveRoomToCaptureAVM(t *testing.T) {
 }
 
 func TestAVMWithMoreMemoryThanTheStateDiskIsSaved(t *testing.T) {
-	bug := knownbug.Open(t, "capture-needs-room")
 	w := newWorld(t, 1)
 	const size = 8 * mib
 	h := w.startHostOnSmallDisk(6 * mib)
@@ -49,7 +49,7 @@ func TestAVMWithMoreMemoryThanTheStateDiskIsSaved(t *testing.T) {
 	err := h.beginCommand("checkpoint", "vm", "--firecracker", f.socket).await()
 	w.eventually("the VM runs", f.isRunning)
 	if err != nil {
-		bug.Errorf("the checkpoint got %v", err)
+		t.Errorf("the checkpoint got %v", err)
 	}
 }
 
@@ -78,7 +78,6 @@ func TestACaptureThatDoesNotFitLeavesOtherVolumesAWayToBeSaved(t *testing.T) {
 
 // Each VM fits on the disk alone. Two captures that ran at once would leave the same halves behind.
 func TestTwoVMsWhoseCapturesHaveFailedAreSavedInTurn(t *testing.T) {
-	bug := knownbug.Open(t, "failed-captures-keep-room")
 	w := newWorld(t, 1)
 	const size = 8 * mib
 	h := w.startHostOnSmallDisk(12 * mib)
@@ -95,6 +94,104 @@ func TestTwoVMsWhoseCapturesHaveFailedAreSavedInTurn(t *testing.T) {
 	t.Log("beside the filler:", save("a"))
 	w.check(os.Remove(filler))
 	if b, a := save("b"), save("a"); a != nil && b != nil {
-		bug.Errorf("neither can be saved: %v", a)
+		t.Errorf("neither can be saved: %v", a)
+	}
+}
+
+func (h host) wantSaved(name string, f *fakeFirecracker, flags ...string) {
+	h.w.Helper()
+	snapshot := h.volume(append([]string{"checkpoint", name, "--firecracker", f.socket}, flags...)...)
+	h.w.wantSnapshot(snapshot, files{"memory": f.memory, "state": f.devices})
+}
+
+func TestVMsThatOutgrowTheStateDiskAreSavedAtOnce(t *testing.T) {
+	w := newWorld(t, 1)
+	const size = 8 * mib
+	h := w.startHostOnSmallDisk(6 * mib)
+	var waits []func()
+	for _, name := range []string{"a", "b", "c"} {
+		h.create(name, map[string]int64{"memory": size})
+		f := h.startBusyFirecracker(noise(size))
+		first := h.beginCommand("checkpoint", name, "--firecracker", f.socket)
+		waits = append(waits, func() {
+			w.check(first.await())
+			f.run(1, 2, 3)
+			h.wantSaved(name, f, "--save-as", "default/"+name)
+			h.wantSaved(name, f)
+			w.check(h.closeIfSaved(name))
+		})
+	}
+	for _, wait := range waits {
+		wait()
+	}
+	w.eventually("all holds are released", func() bool { return w.holds(h.Status().Holder) == 0 })
+}
+
+func TestAGrantLetsAVMOutgrowTheStateDisk(t *testing.T) {
+	s := newScheduler(t)
+	w, h := s.w, s.host
+	h.KillAll()
+	w.diskOfSize(h.State, 6*mib)
+	h.start()
+	_, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Grant: s.grant(w.push(files{"memory": noise(16 * mib)}), "1")})
+	w.check(err)
+	h.wantSaved("vm", h.startBusyFirecracker(noise(16*mib)))
+}
+
+func TestATrackedQEMUThatOutgrowsTheStateDiskIsSaved(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newTrackingHost("--cache", w.TempDir())
+	w.diskOfSize(h.State, 6*mib)
+	h.start()
+	h.open("vm", w.pushQEMUFiles())
+	q := h.startDrivenQEMU("vm", "cache=writeback")
+	q.write(freeAt, noise(8*mib))
+	q.wantCopied(h, 8*mib)
+	q.wantCopied(h, 0)
+}
+
+func TestAnUntrackedQEMUThatOutgrowsTheStateDiskIsSaved(t *testing.T) {
+	bug := knownbug.Open(t, "capture-needs-room")
+	h := newWorld(t, 1).startHostOnSmallDisk(6 * mib)
+	h.open("vm", h.w.pushQEMUFiles())
+	q := h.startLockedQEMU("vm")
+	if err := h.beginCommand("checkpoint", "vm").await(); err != nil {
+		bug.Errorf("the checkpoint got %v", err)
+		return
+	}
+	q.wantCheckpoint(h, "vm")
+}
+
+// failCaptureInOutage returns a VM whose capture has filled the state disk and failed, and the disk of its volume "vm".
+func (h host) failCaptureInOutage() (*fakeFirecracker, []byte) {
+	w := h.w
+	h.create("vm", map[string]int64{"memory": 8 * mib})
+	disk := noise(page)
+	w.check(os.WriteFile(h.Path("vm", "disk"), disk, 0o600))
+	f := h.startBusyFirecracker(noise(8 * mib))
+	w.refusingUploads.Store(true)
+	defer w.refusingUploads.Store(false)
+	h.wantRefusal(1, "no space left", "checkpoint", "vm", "--firecracker", f.socket)
+	w.eventually("the VM runs", f.isRunning)
+	return f, disk
+}
+
+func TestAVMIsSavedAfterItsCaptureHasFilledTheDiskInAnOutage(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHostOnSmallDisk(6 * mib)
+	f, disk := h.failCaptureInOutage()
+	h.KillServer()
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices, "disk": disk})
+}
+
+func TestDisksAreSavedWithoutAVMWhoseCaptureHasFilledTheDisk(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHostOnSmallDisk(6 * mib)
+	f, disk := h.failCaptureInOutage()
+	captured, err := os.ReadFile(h.Path("vm", "memory.diff"))
+	w.check(err)
+	for range 2 {
+		w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), files{"memory": make([]byte, len(f.memory)), "disk": disk})
+		w.wantFile(h.Path("vm", "memory.diff"), captured)
 	}
 }

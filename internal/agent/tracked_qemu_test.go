@@ -131,15 +131,21 @@ func TestAServerIsReplacedWhileItsTrackedQEMUWaitsForTheStore(t *testing.T) {
 	q.wantMemoryIn(h.checkpoint("vm"))
 }
 
-func TestAQEMUThatCannotBeTrackedIsCapturedInFull(t *testing.T) {
-	w := newWorld(t, 1)
-	h := w.startTrackingHost()
-	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
-	cmd, dir := h.qemuCommand("vm")
+// startLockedQEMU starts one whose memory is locked, and so is all written and cannot be tracked.
+func (h host) startLockedQEMU(volume string) *qemu {
+	cmd, dir := h.qemuCommand(volume)
 	cmd.Args = append(cmd.Args, "-overcommit", "mem-lock=on")
 	cmd.Args[slices.Index(cmd.Args, "tcg")] += ",tb-size=8" // all of that is locked too
 	q := h.launchQEMU(cmd, dir)
 	q.awaitRunning()
+	return q
+}
+
+func TestAQEMUThatCannotBeTrackedIsCapturedInFull(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startTrackingHost()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
+	q := h.startLockedQEMU("vm")
 	q.wantCheckpoint(h, "vm")
 	if !h.hasLogged("pinned or locked memory") {
 		t.Error("the agent has not said why it took a full capture")

@@ -53,6 +53,8 @@ type world struct {
 	downloaded atomic.Int64
 	// stall, if set, is taken by the next upload of a layer, which waits until it is closed.
 	stall atomic.Pointer[storetap.Stall]
+	// While refusingUploads is set, the store takes no layer.
+	refusingUploads atomic.Bool
 	// While refusingHeads is set, no shard can ship its log.
 	refusingHeads atomic.Bool
 	// While refusingNodes is set, the store serves only presigned URLs.
@@ -99,6 +101,10 @@ func startWorldWith(t *testing.T, wants security, o local.Options) *world {
 	tap.Request = func(out http.ResponseWriter, r *http.Request, store http.Handler) {
 		if stall := w.stall.Load(); stall != nil {
 			stall.Await(w.ctx, r)
+		}
+		if w.refusingUploads.Load() && r.Method == http.MethodPut && storetap.Presigned(r) {
+			http.Error(out, "the test says no", http.StatusServiceUnavailable)
+			return
 		}
 		if w.refusingNodes.Load() && !storetap.Presigned(r) {
 			http.Error(out, "the test says no", http.StatusServiceUnavailable)

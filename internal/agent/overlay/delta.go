@@ -439,8 +439,12 @@ func (d *delta) punch(from, to int64, below fetched) error {
 		return err
 	}
 	// This only frees space, so it does not matter if the file system cannot do it.
-	_ = unix.Fallocate(int(d.data.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, wholeFrom, wholeTo-wholeFrom)
+	_ = d.freeData(wholeFrom, wholeTo)
 	return nil
+}
+
+func (d *delta) freeData(from, to int64) error {
+	return unix.Fallocate(int(d.data.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, from, to-from)
 }
 
 // pieceAt returns the longest piece that starts at from, and ends by to.

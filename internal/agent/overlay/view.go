@@ -150,6 +150,19 @@ func (v *View) ReadAt(ctx context.Context, name string, p []byte, offset int64) 
 	return n, nil
 }
 
+// File returns one of the View's files, whose reads end with ctx.
+func (v *View) File(ctx context.Context, name string) io.ReaderAt { return viewFile{ctx, v, name} }
+
+type viewFile struct {
+	ctx  context.Context
+	view *View
+	name string
+}
+
+func (f viewFile) ReadAt(p []byte, offset int64) (int, error) {
+	return f.view.ReadAt(f.ctx, f.name, p, offset)
+}
+
 // fill reads a range, with zeros past the end of the file. It asks the base once, for all that
 // lies between the first and the last inherited byte, so that scattered writes do
 // not turn one wait for the store into many.
@@ -212,17 +225,16 @@ func (v *View) WrittenBytes() int64 {
 	return total
 }
 
-// HasWritten reports whether any generation has written bytes of a file, even ones that a later generation hides.
-func (v *View) HasWritten(name string) bool {
-	return slices.ContainsFunc(v.generations, func(g *generation) bool {
-		d := g.all()[name]
-		if d == nil {
-			return false
+// RoomOf returns how many bytes of a file the generations have written, even ones that a later generation hides.
+func (v *View) RoomOf(name string) (bytes int64) {
+	for _, g := range v.generations {
+		if d := g.all()[name]; d != nil {
+			d.mu.RLock()
+			bytes += d.blocks.written()
+			d.mu.RUnlock()
 		}
-		d.mu.RLock()
-		defer d.mu.RUnlock()
-		return d.blocks.written() > 0
-	})
+	}
+	return bytes
 }
 
 // DroppedBytes returns how many bytes of the base's files have been zeroed, cut off or removed.

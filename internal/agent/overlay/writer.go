@@ -18,11 +18,21 @@ const MaxFileSize = 8 << 40
 type Writer struct {
 	overlay    *Overlay
 	generation uint64
+	makeRoom   func(ctx context.Context, refusal error) error // may be nil
 }
 
 // WriterOf returns the Writer of a generation, which may be a frozen one that
 // nobody reads yet. Later generations keep the blocks that they have changed.
-func (o *Overlay) WriterOf(generation uint64) Writer { return Writer{o, generation} }
+func (o *Overlay) WriterOf(generation uint64) Writer {
+	return Writer{overlay: o, generation: generation}
+}
+
+// MakingRoom returns a Writer that calls makeRoom, with no lock and no View, when a change fails with ENOSPC.
+// It tries the change again unless that returns an error.
+func (w Writer) MakingRoom(makeRoom func(ctx context.Context, refusal error) error) Writer {
+	w.makeRoom = makeRoom
+	return w
+}
 
 // WriteAt writes to a file, and makes it longer if need be. It reads from the base
 // only for a block that it covers in part.
@@ -130,7 +140,12 @@ func (w Writer) change(ctx context.Context, c change) error {
 			below, err = v.fetchBelow(ctx, c.name, int64(missing), below)
 		}
 		v.Release()
-		if !mustFetch || err != nil {
+		triesAgain := mustFetch
+		if w.makeRoom != nil && errors.Is(err, syscall.ENOSPC) {
+			triesAgain = true
+			err = w.makeRoom(ctx, err)
+		}
+		if !triesAgain || err != nil {
 			return err
 		}
 	}

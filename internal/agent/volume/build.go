@@ -86,14 +86,7 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, err
 			if err != nil {
 				return nil, err
 			}
-			budget := cmp.Or(v.m.options.indexBudget, layer.DefaultIndexBudget)
-			if below == nil && object.IndexCost > budget {
-				return nil, fmt.Errorf("its only layer: %w", layer.ErrIndexTooLarge)
-			}
-			if below != nil && below.IndexCost(below.Depth())+object.IndexCost > budget {
-				return nil, errNoRoomForIndex
-			}
-			if err := v.checkGrowth(below, object); err != nil {
+			if err := v.checkIndexRoom(below, object); err != nil {
 				return nil, err
 			}
 			return object, v.overlay.Check()
@@ -108,6 +101,18 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, err
 		return nil, err
 	}
 	return next, nil
+}
+
+// checkIndexRoom refuses a new layer if a reader, or this host, could not open the chain that it makes.
+func (v *Volume) checkIndexRoom(below *layer.Chain, object *layer.Object) error {
+	budget := cmp.Or(v.m.options.indexBudget, layer.DefaultIndexBudget)
+	if below == nil && object.IndexCost > budget {
+		return fmt.Errorf("its only layer: %w", layer.ErrIndexTooLarge)
+	}
+	if below != nil && below.IndexCost(below.Depth())+object.IndexCost > budget {
+		return errNoRoomForIndex
+	}
+	return v.checkGrowth(below, object)
 }
 
 // checkRecordedFiles returns an error unless a chain has the files that its record says. A checkpoint

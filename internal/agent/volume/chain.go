@@ -134,6 +134,15 @@ func (c *chain) connect() {
 	})
 }
 
+// seal makes a new chain that is no snapshot readable. It waits for the proof too, because the checkpoint
+// that reads the chain may be the one that saves the volume after the catalog has lost it.
+func (c *chain) seal(ctx context.Context) error {
+	if err := c.draft.Seal(ctx); err != nil {
+		return err
+	}
+	return c.awaitProof(ctx)
+}
+
 // awaitProof returns nil only if the catalog has just confirmed a hold on the chain. With that hold comes the proof on which
 // the chain can be read even if the catalog loses it. Until then, a volume must keep the base and the writes that the chain replaces.
 func (c *chain) awaitProof(ctx context.Context) error {

@@ -78,8 +78,8 @@ func (c *Checkpoint) add(change func(overlay.Writer) error) error {
 // reads each extent from data, at the extent's own offset, before it returns. From
 // then on the changes are the volume's, like any write. If it fails, so will Publish.
 func (c *Checkpoint) Add(file string, extents []layer.Extent, data io.ReaderAt) error {
-	return c.add(func(w overlay.Writer) error {
-		if err := w.Copy(c.v.ctx, file, extents, data); err != nil {
+	return c.add(func(overlay.Writer) error {
+		if err := c.v.writerOf(c, file).Copy(c.v.ctx, file, extents, data); err != nil {
 			return fmt.Errorf("adding to %s: %w", file, err)
 		}
 		return nil
@@ -131,7 +131,7 @@ type PublishOptions struct {
 	// If it is set, a repeat of the token must give the same.
 	Mode string
 	// Omit, if set, names a file that is all zeros in the snapshot, and of which none of its layers has a byte.
-	// It must be the same in all of a volume's checkpoints. The volume keeps the file; see File.RepeatChanges.
+	// It must be the same in all of a volume's checkpoints. The volume keeps the file; see Checkpoint.Keep.
 	Omit string
 	// WorkingSet says how to arrange the memory file's pages in the layer.
 	WorkingSet WorkingSet

@@ -39,11 +39,7 @@ func (w WorkingSet) within(size int64) []layer.Extent {
 func (d difference) inputs(ctx context.Context) (inputs []layer.Input) {
 	sizes := d.view.Sizes()
 	for name, size := range sizes {
-		input := layer.Input{Name: name, Size: size, Data: viewFile{ctx, d.view, name}, Extents: d.extents(name, size)}
-		if d.parent != nil {
-			input.Base = d.parent.Image(name)
-		}
-		input.Whole = input.Base == nil
+		input := d.input(ctx, name, size)
 		if name == d.hotFile {
 			input.Hot, input.Gather = d.hot.within(size), d.hot.Gather
 			input.Cumulative = true
@@ -62,6 +58,16 @@ func (d difference) inputs(ctx context.Context) (inputs []layer.Input) {
 		}
 	}
 	return inputs
+}
+
+// input describes one file of the new layer.
+func (d difference) input(ctx context.Context, name string, size int64) layer.Input {
+	input := layer.Input{Name: name, Size: size, Data: d.view.File(ctx, name), Extents: d.extents(name, size)}
+	if d.parent != nil {
+		input.Base = d.parent.Image(name)
+	}
+	input.Whole = input.Base == nil
+	return input
 }
 
 // extents returns the blocks of a file that may differ from the parent's.
@@ -120,15 +126,4 @@ func (l *extentList) addBlocks(from, to int64, zero bool) {
 		l.extents = append(l.extents, layer.Extent{Offset: from, Length: to - from, Zero: zero})
 	}
 	l.end = to
-}
-
-// A viewFile is one file of a view, as an io.ReaderAt.
-type viewFile struct {
-	ctx  context.Context
-	view *overlay.View
-	name string
-}
-
-func (f viewFile) ReadAt(p []byte, offset int64) (int, error) {
-	return f.view.ReadAt(f.ctx, f.name, p, offset)
 }

@@ -112,6 +112,8 @@ type volumeRecord struct {
 	Work *receipt.Receipt `json:"work,omitempty"`
 	// Omitted is the chain that has the file Base.Omits.
 	Omitted *chainRecord `json:"omitted,omitempty"`
+	// Offloaded is about how many bytes of that file no checkpoint has had; see offload.go.
+	Offloaded int64 `json:"offloaded,omitempty"`
 	// Created has the sizes of the files that Create has made.
 	Created map[string]int64 `json:"created,omitempty"`
 	// Next is a checkpoint that is uploaded, and whose Publish may have been sent.

@@ -53,7 +53,7 @@ func (v *Volume) hasChangesThrough(generation uint64) bool {
 		return true
 	}
 	defer view.Release()
-	return view.HasChanges()
+	return view.HasChanges() || v.offloadedBytes() > 0
 }
 
 // IsAsOpened reports whether the volume has a mapped memory file, and is unchanged since it was
@@ -104,7 +104,7 @@ func (f *File) IsWritten() bool {
 			return true
 		}
 	}
-	return false
+	return f.v.offloadedBytes() > 0 && f.v.OmittedFile() == f.name
 }
 
 // ReadAt is as in io.ReaderAt. It waits through faults of the store until ctx ends.
@@ -120,7 +120,7 @@ func (f *File) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) 
 // WriteAt is as in io.WriterAt. The bytes have reached a local file when it returns.
 // It waits for the store only if it covers part of a block that is not cached.
 func (f *File) WriteAt(ctx context.Context, p []byte, offset int64) (int, error) {
-	if err := f.v.afterChange(f.v.overlay.WriteAt(ctx, f.name, p, offset)); err != nil {
+	if err := f.v.afterChange(f.v.writerOf(nil, f.name).WriteAt(ctx, f.name, p, offset)); err != nil {
 		return 0, err
 	}
 	return len(p), nil
@@ -136,7 +136,7 @@ func (f *File) PunchHole(ctx context.Context, offset, length int64) error {
 
 // Sync is Volume.Sync. For the memory file it flushes nothing, since a VM does not outlive its machine.
 func (f *File) Sync() error {
-	if f.v.image != nil && f.v.image.file == f.name {
+	if f.v.isMemory(f.name) {
 		return f.v.checkWrites()
 	}
 	return f.v.Sync()

@@ -92,12 +92,7 @@ func (m *Manager) merge(ctx context.Context, where placement, extension, base *c
 		return nil, err
 	}
 	// Seal it now. That saves the next checkpoint the work, and lets its bytes be read.
-	err = merged.draft.Seal(ctx)
-	if err == nil {
-		// That checkpoint reads its parent, and may be the one that saves the volume after the catalog has lost both.
-		err = merged.awaitProof(ctx)
-	}
-	if err != nil {
+	if err := merged.seal(ctx); err != nil {
 		merged.Release()
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"maps"
 
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/layer"
@@ -18,9 +19,10 @@ import (
 type splitBase struct {
 	base, omitted *chain
 	file          string
+	sizes         map[string]int64
 }
 
-func (b splitBase) Sizes() map[string]int64 { return b.base.Sizes() }
+func (b splitBase) Sizes() map[string]int64 { return b.sizes }
 
 func (b splitBase) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
 	return chainOf(b, name).ReadAt(ctx, name, p, offset)
@@ -53,7 +55,19 @@ func overlayBase(base, omitted *chain, file string) overlay.Base {
 	if omitted == nil {
 		return base
 	}
-	return splitBase{base: base, omitted: omitted, file: file}
+	sizes := base.Sizes()
+	if _, isInBase := sizes[file]; !isInBase { // it was offloaded before its first checkpoint
+		sizes = withSize(sizes, file, omitted.Sizes()[file])
+	}
+	return splitBase{base: base, omitted: omitted, file: file, sizes: sizes}
+}
+
+// withSize returns a copy of some files' sizes, with one more.
+func withSize(sizes map[string]int64, file string, size int64) map[string]int64 {
+	all := map[string]int64{}
+	maps.Copy(all, sizes)
+	all[file] = size
+	return all
 }
 
 // A content is what a checkpoint's snapshot is to have.
@@ -117,29 +131,52 @@ func (v *Volume) setOmitted(omitted *chain) {
 	}
 }
 
-// RepeatChanges makes the file's unsaved changes again. Call it between Freeze and a Publish that omits the
+// Keep makes a file's unsaved changes again in the volume. Call it before a Publish that omits the
 // file, which would otherwise drop them. Nobody else may change the file meanwhile.
-func (f *File) RepeatChanges(ctx context.Context) error {
-	view, err := f.v.view()
+// If the disk has no room for a copy of a VM's memory, the checkpoint loses that, so it must omit the file or be discarded.
+func (c *Checkpoint) Keep(ctx context.Context, f *File) error {
+	changed, err := f.changesToKeep(ctx)
+	if err != nil {
+		return err
+	}
+	end, fits := c.v.Room().BeginCopy(c.v.roomOf(f.name))
+	if fits {
+		defer end()
+	}
+	if !fits && c.v.isMemory(f.name) {
+		if err := c.takeTurn(ctx); err != nil {
+			return err
+		}
+		defer c.v.publishing.give()
+		return c.v.overlay.Move(ctx, f.name, changed, c.generation)
+	}
+	view, err := c.v.view()
 	if err != nil {
 		return err
 	}
 	defer view.Release()
+	return c.v.overlay.Copy(ctx, f.name, changed, view.File(ctx, f.name))
+}
+
+func (f *File) changesToKeep(ctx context.Context) (changed []layer.Extent, _ error) {
+	view, err := f.v.view()
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
 	// The view comes first, because a checkpoint moves bytes from the overlay into the chain.
-	if !view.HasWritten(f.name) {
+	if view.RoomOf(f.name) == 0 {
 		if isStored, err := f.isStored(ctx); !isStored {
-			return err // it is all zeros, as the checkpoint will have it
+			return nil, err // it is all zeros, as the checkpoint will have it
 		}
 	}
 	size, _ := view.Size(f.name)
-	// The list is made first, because the changes go into the view's own last generation.
-	var changed []layer.Extent
 	for piece := range view.Pieces(f.name, 0, size) {
 		if piece.Kind != overlay.Inherited {
 			changed = append(changed, layer.Extent{Offset: piece.From, Length: piece.To - piece.From, Zero: piece.Kind == overlay.Zeros})
 		}
 	}
-	return f.v.overlay.Copy(ctx, f.name, changed, viewFile{ctx, view, f.name})
+	return changed, nil
 }
 
 // isStored reports whether a layer that the volume holds may have bytes of the file.

@@ -47,7 +47,7 @@ func TestAnOmittedFileIsInNoLayerAndStaysInTheVolume(t *testing.T) {
 		default:
 			checkpoint, err := v.Freeze()
 			must(t, err)
-			must(t, v.File("memory").RepeatChanges(h.ctx()))
+			must(t, checkpoint.Keep(h.ctx(), v.File("memory")))
 			snapshot, err := checkpoint.Publish(h.ctx(), volume.PublishOptions{Omit: "memory"})
 			must(t, err)
 			expectSnapshot(t, r, snapshot, files{"memory": zeros, "disk": want["disk"]})

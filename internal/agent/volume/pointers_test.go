@@ -61,7 +61,7 @@ func (c *copier) checkpoint() (*api.Snapshot, files) {
 	must(c.t, err)
 	saved := c.want
 	if c.random.IntN(25) == 0 {
-		must(c.t, c.volume().File("memory").RepeatChanges(c.host.ctx()))
+		must(c.t, checkpoint.Keep(c.host.ctx(), c.volume().File("memory")))
 		o.Omit = "memory"
 		saved = saved.with("memory", make([]byte, copiersBlocks*block))
 	}

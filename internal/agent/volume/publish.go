@@ -297,6 +297,8 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	if record.Base.Omits != "" {
 		omitted = cmp.Or(v.omitted, v.base)
 		record.Omitted = &omitted.record
+	} else {
+		record.Offloaded = 0
 	}
 	if err := v.saveDurably(record); err != nil {
 		return err

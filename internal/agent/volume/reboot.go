@@ -59,7 +59,7 @@ func (r volumeRecord) recovered(boot string) volumeRecord {
 	}
 	lost.Extension = cmp.Or(r.Extension, lost.Extension)
 	if r.Base.Omits == r.Memory { // no checkpoint can have the memory now
-		r.Base.Omits, r.Omitted = "", nil
+		r.Base.Omits, r.Omitted, r.Offloaded = "", nil, 0
 	}
 	r.Rebooted = &lost
 	r.Boot = boot

@@ -47,22 +47,14 @@ type destination struct {
 // destinationOf needs the lock Volume.publishing.
 func (v *Volume) destinationOf(ctx context.Context, o PublishOptions) (destination, error) {
 	place := v.record.Sandbox
-	if place == nil && o.SaveAs == "" {
-		return destination{namespace: o.Namespace}, nil
-	}
-	text := o.SaveAs
-	if text == "" {
-		text = place.Name
-	}
-	name, err := ids.ParseSandboxName(text)
-	if err != nil {
-		return destination{}, fmt.Errorf("%w: %w", api.InvalidArgument, err)
-	}
-	if o.Namespace != "" && o.Namespace != name.Namespace {
-		return destination{}, fmt.Errorf("%w: the checkpoints of %v are in its own namespace, so name no other", api.InvalidArgument, name)
-	}
-	if o.SaveAs == "" {
-		return destination{name.Namespace, place.NextCheckpoint()}, nil
+	namespace, err := v.namespaceOf(o)
+	switch {
+	case err != nil:
+		return destination{}, err
+	case o.SaveAs == "" && place == nil:
+		return destination{namespace: namespace}, nil
+	case o.SaveAs == "":
+		return destination{namespace, place.NextCheckpoint()}, nil
 	}
 	id, err := v.sandboxToSaveAs(ctx, o.SaveAs)
 	if err != nil {
@@ -73,7 +65,26 @@ func (v *Volume) destinationOf(ctx context.Context, o PublishOptions) (destinati
 		checkpoint = place.NextCheckpoint()
 	}
 	checkpoint.Name = o.SaveAs
-	return destination{name.Namespace, checkpoint}, nil
+	return destination{namespace, checkpoint}, nil
+}
+
+// namespaceOf returns the namespace of a checkpoint. The caller must hold the lock mu or the lock publishing.
+func (v *Volume) namespaceOf(o PublishOptions) (string, error) {
+	text := o.SaveAs
+	if text == "" {
+		if v.record.Sandbox == nil {
+			return o.Namespace, nil
+		}
+		text = v.record.Sandbox.Name
+	}
+	name, err := ids.ParseSandboxName(text)
+	if err != nil {
+		return "", fmt.Errorf("%w: %w", api.InvalidArgument, err)
+	}
+	if o.Namespace != "" && o.Namespace != name.Namespace {
+		return "", fmt.Errorf("%w: the checkpoints of %v are in its own namespace, so name no other", api.InvalidArgument, name)
+	}
+	return name.Namespace, nil
 }
 
 // sandboxToSaveAs returns the ID of the sandbox with a name, and creates that if need be. Under a grant, the scheduler does both.

@@ -84,7 +84,11 @@ func (v *Volume) savedCheck(suspendedIn string) func(*overlay.View) error {
 	if suspendedIn != "" && suspendedIn == v.record.Snapshot {
 		unwanted = v.record.Base.LeavesOut
 	}
+	hasOffloaded := v.record.Offloaded > 0 && v.record.Base.Omits != unwanted
 	return func(view *overlay.View) error {
+		if hasOffloaded {
+			return errors.New("some of its memory is in no checkpoint; " + closeAdvice)
+		}
 		if isAheadOfBase && view.HasChanges() {
 			return errors.New("it could not build on its last checkpoint; " + closeAdvice)
 		}

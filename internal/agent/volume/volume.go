@@ -36,6 +36,8 @@ type Volume struct {
 	syncing  sync.Mutex       // held while synced is raised
 	refused  atomic.Bool      // see TakeRefusal
 
+	offloader atomic.Pointer[offloader] // set during a capture
+
 	ctx    context.Context // ends when the volume or its Manager is closed
 	cancel context.CancelCauseFunc
 
@@ -177,6 +179,8 @@ func (v *Volume) Name() string { return v.name }
 // checkpoint will have.
 func (v *Volume) Mapped() *Image { return v.image }
 
+func (v *Volume) isMemory(file string) bool { return v.image != nil && v.image.file == file }
+
 // A Status describes a Volume.
 type Status struct {
 	// Origin is the ID or the name that Open was given, or else the ID that it chose. It is empty after Create.
@@ -236,7 +240,7 @@ func (v *Volume) Status() Status {
 		status.AtRisk = true
 	}
 	status.Unchecked = view.Unchecked()
-	status.DirtyBytes = view.WrittenBytes() + view.DroppedBytes()
+	status.DirtyBytes = view.WrittenBytes() + view.DroppedBytes() + v.offloadedBytes()
 	status.Head = base.head()
 	status.Depth = base.depth()
 	status.Layers = base.status()

@@ -153,7 +153,8 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 	n, err := fs.writeAt(ctx, f, data, int64(in.Offset))
 	if ctx.wouldWait(err) {
 		// A write that waits for a block from the store would then need room for that block.
-		needsRoom := err != errLocked && !isWriteback
+		waitsForBlock := err != errLocked && !errors.Is(err, volume.ErrMakingRoom)
+		needsRoom := waitsForBlock && !isWriteback
 		if !needsRoom || !fusedev.FoundDiskFull(&in.InHeader) {
 			return 0, fusedev.WouldWait
 		}

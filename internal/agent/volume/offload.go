@@ -1,0 +1,293 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/layer"
+)
+
+// A VM's changed memory need not fit on the disk. When a capture finds no room for more, the volume offloads what it has
+// of the memory file: it stores that as a layer of no snapshot, reads the file from that chain, and frees the room.
+// Nothing that can be read changes, so the capture just goes on.
+//
+// That chain is Volume.omitted, and omit.go says how the next checkpoint takes the file from there.
+// See journal/bugs/a-capture-needs-room-for-all-changed-memory.md.
+
+const (
+	// The VM may be paused during an offload. So the store must first take an empty layer within trialTime,
+	// and then gets leastOffloadTime and a second for each offloadRate bytes.
+	trialTime        = 15 * time.Second
+	leastOffloadTime = time.Minute
+	offloadRate      = 4 << 20
+	// mostOffloads bounds those of one copy of the memory. Less than that part of it is never offloaded.
+	mostOffloads = 256
+)
+
+// ErrMakingRoom is returned by a write whose caller has given up waiting for an offload.
+var ErrMakingRoom = errors.New("the VM's memory is being moved to the store, to make room for the rest")
+
+// An offloader makes room for one capture.
+type offloader struct {
+	v       *Volume
+	ctx     context.Context
+	options PublishOptions
+
+	mu   sync.Mutex
+	last *offload // or nil; none follows one that has failed
+}
+
+type offload struct {
+	done chan struct{} // closed once err is set
+	err  error
+}
+
+// AllowOffloads lets writes to the memory file wait for an offload instead of failing for lack of room, until
+// done is called. The options are those of the checkpoint that is being captured, whose namespace pays.
+func (v *Volume) AllowOffloads(ctx context.Context, o PublishOptions) (done func()) {
+	ctx, cancel := within(ctx, v.ctx)
+	v.offloader.Store(&offloader{v: v, ctx: ctx, options: o})
+	return func() {
+		v.offloader.Store(nil)
+		cancel()
+	}
+}
+
+// writerOf returns the Writer for a file of a checkpoint, or of the volume as it is now if that is nil.
+func (v *Volume) writerOf(c *Checkpoint, file string) overlay.Writer {
+	w := v.overlay.Writer
+	if c != nil {
+		w = v.overlay.WriterOf(c.generation)
+	}
+	o := v.offloader.Load()
+	if o == nil || !v.isMemory(file) {
+		return w
+	}
+	seen := o.lastEnded()
+	return w.MakingRoom(func(ctx context.Context, refusal error) error {
+		next := o.after(seen, c)
+		if next == nil {
+			next = v.m.runningOffload()
+		}
+		if next == nil {
+			return refusal
+		}
+		if err := await(ctx, next.done); err != nil {
+			return fmt.Errorf("%w: %w", ErrMakingRoom, err)
+		}
+		if next.err != nil {
+			return fmt.Errorf("%w; nor could the memory be moved to the store: %v", refusal, next.err)
+		}
+		seen = o.lastEnded()
+		return context.Cause(o.ctx)
+	})
+}
+
+func (o *offloader) latest() *offload {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.last
+}
+
+// lastEnded returns the last offload if it has ended, and otherwise nil.
+func (o *offloader) lastEnded() *offload {
+	if last := o.latest(); last != nil && isClosed(last.done) {
+		return last
+	}
+	return nil
+}
+
+// runningOffload returns an offload of any volume that is about to free some room, or nil.
+func (m *Manager) runningOffload() *offload {
+	for _, v := range m.Volumes() {
+		o := v.offloader.Load()
+		if o == nil {
+			continue
+		}
+		if last := o.latest(); last != nil && !isClosed(last.done) {
+			return last
+		}
+	}
+	return nil
+}
+
+// after returns the offload for a write that was refused although the offload seen had ended. It starts one if need be,
+// and returns nil if there is too little to offload.
+func (o *offloader) after(seen *offload, c *Checkpoint) *offload {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	hasFailed := seen != nil && seen.err != nil
+	if o.last != seen || hasFailed {
+		return o.last
+	}
+	v := o.v
+	if v.roomOf(v.image.file) <= v.image.size/mostOffloads {
+		return nil
+	}
+	next := &offload{done: make(chan struct{})}
+	started := v.m.tasks.start(func() {
+		defer close(next.done)
+		next.err = v.offload(o.ctx, c, o.options)
+		if next.err != nil {
+			v.m.log.Warn("a VM's memory does not fit on the disk, and cannot be moved to the store", "volume", v.name, "error", next.err)
+		}
+	})
+	if !started {
+		return nil
+	}
+	o.last = next
+	return next
+}
+
+// offload stores the memory as a checkpoint has it, or as it is now if that is nil.
+func (v *Volume) offload(ctx context.Context, c *Checkpoint, o PublishOptions) error {
+	v.mu.Lock()
+	namespace, err := v.namespaceOf(o)
+	v.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	if err := v.tryStore(ctx, namespace); err != nil {
+		return err
+	}
+	if c == nil {
+		c, err = v.Freeze()
+		if err != nil {
+			return err
+		}
+		defer c.Discard()
+	}
+	ctx, cancel := context.WithTimeout(ctx, leastOffloadTime+time.Duration(v.roomOf(v.image.file)/offloadRate)*time.Second)
+	defer cancel()
+	if err := c.takeTurn(ctx); err != nil {
+		return err
+	}
+	defer v.publishing.give()
+	if err := v.finishEarlier(ctx); err != nil {
+		return err
+	}
+	bytes := v.roomOf(v.image.file)
+	if bytes == 0 {
+		return nil // an earlier checkpoint has made the room
+	}
+	memory, err := v.storeMemory(ctx, c.generation, namespace)
+	if err != nil {
+		return err
+	}
+	record := v.record
+	record.Base.Omits, record.Omitted = v.image.file, &memory.record
+	record.Offloaded = min(record.Offloaded+bytes, v.image.size)
+	if err := v.save(record); err != nil {
+		memory.Release()
+		return err
+	}
+	v.setOmitted(memory)
+	v.m.log.Info("moved a VM's memory to the store for lack of room", "volume", v.name, "bytes", bytes)
+	return v.overlay.RebaseFile(ctx, overlayBase(v.base, memory, v.image.file), v.image.file, c.generation)
+}
+
+// tryStore stores an empty layer, and releases it. It takes no lock, because earlier checkpoints keep theirs through an outage.
+func (v *Volume) tryStore(ctx context.Context, namespace string) error {
+	ctx, cancel := context.WithTimeout(ctx, trialTime)
+	defer cancel()
+	chains, _, err := v.retainChains()
+	if err != nil {
+		return err
+	}
+	for _, c := range chains {
+		defer c.Release()
+	}
+	cited, err := holdsOf(ctx, chains...)
+	if err != nil {
+		return err
+	}
+	trial, err := v.m.store(ctx, newLayer{
+		placement: placement{namespace: namespace},
+		cited:     cited,
+		relative:  v.m.holds.empty(),
+		memory:    newPool(buildWorkerMemory), // it has no data, and must not wait for other volumes' uploads
+		perWorker: buildWorkerMemory,
+		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
+			return b.Build(ctx, layer.Input{Name: v.image.file, Whole: true})
+		},
+	})
+	if err == nil {
+		trial.Release()
+	}
+	return err
+}
+
+// storeMemory returns a sealed chain whose memory file is that of a generation. The caller must hold the lock Volume.publishing.
+func (v *Volume) storeMemory(ctx context.Context, generation uint64, namespace string) (*chain, error) {
+	view, err := v.overlay.View(generation)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	name, parent := v.image.file, cmp.Or(v.omitted, v.base)
+	below, err := parent.indexes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := v.settleExtension(ctx); err != nil {
+		return nil, err
+	}
+	cited, err := v.citations(ctx, parent)
+	if err != nil {
+		return nil, err
+	}
+	changes := difference{view: view, base: below, parent: below, covers: parent.depth()}
+	if parent.depth() >= maxDepth {
+		parent, changes.parent, changes.covers = v.m.holds.empty(), nil, 0
+	}
+	sizes := withSize(parent.Sizes(), name, v.image.size)
+	memory, err := v.m.store(ctx, newLayer{
+		placement: placement{namespace: namespace},
+		cited:     cited,
+		relative:  parent,
+		above:     parent.depth(),
+		sizes:     sizes,
+		data:      layer.DataSize([]layer.Input{changes.input(ctx, name, v.image.size)}),
+		memory:    v.m.memory.checkpoints,
+		perWorker: buildWorkerMemory,
+		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
+			b.Parent = changes.parent
+			b.Encrypt = b.Encrypt || len(v.base.record.Key) > 0
+			object, err := b.Build(ctx, changes.input(ctx, name, v.image.size))
+			if err != nil {
+				return nil, err
+			}
+			return object, cmp.Or(v.checkIndexRoom(changes.parent, object), v.overlay.Check())
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := memory.seal(ctx); err != nil {
+		memory.Release()
+		return nil, err
+	}
+	return memory, nil
+}
+
+// roomOf returns how much of the disk a file's unsaved changes take, or 0 if the volume cannot be read.
+func (v *Volume) roomOf(file string) int64 {
+	view, err := v.view()
+	if err != nil {
+		return 0
+	}
+	defer view.Release()
+	return view.RoomOf(file)
+}
+
+// offloadedBytes returns about how many bytes of the memory file's unsaved changes are not in the overlay.
+func (v *Volume) offloadedBytes() int64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.record.Offloaded
+}
