@@ -41,5 +41,5 @@ A VMM syncs its disks during a checkpoint's pause, so the agent flushes them jus
 - The checksums went with the boot, so the recovered bytes are trusted as a local file's are. A log that is damaged, a data file that is short or gone, and a mark of damage are all refused.
   Damage to the log's last line looks like a power cut during that `fsync`. A loss of data that no read had noticed before the crash stays unnoticed.
 - If somebody else fences the dead host, and no snapshot keeps the volume's layers, those are deleted. The synced writes have nothing to lie on then.
-- A truncation on a disk that is too full for the log goes ahead. If the power is cut before the next `fsync`, the volume is reported as damaged.
+- A truncation on a disk that is too full for the log goes ahead, and [marks its data file](bugs/a-removal-on-a-full-disk-cost-all-synced-writes.md) instead.
 - While the shard of a recovered volume is down, the agent does not fence its earlier boot.

@@ -82,7 +82,8 @@ type delta struct {
 	unflushedPages map[int64]struct{}
 
 	hasUnflushedData atomic.Bool
-	logged           *header // as the flush log has it, or nil; it needs that log's lock
+	hasUnloggedCut   atomic.Bool // see cut.go
+	logged           *header     // as the flush log has it, or nil; it needs that log's lock
 
 	mu     sync.RWMutex
 	header header
@@ -134,7 +135,7 @@ func empty(file *os.File) error {
 func openFiles(path string, flags int, dir *directory) (*delta, error) {
 	// Without O_NOATIME, a read would dirty the inode after every write.
 	flags |= os.O_RDWR | unix.O_NOATIME
-	data, err := os.OpenFile(path+dataSuffix, flags, 0o600)
+	data, err := os.OpenFile(path+dataSuffix, flags, plainMode)
 	if err != nil {
 		return nil, err
 	}
@@ -177,6 +178,7 @@ func (d *delta) load() (err error) {
 		return fmt.Errorf("its data has %d bytes, not %d", info.Size(), d.header.Size)
 	}
 	d.untidy = true
+	d.hasUnloggedCut.Store(info.Size() > d.header.Size)
 	d.blocks, err = readBlockMap(d.mapFile)
 	if err != nil {
 		return err
@@ -292,7 +294,8 @@ func (d *delta) resize(size int64, removed bool, log *flushLog) error {
 		return err
 	}
 	if log != nil {
-		log.cut(d)
+		isTold := log.cut(d)
+		d.hasUnloggedCut.Store(!isTold)
 	}
 	d.untidy = true
 	_ = d.tidy() // this only frees space; it is repeated before the file grows
@@ -315,6 +318,9 @@ func (d *delta) tidy() error {
 		return nil
 	}
 	if err := d.mark(layer.RoundUp(d.header.Size)/blockSize, d.blocks.end(), Inherited); err != nil {
+		return err
+	}
+	if err := d.markUnloggedCut(); err != nil {
 		return err
 	}
 	if err := d.truncateData(d.header.Size); err != nil {

@@ -100,7 +100,15 @@ func (o *Overlay) flush(without *generation) error {
 		err = l.append(entries)
 	}
 	l.isKnown = err == nil && without == nil
-	return err
+	if !l.isKnown {
+		return err
+	}
+	for _, g := range v.generations {
+		for _, d := range g.all() {
+			d.forgetUnloggedCut()
+		}
+	}
+	return nil
 }
 
 // syncDelta syncs a delta's data, and returns what the log may then say of it. That is nil if the log says so already.
@@ -199,22 +207,6 @@ func (l *flushLog) append(entries []logEntry) error {
 	_, err = file.Write(line)
 	l.size += len(line)
 	return errors.Join(err, file.Close())
-}
-
-// cut tells the log that a delta's file has been truncated or removed, before its data is freed. It needs the log's lock.
-//
-// It ignores errors, because a truncation must free room on a full disk. Until the next
-// Flush, OpenFlushed would then find the data too short, and refuse it.
-func (l *flushLog) cut(d *delta) {
-	if !l.isKnown || d.logged == nil {
-		return
-	}
-	h := header{Size: min(d.logged.Size, d.header.Size), Inherits: min(d.logged.Inherits, d.header.Size)}
-	h.Removed = d.logged.Removed || d.header.Removed
-	if h != *d.logged {
-		d.logged = &h
-		l.isKnown = l.append([]logEntry{d.entryWith(h)}) == nil
-	}
 }
 
 // mayHave reports whether the log may point to a generation's data. It needs the log's lock.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -205,4 +206,48 @@ func TestOnlyTheLastFlushMayBeTorn(t *testing.T) {
 	must(t, os.WriteFile(path, log, 0o600))
 	must(t, os.Truncate(filepath.Join(m.dir, "1", "0"+dataSuffix), 0))
 	wantDamaged("emptied data")
+}
+
+func TestACutThatTheLogHasNoRoomForLosesNoFlushedWrite(t *testing.T) {
+	for _, size := range []int{-1, 0, blockSize + 512} { // the first is a removal
+		for _, restarts := range []bool{false, true} {
+			m := newFlushModel(t, t.TempDir(), 1)
+			flushed := m.states[0]
+			flushed["new"] = bytes.Repeat([]byte{2}, smallSize)
+			flushed["disk"][0] = 3
+			must(t, m.o.Create("new"))
+			must(t, m.o.WriteAt(t.Context(), "new", flushed["new"], 0))
+			must(t, m.o.WriteAt(t.Context(), "disk", []byte{3}, 0))
+			must(t, m.o.Flush())
+			if restarts { // the log must then be rewritten before it can be told
+				m.o.Close()
+				m.open()
+			}
+			m.fault = func(step string) error {
+				if strings.HasSuffix(step, "the flush log") {
+					return syscall.ENOSPC
+				}
+				return nil
+			}
+			next := maps.Clone(flushed)
+			m.states = append(m.states, next)
+			if size < 0 {
+				delete(next, "new")
+				must(t, m.o.WriterOf(1).Remove("new"))
+			} else {
+				next["new"] = next["new"][:size]
+				must(t, m.o.WriterOf(1).Truncate("new", int64(size)))
+			}
+			m.check(m.dir, fmt.Sprint("after a cut to ", size))
+			if size <= 0 {
+				continue
+			}
+			m.fault = noFault
+			must(t, m.o.Flush())
+			must(t, os.Truncate(filepath.Join(m.dir, "1", "0"+dataSuffix), 0))
+			if _, err := OpenFlushed(m.dir, smallOnes{}, Options{Fault: noFault}); !errors.Is(err, ErrDamaged) {
+				t.Errorf("the data was emptied after the log had learnt of the cut, and opening says: %v", err)
+			}
+		}
+	}
 }

@@ -128,7 +128,12 @@ func (g *generation) loadEntry(entry logEntry) error {
 		if err != nil {
 			return fmt.Errorf("a file with flushed writes is gone: %w", err)
 		}
-		if info.Size() < entry.Header.Size {
+		mode := info.Mode().Perm()
+		switch {
+		case info.Size() >= entry.Header.Size:
+		case mode == truncatedMode || mode == removedMode:
+			entry.Header = entry.Header.cutTo(info.Size(), mode == removedMode && info.Size() == 0)
+		default:
 			return fmt.Errorf("%s has %d bytes, and had %d when it was flushed", path+dataSuffix, info.Size(), entry.Header.Size)
 		}
 	}

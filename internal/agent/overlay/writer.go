@@ -87,10 +87,15 @@ func (w Writer) resize(c change, size int64) error {
 		log = w.overlay.log
 		log.mu.Lock()
 		defer log.mu.Unlock()
-		// A removal must not outlast the copy that mv has made before it. For the error, see flushLog.cut.
+		// A removal must not outlast the copy that mv has made before it. For the error, see cut.go.
 		if log.exists && (c.removes || !log.isKnown) {
 			_ = w.overlay.flush(nil)
 		}
+		defer func() {
+			if log.exists && !log.isKnown {
+				_ = w.overlay.flush(nil) // the change may have made room for it
+			}
+		}()
 	}
 	c.apply = func(d *delta, _ fetched) error { return d.resize(size, c.removes, log) }
 	return w.change(context.Background(), c) // it needs nothing from the base
