@@ -294,3 +294,9 @@ Models that did not write these changes read them.
 | The test of commands' holders has a quota of 10, and not 4. | **Weaker.** Below 10, commands can still keep the agent out for an hour. |
 | The rule `never_early` allows the deletion of tickets' stubs. | **Looser.** It would miss that of a live ticket's. |
 | The rule `true_refusals` lets a full node refuse a new name. | It was too loose, and was narrowed as its reader proposed. |
+
+## After the long suites
+
+| Change | Verdict |
+|---|---|
+| `FuzzReplies` takes a frame with a cause for a refusal too, and decodes none that says "too large". | The fuzzer failed on the first kind, which is younger than the test. Not reviewed yet. |

@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -13,16 +14,19 @@ func TestTheRotationGuideNamesTheLineOfTheOldKey(t *testing.T) {
 	w := &world{T: t, ctx: t.Context()}
 	guide, err := os.ReadFile("../docs/how-to/encryption.md")
 	w.check(err)
-	_, rest, _ := strings.Cut(string(guide), "the first line that begins with `")
-	prefix, _, _ := strings.Cut(rest, "`")
+	step := regexp.MustCompile("every line that begins with `(.*?)` but the last").FindSubmatch(guide)
+	if step == nil {
+		t.Fatal("the guide does not remove every old key")
+	}
 	file := filepath.Join(t.TempDir(), "master.key")
-	addKey := func() (lines []string) {
+	var lines, keys []string
+	for range 3 { // The operator's copy keeps the keys of earlier rotations.
 		w.run(w.bareCommand("keys", "add", file), 0)
 		text, err := os.ReadFile(file)
 		w.check(err)
-		return slices.Collect(strings.Lines(string(text)))
+		lines = slices.Collect(strings.Lines(string(text)))
+		keys = append(keys, lines[len(lines)-1])
 	}
-	before, after := addKey(), addKey()
-	removed := slices.IndexFunc(after, func(line string) bool { return strings.HasPrefix(line, prefix) })
-	w.expect(removed >= 0 && after[removed] == before[len(before)-1], "the guide to remove another line than the old key")
+	named := slices.DeleteFunc(lines, func(line string) bool { return !strings.HasPrefix(line, string(step[1])) })
+	w.expect(slices.Equal(named, keys), "the guide to remove other lines than the old keys")
 }

@@ -325,6 +325,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | An import is refused as too large because the cache has filled the state disk. | Fixed | `TestTheCacheGivesWayToAnImport` in `internal/agent` | Imports evict the cache. | [Journal](../../journal/bugs/the-cache-kept-room-from-imports.md) |
 | Slight | `gc status` failed at a failover, and blamed the bucket. | Fixed | `TestAChangeOfLeaderIsNotShownAsAnUnconfirmedCollector` in `test` | None. | [Journal](../../journal/bugs/gc-status-failed-at-a-failover.md) |
 | Slight | A push exited with 1 when the store froze for a minute. | Fixed | `TestTheCheckOfAnIndexWaitsForAFrozenStore` in `volume/cache` |  | [Journal](../../journal/bugs/a-push-gave-up-on-a-frozen-store.md) |
+| Slight | A second rotation by the guide leaves the retired master key on every node. | Fixed | `TestTheRotationGuideNamesTheLineOfTheOldKey` in `test` |  | [Journal](../../journal/bugs/a-second-rotation-kept-the-retired-key.md) |
 
 ## Found since 1d1ce3a
 

@@ -58,8 +58,12 @@ func FuzzReplies(f *testing.F) {
 		if !bytes.Contains(stream, encode(number, got.kind, *got.payload)) {
 			t.Fatalf("the stream has no frame %v", got)
 		}
+		if got.kind == replyTooLarge {
+			return // The client repeats that call, and decodes nothing.
+		}
+		isRefusal := got.kind == failed || got.kind == failedWithCause
 		err := decodeReply(&listener{Context: context.Background()}, got, new(api.PinResponse))
-		if err == nil && got.kind != succeeded || err != nil && !api.ReasonOf(err).Retryable() && got.kind != failed {
+		if err == nil && got.kind != succeeded || err != nil && !api.ReasonOf(err).Retryable() && !isRefusal {
 			t.Fatalf("a frame of kind %d gave the outcome %v", got.kind, err)
 		}
 	})
