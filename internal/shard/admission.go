@@ -51,10 +51,12 @@ func NewAdmission(governor *fair.Governor) Admission {
 	// Without this limit, a tenant's many hosts could have enough calls waiting to reach the server's
 	// limit for the shard, and the calls of all other tenants would be refused.
 	const maxPresent = 2048
+	// Three such tenants would reach it too. This stays below it, and lets one tenant have all of maxPresent.
+	const allPresent = 5000
 	// A reference keeps a place for about 40 ms on a busy node, so 1,024 allow a tenant 25,000 a second on each shard.
 	places := min(max(128*threads.Most(), 256), 1024)
 	return Admission{
-		present: fair.NewQueue(fair.Limits{Places: maxPresent, MaxCalls: maxPresent, LongestTurn: time.Minute}, nil),
+		present: fair.NewQueue(fair.Limits{Places: maxPresent, MaxCalls: maxPresent, SharedCalls: allPresent, LongestTurn: time.Minute}, nil),
 		// This limit ensures that one host has only a few calls ahead of its tenant's other hosts.
 		callers:   fair.NewQueue(fair.Limits{Places: 16, MaxCalls: 512, LongestTurn: time.Second}, nil),
 		tenants:   fair.NewQueue(fair.Limits{Places: places, MaxCalls: places + 768, LongestTurn: 100 * time.Millisecond}, governor),

@@ -188,6 +188,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | The guard of imports passes private addresses in NAT64 or 6to4 form, and reserved networks. | Fixed | `TestOnlyPublicAndAllowedOriginsPass` in `internal/image` | A registry in a reserved network needs `--import-from`. | [Journal](../../journal/bugs/the-import-guard-passed-translated-addresses.md) |
 | Hole | A released hold gets fresh URLs while its shard is down, and a new hold after any `gc accept-loss` or a salvage. | Fixed in part | `TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess`, `TestAReleasedHoldGetsNoURLsWhileItsShardIsDown` and `TestASalvageGivesAReleasedHoldNoMoreAccess` in `test` | Each renewal checks its proof, and reads the bucket if its shard is down. An admin's release of a granted hold writes an object. | [Journal](../../journal/bugs/a-released-hold-still-reads.md) |
 | Hole | A tenant that calls its uploads merges stores twice its quota. | Open | `TestAFalseMergeGetsNoMoreThanTheQuota` in `test` |  | [Journal](../../journal/bugs/a-deleted-layer-can-be-uploaded-again.md) |
+| Hole | Three flooding tenants fill a shard's limit on calls, which refuses everybody's. | Fixed in part | `TestFloodingTenantsLeaveRoomInAShard` in `internal/shard` | Several busy tenants each get fewer calls at once. | [Journal](../../journal/bugs/three-tenants-filled-a-shards-limit-on-calls.md) |
 | Hole | After `keys rotate` and `keys add-root`, the old keys still read new names and labels from the bucket. | Fixed | `TestTheLogIsWrittenUnderTheNewestRootKey`, `TestAChangeOfKeyIsFollowedByABase` and `TestARootKeyThatANodeHasYetToHearOfIsNotLost` in `internal/shipper` | If every copy of the newest root key is lost, so is the log's past, and only the nodes' disks have the catalog. | [Journal](../../journal/bugs/the-log-stays-under-the-first-root-key.md) |
 | Hole | One tenant can fill the nodes' memory with snapshots, and stop everybody's saves. | Fixed | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test`; `TestFullMemoryRefusesOnlyLargeNamespaces` in `internal/catalog/policy` | Every large namespace is refused snapshots from 85% of the memory on, and not from 95%. Small ones save until 95%. | [Journal](../../journal/bugs/one-tenant-filled-the-rows.md) |
 | Hole | `api-key revoke` confirms a mistyped ID that nobody has. | Fixed | `TestTheRevocationOfAKeyThatNobodyHasIsRefused` in `test` |  | [Journal](../../journal/bugs/a-mistyped-revocation-was-confirmed.md) |

@@ -25,3 +25,6 @@ and dated the token by the leader's clock. The test is now in `internal/shard`, 
 
 A new `AddLayers` now dates that token as it dates a new link. A seal, a publish, a retry and a receipt still go by the clock, because they may have no recent token,
 and the horizon is far behind after downtime. Under a fast clock that keeps one token's record for too long. A full fix needs the parent's shard to give its date when it refuses a token.
+
+`TestASealUnderAFastClockDatesNoTokenFarAhead` in `internal/shard` shows that for a seal, and is expected to fail. No fix was built. Dating each token two windows after the refused one needs no new field,
+but after a day's downtime an honest seal would need many rounds, which is worse than one row.

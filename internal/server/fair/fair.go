@@ -19,6 +19,9 @@ type Limits struct {
 	Places int
 	// MaxCalls limits a caller's calls, including those that wait. Any more are refused.
 	MaxCalls int
+	// SharedCalls, if set, limits the running calls of all callers together. A caller is refused once it
+	// has as many as are left free, so several busy callers still leave room for another.
+	SharedCalls int
 	// A call keeps its places for at least ShortestTurn, which limits the rate of quick calls.
 	// It loses them after LongestTurn even if it is not done, so that calls which wait for a
 	// dead shard or a slow store do not stop the caller's others.
@@ -30,8 +33,9 @@ type Queue struct {
 	limits   Limits
 	governor *Governor
 
-	mu     sync.Mutex
-	shares map[string]*share
+	mu      sync.Mutex
+	shares  map[string]*share
+	running int // the sum of the shares' counts
 }
 
 // NewQueue returns an empty queue. The governor may be nil.
@@ -45,6 +49,7 @@ type Turn struct {
 	cost  int // as it was asked for, and from its beginning as the governor has priced it
 	// The turn occupies its places from began until ends. Both fields are guarded by Queue.mu.
 	began, ends time.Time
+	isRunning   bool // it counts towards SharedCalls
 	// ready is closed when a turn that has waited begins.
 	ready chan struct{}
 }
@@ -109,6 +114,7 @@ func (t *Turn) endAt(when time.Time) {
 	s := t.share
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
+	s.stopCounting(t)
 	now := time.Now()
 	if t.ends.After(now) {
 		t.ends = when

@@ -20,6 +20,7 @@ type share struct {
 	// yet. taken is the sum of their costs.
 	begun   []*Turn
 	taken   int
+	running int // how many of them have neither ended nor been taken back
 	waiting []*Turn
 	timer   *time.Timer
 }
@@ -35,7 +36,7 @@ func (s *share) add(cost int, now time.Time) *Turn {
 	if !s.fits(s.price(cost)) {
 		s.takeBack(now)
 	}
-	if len(s.begun)+len(s.waiting) >= s.queue.limits.MaxCalls {
+	if len(s.begun)+len(s.waiting) >= s.queue.limits.MaxCalls || s.crowdsOthers() {
 		return nil
 	}
 	turn := &Turn{share: s, cost: cost}
@@ -46,6 +47,19 @@ func (s *share) add(cost int, now time.Time) *Turn {
 	s.waiting = append(s.waiting, turn)
 	s.advance(now)
 	return turn
+}
+
+func (s *share) crowdsOthers() bool {
+	shared := s.queue.limits.SharedCalls
+	return shared > 0 && s.running >= shared-s.queue.running
+}
+
+func (s *share) stopCounting(turn *Turn) {
+	if turn.isRunning {
+		turn.isRunning = false
+		s.running--
+		s.queue.running--
+	}
 }
 
 func (s *share) fits(cost int) bool { return s.taken+cost <= s.queue.limits.Places }
@@ -65,12 +79,21 @@ func (s *share) tryToBegin(turn *Turn, now time.Time) bool {
 	turn.ends = now.Add(s.queue.limits.LongestTurn)
 	s.begun = append(s.begun, turn)
 	s.taken += turn.cost
+	turn.isRunning = true
+	s.running++
+	s.queue.running++
 	return true
 }
 
 // takeBack frees the places of the turns that have ended.
 func (s *share) takeBack(now time.Time) {
-	s.begun = slices.DeleteFunc(s.begun, func(turn *Turn) bool { return !turn.ends.After(now) })
+	s.begun = slices.DeleteFunc(s.begun, func(turn *Turn) bool {
+		hasEnded := !turn.ends.After(now)
+		if hasEnded {
+			s.stopCounting(turn)
+		}
+		return hasEnded
+	})
 	s.taken = 0
 	for _, turn := range s.begun {
 		s.taken += turn.cost
