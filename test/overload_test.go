@@ -5,6 +5,7 @@ package test
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"sync"
 	"syscall"
@@ -13,10 +14,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // lastAllowedCore returns the highest core that this process may use.
@@ -94,4 +97,51 @@ func TestAbandonedReleasesDoNotOutlastAnOverload(t *testing.T) {
 		}
 	}
 	t.Logf("the shard served again after %v", time.Since(gone))
+}
+
+// Thousands of callers of the bare API pin one snapshot through all nodes, and never back off.
+func TestAFloodOfBarePinsOnOneShardLeavesTheOtherServing(t *testing.T) {
+	bug := knownbug.Open(t, "bare-flood-reaches-other-shards")
+	const callers = 5000
+	cluster := localtest.Start(t, local.Options{Nodes: 3, Shards: 2, NodeCores: lastAllowedCore(t), Configure: func(_ int, c *config.Node) { c.CacheMiB = 32 }})
+	w := enter(t, cluster)
+	all := w.publishOnEveryShard()
+	hot, other := all[1], all[0]
+	holder := w.register("flood", "boot").ID()
+
+	flood, stop := context.WithCancel(w.ctx)
+	var calls sync.WaitGroup
+	urls := cluster.File().URLs()
+	for i := range callers {
+		connection := &http.Client{Timeout: 2 * time.Second, Transport: new(http.Transport)}
+		service := api.NewRepositoryServiceClient(connection, urls[i%len(urls)])
+		calls.Go(func() {
+			defer connection.CloseIdleConnections()
+			for flood.Err() == nil {
+				pinned, err := service.Pin(flood, &api.PinRequest{Token: token(), Holder: holder, Target: &api.PinRequest_Snapshot{Snapshot: hot.Id}})
+				if err == nil {
+					_, _ = service.Release(flood, &api.ReleaseRequest{Hold: pinned.Hold.Id})
+				}
+			}
+		})
+	}
+	var tried, failed int
+	for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(time.Second) {
+		ctx := w.within(5 * time.Second)
+		hold, err := w.host.Pin(ctx, other.Id)
+		if err == nil {
+			err = hold.Release(ctx)
+		}
+		tried++
+		if err != nil {
+			failed++
+		}
+	}
+	stop()
+	calls.Wait()
+	if failed > 0 {
+		bug.Errorf("on the other shard, %d of %d holds were not granted and released within 5 s", failed, tried)
+	}
+	w.restore(hot)
+	w.restore(other)
 }

@@ -172,6 +172,7 @@ type Owner struct {
 	everywhere       recovery.RecordWrite // the latest record that this epoch has put in every bucket
 	shippedAt        time.Duration        // when the bucket last had every decision, or the epoch began
 	nextWrite        time.Duration        // no write for answers begins before this
+	writingSince     *time.Duration       // when the first write began since the last that succeeded, or nil
 	attempt          *Attempt             // the write that ends next
 	failures         int                  // how many attempts have failed since the last that succeeded
 }
@@ -291,6 +292,7 @@ func (o *Owner) round(ctx context.Context) error {
 	}
 	o.failure = err
 	if err == nil {
+		o.writingSince = nil
 		o.offerToWitnesses(write)
 		return nil
 	}

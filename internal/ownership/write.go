@@ -52,6 +52,7 @@ func (o *Owner) writeForAnswers(ctx context.Context, untilRound time.Duration) (
 // committed, so the head that carries it has every entry up to that commit.
 func (o *Owner) write(ctx context.Context, old []store.Record, record recovery.RecordWrite, everywhere bool) error {
 	began := o.Clock.Monotonic()
+	o.noteWriting(began)
 	written, err := o.ship(ctx, old, record.Record, everywhere)
 	if err != nil {
 		return err
@@ -73,8 +74,33 @@ func (o *Owner) write(ctx context.Context, old []store.Record, record recovery.R
 	if everywhere && record.Number > o.everywhere.Number {
 		o.everywhere = record
 	}
+	o.writingSince = nil
 	o.endAttempt(nil)
 	return nil
+}
+
+// stallAfter is how long the writes of a head may fail or hang before the shard counts as stalled.
+const stallAfter = 2 * time.Second
+
+func (o *Owner) noteWriting(began time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.writingSince == nil {
+		o.writingSince = &began
+	}
+}
+
+// Stalled reports whether the shard has for a while been unable to write its head. An outage takes much longer to begin if the writes hang.
+func (o *Owner) Stalled() bool {
+	if o == nil {
+		return false
+	}
+	if o.Outage() != nil {
+		return true
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.writingSince != nil && o.Clock.Monotonic()-*o.writingSince > stallAfter
 }
 
 // spacingAfter applies P2 to a write that has just succeeded. The caller has locked mu.

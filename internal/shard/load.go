@@ -52,9 +52,15 @@ func (s *Shard) compareLoadsWhileAwake() func(context.Context) (time.Duration, e
 	}
 }
 
+// takesForwards reports whether other shards may send their new layers here. A stalled shard commits little, so its backlog would attract them.
+func (s *Shard) takesForwards() bool {
+	healthy := s.Healthy == nil || s.Healthy()
+	return healthy && !s.Owner.Stalled()
+}
+
 // IdleLoad returns the load of a shard that sleeps.
 func (s *Shard) IdleLoad() *api.ShardLoad {
-	if s.Healthy != nil && !s.Healthy() {
+	if !s.takesForwards() {
 		return loadMessage(policy.Unwell(s.ID))
 	}
 	return &api.ShardLoad{Shard: uint32(s.ID), Layers: s.Arbiter.Committed().State().Counts.Layers}
@@ -78,7 +84,7 @@ func (s *Shard) compareLoads(ctx context.Context) (time.Duration, error) {
 	if own.waiting { // a new leader forwards nothing until it knows the loads
 		interval = 200 * time.Millisecond
 	}
-	if s.Healthy != nil && !s.Healthy() {
+	if !s.takesForwards() {
 		own.load = policy.Unwell(s.ID)
 	}
 	all, err := s.Peers.CompareLoads(ctx, loadMessage(own.load))

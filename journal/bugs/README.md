@@ -202,6 +202,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | A VM whose changed memory was larger than the free room of the state disk could not be saved. | Fixed | `TestAVMWithMoreMemoryThanTheStateDiskIsSaved` in `internal/agent` | Only on a full disk: the memory is uploaded twice, and an untracked VM stays paused for the first upload. | [Journal](../../journal/bugs/a-capture-needs-room-for-all-changed-memory.md) |
 | Hang | Failed captures kept their room, so that no VM was saved, even with `--no-vm`. | Fixed | `TestTwoVMsWhoseCapturesHaveFailedAreSavedInTurn`, `TestDisksAreSavedWithoutAVMWhoseCaptureHasFilledTheDisk` in `internal/agent` | On a full disk, `--no-vm` first waits for the volume's earlier checkpoints. | [Journal](../../journal/bugs/failed-captures-keep-their-room.md) |
 | Hang | A fault that begins just as Firecracker is paused, and lasts over 30 s, leaves it unable to be saved. | Fixed in part | `TestAFirecrackerIsSavedAlthoughAProcessorStallsThroughItsPause`, `TestAFirecrackerCanBeSavedAfterAFaultThatMetItsPause` in `internal/agent` | Such a pause lasts until the store is back. | [Journal](../../journal/bugs/an-outage-ruined-a-firecrackers-pauses.md) |
+| Hang | Callers that flood one shard and never back off stop the other shards of their nodes. | Open | `TestAFloodOfBarePinsOnOneShardLeavesTheOtherServing` in `test` | None. | [Journal](../../journal/bugs/a-flood-of-one-shard-reaches-the-others.md) |
 | Hang | A merge can need room for all of a volume's data, so checkpoints stop at depth 60 on a smaller state disk. | Fixed | `TestCheckpointsGoOnWhenAVolumeOutgrowsTheStateDisk` in `internal/agent` | A layer for which the disk has no room is compressed up to four times. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
 | Hang | The cache can take the room that a checkpoint needs. | Fixed | `TestTheCacheLeavesRoomForACheckpoint` in `internal/agent` | Writes and checkpoints evict the cache. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
 | Hang | An agent confirms checkpoints of very many files whose indexes it cannot open again. | Fixed | `TestAnAgentCanOpenWhatItHasSaved` in `internal/agent` | One open may take a quarter of `--max-memory`. | [Journal](../../journal/bugs/an-agent-could-not-open-the-indexes-that-it-had-saved.md) |
@@ -214,6 +215,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | Pins in a full bucket use the ballast faster than it is released, so releases and deletions wait for minutes. | Fixed | `TestGrantsInAFullBucketLeaveRoomForHeadsUntilTheNextPieceIsDue` in `internal/store` | In a full bucket, a heavy load of pins and names gets `unavailable` earlier, and so do restores. | [Journal](../../journal/bugs/pins-outran-the-ballast.md) |
 | Hang | With several buckets, reads of small layers can take all of a slow one's connections for seals. | Fixed | `TestReadsOfSmallLayersLeaveSealsConnectionsInEachBucket` in `internal/store/s3` | With several buckets, fewer small layers are read from each at once. | [Journal](../../journal/bugs/small-reads-took-a-buckets-connections.md) |
 | Hang | A panic in one of several calls that run side by side ends the node. | Fixed | `TestAPanicInOneOfSeveralCallsComesToTheirCaller` in `internal/base/task` | None. | [Journal](../../journal/bugs/a-panic-beside-a-call-ended-the-node.md) |
+| Hang | A shard that cannot write its head stops some saves of all the others. | Fixed | `TestAShardThatCannotWriteItsHeadStopsNoOtherShardsSaves` in `test` | While writes of heads take over 2 s, new layers are spread less evenly. | [Journal](../../journal/bugs/forwards-to-a-stalled-shard.md) |
+| Hang | A node accepts a rebuild that leaves its disk no room for checkpoints. | Fixed | `TestARebuildWaitsForRoomForItsNextCheckpoint` in `internal/engine/raft` | On a tight disk a rebuild waits for room, and its shard has one replica fewer meanwhile. | [Journal](../../journal/bugs/a-rebuild-left-no-room-for-checkpoints.md) |
 | Hang | Under a long load on a full bucket, the log uses up the ballast, and deletions wait. | Fixed | `TestTheLastBallastIsKeptForDeletions` in `test`, `TestTheLogLeavesBallastForADeletion` in `internal/store`, `TestALogInAFullBucketStaysNearTheSizeOfItsRows` in `internal/shipper` | Once a full bucket has only a quarter of its ballast, new pins and names wait for room, and so do restores. Such a bucket also gets more bases. | [Journal](../../journal/bugs/the-log-used-up-the-ballast.md) |
 | Hang | A leader that can read the bucket but not write it keeps its shards, which confirm nothing. | Fixed | `TestALeaderThatCanOnlyReadTheBucketHandsOver` in `test` | If no node can write, a shard may move once to each node that has not yet noticed. | [Journal](../../journal/bugs/a-leader-that-could-not-write-stayed.md) |
 | Hang | Nothing is confirmed while each request to the store takes over 2.5 s. | Fixed | `TestAStoreThatTakesSecondsForEachRequestStillConfirms` in `test`, `TestAStoreThatIsSlowerThanTheLeaseIsNotDown` in `test` | A round with several buckets can take longer to fail: 5 s for each. | [Journal](../../journal/bugs/a-slow-store-confirmed-nothing.md) |

@@ -259,14 +259,16 @@ func (k *supervisor) probeDisk() error {
 
 func reserveOf(total uint64) uint64 { return min(total/10, 1<<30) }
 
-// spareBytes returns how much can be written before the disk is low on space.
-func (e *Engine) spareBytes() uint64 {
+// spareBytes returns how much can be written before the disk is low on space, and before it is exhausted.
+func (e *Engine) spareBytes() (spare, usable uint64) {
 	free, total, err := e.tuning.space(e.opts.Dir)
 	if err != nil {
-		return math.MaxUint64 // a write will run into the same error
+		return math.MaxUint64, math.MaxUint64 // a write will run into the same error
 	}
-	return free - min(free, reserveOf(total))
+	return free - min(free, reserveOf(total)), usableOf(free, total)
 }
+
+func usableOf(free, total uint64) uint64 { return free - min(free, reserveOf(total)/4) }
 
 func (e *Engine) measureRoom() {
 	free, total, err := e.tuning.space(e.opts.Dir)
@@ -275,7 +277,7 @@ func (e *Engine) measureRoom() {
 	}
 	room := int32(ample)
 	reserve := reserveOf(total)
-	e.usable.Store(free - min(free, reserve/4))
+	e.usable.Store(usableOf(free, total))
 	if free < reserve/4 || free < reserve && e.room.Load() == exhausted {
 		room = exhausted
 	} else if free < reserve {

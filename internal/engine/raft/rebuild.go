@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/codec"
+	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 	"github.com/tidemark/tidemark/internal/engine/raft/wire"
 )
 
@@ -214,8 +215,23 @@ type intake struct {
 // A rebuildSize is in bytes.
 type rebuildSize struct{ disk, memory uint64 }
 
+// roomForCheckpoint returns how much of the usable disk a rebuild must leave. Without room for a checkpoint, a log
+// grows until the disk is full for all the node's replicas. A checkpoint that already has no room does not count.
+func (r *replica) roomForCheckpoint(size rebuildSize, usable uint64) uint64 {
+	largest := rows.CheckpointSizeFor(size.memory)
+	for _, k := range *r.k.e.supervisors.Load() {
+		used, _ := k.rowsMemory()
+		if checkpoint := rows.CheckpointSizeFor(used); checkpoint <= usable {
+			largest = max(largest, checkpoint)
+		}
+	}
+	replaced := r.rows.Size()
+	return largest - min(largest, replaced)
+}
+
 func (t *intake) admit(r *replica, size rebuildSize) (done func(), err error) {
-	spare := r.k.e.spareBytes()
+	spare, usable := r.k.e.spareBytes()
+	afterwards := r.roomForCheckpoint(size, usable)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	needed := size
@@ -223,7 +239,7 @@ func (t *intake) admit(r *replica, size rebuildSize) (done func(), err error) {
 		needed.disk += other.disk
 		needed.memory += other.memory
 	}
-	if needed.disk > spare {
+	if needed.disk > spare || needed.disk+afterwards > usable {
 		err = errNoRoomToRebuild
 	} else if !r.fitsInMemory(needed.memory) {
 		err = errNoMemoryToRebuild

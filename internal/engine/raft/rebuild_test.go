@@ -259,6 +259,25 @@ func TestARebuildWaitsForRoom(t *testing.T) {
 	n.awaitRow("last", "v")
 }
 
+// Its log could never be shortened, and would fill the disk for all the node's shards.
+func TestARebuildWaitsForRoomForItsNextCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	c.start(c.nodes...)
+	n := c.write(0, "k", "v")
+	r := n.engine.Load().running(0)
+	n.free.Store(600)
+	for mib, want := range map[uint64]error{250: nil, 400: errNoRoomToRebuild} {
+		done, err := r.k.e.intake.admit(r, rebuildSize{disk: mib << 20, memory: mib << 20 * 4 / 5})
+		if !errors.Is(err, want) {
+			t.Errorf("with 600 MiB free, a rebuild of %d gets: %v", mib, err)
+		}
+		if err == nil {
+			done()
+		}
+	}
+}
+
 // Raft asks for a second rebuild when its leader is elected again.
 func TestASecondRebuildOfOneReplicaWaitsForTheFirst(t *testing.T) {
 	t.Parallel()

@@ -59,6 +59,11 @@ func (r *Rows) Checkpoint(plan Plan) error {
 // CheckpointSize returns about how large the next checkpoint will be.
 func (r *Rows) CheckpointSize() uint64 {
 	used, _ := r.Memory()
+	return CheckpointSizeFor(used)
+}
+
+// CheckpointSizeFor is CheckpointSize for rows that use so much memory.
+func CheckpointSizeFor(used uint64) uint64 {
 	return used + used/4 // the keys of a page in memory share their prefix
 }
 
