@@ -59,30 +59,83 @@ func TestSDKsUseTheTrash(t *testing.T) {
 	}
 }
 
+// A restart leaves the shard with no way to tell that the undeletion came just before the call, and not during it.
+func TestADeletionJustAfterAnUndeletionOutlastsItsLeader(t *testing.T) {
+	for _, language := range []string{"go", "python", "typescript"} {
+		t.Run(language, func(t *testing.T) {
+			var inPlaceOfDeletion atomic.Pointer[func()]
+			front := frontOfDeletions(t, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+				if fault := inPlaceOfDeletion.Swap(nil); fault != nil {
+					(*fault)()
+					w.WriteHeader(http.StatusBadGateway)
+					return
+				}
+				node.ServeHTTP(w, r)
+			})
+			cluster := localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Front: front})
+			c, err := client.New(client.Config{Nodes: cluster.File().URLs()})
+			check(t, err)
+			defer c.Close(t.Context())
+			sdk := install(t, language).start(t, settings{nodes: cluster.File().URLs()})
+			snapshot := publishBeyondFirstShard(t, c)
+			do := func(op string) {
+				t.Helper()
+				_, err := sdk.try(command{Op: op, Snapshot: snapshot, Number: time.Hour.Milliseconds()})
+				check(t, err)
+			}
+			do("trash_snapshot")
+			do("undelete_snapshot")
+			inPlaceOfDeletion.Store(new(func() {
+				node := cluster.Nodes()[0]
+				node.Stop()
+				if err := node.Start(); err != nil {
+					t.Error(err)
+				}
+			}))
+			do("trash_snapshot")
+			found, err := c.Raw().GetSnapshot(t.Context(), &api.GetSnapshotRequest{Snapshot: snapshot, OrTrashed: true})
+			check(t, err)
+			if restarted := inPlaceOfDeletion.Load() == nil; !restarted || !found.Snapshot.Deleted {
+				t.Errorf("the node has restarted: %v; the snapshot is %v", restarted, found.Snapshot)
+			}
+		})
+	}
+}
+
 // losingDeletions returns a front for the nodes. While a function is set, it runs that after the next deletion, whose reply it then loses.
 func losingDeletions(t *testing.T, next *atomic.Pointer[func()]) func(name, listen string) (string, error) {
+	return frontOfDeletions(t, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		meanwhile := next.Load()
+		if meanwhile == nil {
+			node.ServeHTTP(w, r)
+			return
+		}
+		reply := httptest.NewRecorder()
+		node.ServeHTTP(reply, r)
+		if reply.Code == http.StatusOK {
+			(*meanwhile)()
+			next.Store(nil)
+		}
+		w.WriteHeader(http.StatusBadGateway)
+	})
+}
+
+// frontOfDeletions returns a front for the nodes that leaves each deletion to serve.
+func frontOfDeletions(t *testing.T, serve func(http.ResponseWriter, *http.Request, http.Handler)) func(name, listen string) (string, error) {
 	return func(name, listen string) (string, error) {
 		if !strings.HasPrefix(name, "node") {
 			return "http://" + listen, nil
 		}
 		node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listen})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == "/trunk" { // Each call is then a request of its own.
+			switch {
+			case r.URL.Path == "/trunk": // Each call is then a request of its own.
 				http.NotFound(w, r)
-				return
-			}
-			meanwhile := next.Load()
-			if !strings.HasSuffix(r.URL.Path, "/DeleteSnapshot") || meanwhile == nil {
+			case strings.HasSuffix(r.URL.Path, "/DeleteSnapshot"):
+				serve(w, r, node)
+			default:
 				node.ServeHTTP(w, r)
-				return
 			}
-			reply := httptest.NewRecorder()
-			node.ServeHTTP(reply, r)
-			if reply.Code == http.StatusOK {
-				(*meanwhile)()
-				next.Store(nil)
-			}
-			w.WriteHeader(http.StatusBadGateway)
 		}))
 		t.Cleanup(server.Close)
 		return server.URL, nil

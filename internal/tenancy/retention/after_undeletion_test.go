@@ -37,20 +37,24 @@ func TestAnUndeletionsAgeIsNeverTooLong(t *testing.T) {
 	wantAtLeast(999)
 }
 
-// The store's clock says nothing here, as if it were behind the nodes'.
-func TestAnUndeletionKeepsItsAgeUnderANewLeader(t *testing.T) {
-	bug := knownbug.Open(t, "new-leader-forgets-an-undeletions-age")
+// At the moment of its arrival, this request has the same bytes as the fresh one that TestANameThatCameBackCanBeSwappedAtOnce sends.
+func TestALateSwapFromAFastClockLeavesANameThatCameBack(t *testing.T) {
+	bug := knownbug.Open(t, "late-swap-of-a-restored-name")
+	const ahead = 30 * time.Second
 	c, ctx := newTestCluster(t, 1), t.Context()
-	n := c.nodes[0]
-	id := must(c.publish(n, "", 0, &api.PublishRequest{})).Id
-	c.now += time.Minute.Milliseconds() // with no leader
-	n.begin()
-	must(n.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id, TrashForMs: time.Hour.Milliseconds()}))
-	must(n.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: id}))
-	c.pass(time.Second)
-	n.begin()
-	if must(n.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id, OrTrashed: true})).UndeletedAgoMs == 0 {
-		bug.Errorf("a second after an undeletion, its age is 0")
+	n, names := c.nodes[0], []string{"base:1"}
+	id, other := must(c.publish(n, "", 0, &api.PublishRequest{})).Id, must(c.publish(n, "", 0, &api.PublishRequest{})).Id
+	must(n.SetName(ctx, &api.SetNameRequest{Token: c.token(0), Name: names[0], Snapshot: id}))
+	late := &api.SetNameRequest{Token: c.token(ahead.Milliseconds()), Name: names[0], Snapshot: other, Expected: &id}
+	must(n.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id, Names: names, TrashForMs: time.Hour.Milliseconds()}))
+	must(n.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: id, Names: names}))
+	c.pass(ahead)
+	_, err := n.SetName(ctx, late)
+	if err == nil {
+		bug.Fatalf("a request from before the deletion has replaced the name")
+	}
+	if !api.Overtaken.In(shard.Explain(err)) {
+		t.Errorf("the late request got %v", err)
 	}
 }
 
