@@ -1438,7 +1438,9 @@ type PruneResponse struct {
 	Examined      int64                  `protobuf:"varint,3,opt,name=examined,proto3" json:"examined,omitempty"`                      // how many have the rule's labels; with `only`, this and `abandoned` may count just those that matter to it
 	Abandoned     int64                  `protobuf:"varint,4,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                    // how many are kept on abandoned branches
 	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // the time up to which ages counted; see GetNamespaceResponse
-	Incomplete    bool                   `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                  // it could not judge them all in 40 s or, without `only`, in its memory, so more may be due
+	// It could not judge them all in 40 s or, without `only`, in its memory, so more may be due.
+	// A deletion with `only` lists those as `spared` instead.
+	Incomplete    bool `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -85,3 +85,28 @@ func TestARepeatedPruneOfALargeFamilyCallsNoDeletedSnapshotSpared(t *testing.T) 
 		return nil
 	}))
 }
+
+func TestARepeatedPruneThatRunsOutOfTimeCallsNoDeletedSnapshotSpared(t *testing.T) {
+	c := newTestCluster(t, 1)
+	var chosen []*api.Snapshot
+	for step := range int64(20) {
+		chosen = append(chosen, must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{Writer: "vm", Step: step + 1, Fork: true})))
+		c.now++
+	}
+	loseAReply := func(ctx context.Context, req *api.PruneRequest) (*api.PruneResponse, error) {
+		sizes, scope := DefaultSizes, c.scope()
+		sizes.AtOnce = 1
+		must(Prune(ctx, c, sizes, req, scope))
+		scope.Until = time.Time{}
+		return Prune(ctx, c, sizes, req, scope)
+	}
+	must(0, prunes.CarryOut(t.Context(), loseAReply, &api.PruneRequest{Rule: &api.RetentionRule{KeepLast: 5}}, chosen, func(one *api.Pruned) error {
+		if _, stays := c.live()[one.Snapshot.Id]; stays != (one.Outcome == api.PruneSpared) {
+			t.Errorf("%s is called %s; it stays: %v", one.Snapshot.Id, one.Outcome, stays)
+		}
+		return nil
+	}))
+	if left := len(c.live()); left != 5 {
+		t.Errorf("%d snapshots are left", left)
+	}
+}

@@ -43,7 +43,7 @@ func (p *pruning) findPage(ctx context.Context, runName string) error {
 	p.found = &run{name: runName, namespace: p.req.Namespace, rule: p.req.Rule, after: after}
 	var err error
 	if len(p.only) > 0 {
-		err = p.judge(ctx, slices.Collect(maps.Keys(p.only)))
+		err = p.judgeOnly(ctx)
 	} else {
 		p.withSizes = false // A size takes a walk along the chain, so only the page gets them.
 		err = p.run(ctx, wholeShards(p.scope.shards()), p)
@@ -98,6 +98,23 @@ func (p *pruning) lookUp(ctx context.Context, snapshots []string) (found []*api.
 		return listed.err
 	})
 	return found, err
+}
+
+// judgeOnly is judge for the snapshots in `only`. Callers take one that the reply lacks for
+// gone, so those that there was no time to judge are looked up, and spared.
+func (p *pruning) judgeOnly(ctx context.Context) error {
+	only := slices.Collect(maps.Keys(p.only))
+	err := p.judge(ctx, only)
+	if !errors.Is(err, errOutOfTime) || p.req.DryRun {
+		return err
+	}
+	left, err := p.lookUp(ctx, only)
+	for _, s := range left {
+		if _, listed := p.page[s.Id]; !listed {
+			p.offer(selected{&candidate{Snapshot: s}, false})
+		}
+	}
+	return err
 }
 
 // judge runs the rule on as little as shows which of some snapshots are due.
