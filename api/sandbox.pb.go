@@ -237,7 +237,7 @@ func (x *SandboxResponse) GetSandbox() *Sandbox {
 }
 
 // Creates or forks a sandbox. A request with a new token succeeds too, if the sandbox
-// that has the name starts from the same layers and has no checkpoint yet.
+// that has the name starts from the same layers and has no checkpoint yet. If the source is gone, that sandbox must have been made from it.
 type CreateSandboxRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"time"
 
@@ -24,19 +25,37 @@ type SandboxOptions struct {
 // CreateSandbox creates or forks a sandbox with a name like "acme/box". If the name is taken, it fails
 // with api.AlreadyExists, unless that sandbox starts from the same layers and has no checkpoint yet.
 func (c *Client) CreateSandbox(ctx context.Context, name string, o SandboxOptions) (*api.Sandbox, error) {
+	var sourceName string
+	if IsName(o.Source) || ids.IsSandboxName(o.Source) {
+		sourceName = o.Source
+	}
 	create := func(source string) (*api.Sandbox, error) {
 		return sandboxIn(c.rpc.CreateSandbox(ctx, &api.CreateSandboxRequest{
-			Token: ids.NewToken().String(), Name: name, Source: source, TtlMs: milliseconds(o.TTL),
+			Token: ids.NewToken().String(), Name: name, Source: source, SourceName: sourceName, TtlMs: milliseconds(o.TTL),
 		}))
 	}
-	if IsName(o.Source) {
-		return following(ctx, c, o.Source, nil, create)
+	box, err := c.withSourceID(ctx, o.Source, create)
+	if sourceName == "" || !errors.Is(err, api.NotFound) {
+		return box, err
 	}
-	source, err := c.SandboxID(ctx, o.Source)
+	// The source's name is gone, but an earlier call may have made the sandbox from it.
+	box, repeatErr := create(sourceName)
+	if repeatErr == nil || api.ReasonOf(repeatErr).Retryable() {
+		return box, repeatErr
+	}
+	return nil, err
+}
+
+// withSourceID calls create with the ID of a snapshot or sandbox that may be given by its name.
+func (c *Client) withSourceID(ctx context.Context, source string, create func(id string) (*api.Sandbox, error)) (*api.Sandbox, error) {
+	if IsName(source) {
+		return following(ctx, c, source, nil, create)
+	}
+	id, err := c.SandboxID(ctx, source)
 	if err != nil {
 		return nil, err
 	}
-	return create(source)
+	return create(id)
 }
 
 func sandboxIn(resp *api.SandboxResponse, err error) (*api.Sandbox, error) {

@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/store/s3"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestAPushThatCannotPrintLeavesNoUnknownHold(t *testing.T) {
@@ -113,16 +113,33 @@ func TestASandboxesCreationIsRepeatedAfterItsSourceHasGone(t *testing.T) {
 }
 
 func TestAForkIsRepeatedAfterItsOriginalHasGone(t *testing.T) {
-	bug := knownbug.Open(t, "repeated-fork-needs-its-original")
 	t.Parallel()
-	w := enter(t, startCluster(t, 1, 1, time.Hour))
+	w := enter(t, startCluster(t, 1, 2, time.Hour))
 	template := w.cli(0, "push", "--namespace", "acme", "disk="+w.file([]byte("template")))
-	original, err := w.sdk.CreateSandbox(w.ctx, "acme/original", client.SandboxOptions{Source: template})
+	create := func(name, source string) (*api.Sandbox, error) {
+		return w.sdk.CreateSandbox(w.ctx, name, client.SandboxOptions{Source: source})
+	}
+	original, err := create("acme/original", template)
 	w.check(err)
-	from := client.SandboxOptions{Source: original.Id}
-	w.check(failure(w.sdk.CreateSandbox(w.ctx, "acme/fork", from)))
-	w.cli(0, "sandbox", "delete", "acme/original")
-	if _, err := w.sdk.CreateSandbox(w.ctx, "acme/fork", from); err != nil {
-		bug.Errorf("the fork is what the repeat would make, and that got %v", err)
+	sibling, err := create("acme/sibling", template)
+	w.check(err)
+	w.check(w.sdk.MoveName(w.ctx, "acme/base:1", "", template))
+	sources := map[string]string{"acme/by-id": original.Id, "acme/by-name": original.Name, "acme/of-a-snapshot": "acme/base:1"}
+	made := map[string]string{}
+	for name, source := range sources {
+		fork, err := create(name, source)
+		w.check(err)
+		made[name] = fork.Id
+	}
+	w.cli(0, "sandbox", "delete", original.Name)
+	w.cli(0, "sandbox", "delete", sibling.Name)
+	w.check(w.sdk.MoveName(w.ctx, "acme/base:1", template, ""))
+	for name, source := range sources {
+		if again, err := create(name, source); again.GetId() != made[name] {
+			t.Errorf("%s is what the repeat would make, and that got %v, %v", name, again, err)
+		}
+		w.wantError(failure(create(name, sibling.Id)), api.NotFound)
+		w.wantError(failure(create(name, sibling.Name)), api.NotFound)
+		w.wantError(failure(create("acme/new", source)), api.NotFound)
 	}
 }

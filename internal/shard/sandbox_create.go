@@ -63,7 +63,7 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 	source, nameIsGone := f.source(req)
 	creation := sandbox.Creation{
 		Name:    name,
-		IsFork:  source.sandbox.Serial != 0,
+		From:    schema.Provenance{Sandbox: source.sandbox, Name: req.GetSourceName()},
 		TTL:     f.lifetime("ttl_ms", req.GetTtlMs()),
 		Anchors: int(placed.Anchors),
 	}
@@ -79,9 +79,10 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 	} else if nameIsGone {
 		creation.Denied = schema.UnknownSnapshot
 	} else if req.Source != "" { // A retry gets its first answer, whatever has become of the source (I8).
-		creation.Source, creation.Denied = s.askForSource(ctx, req, creation.IsFork)
+		creation.Source, creation.Denied = s.askForSource(ctx, req, creation.IsFork())
 	}
-	if gone := creation.Denied == schema.SnapshotDeleted || creation.Denied == schema.UnknownSnapshot; gone && !nameIsGone {
+	switch creation.Denied {
+	case schema.SnapshotDeleted, schema.UnknownSnapshot, schema.UnknownSandbox:
 		creation.Source = sandbox.Source{Snapshot: source.snapshot, Gone: creation.Denied}
 		creation.Denied = nil
 	}

@@ -18,7 +18,7 @@ type Source struct {
 	Layer     ids.Layer
 	Key       string // wrapped
 	Namespace string
-	// Gone is the refusal for a snapshot that is deleted or unknown. Only its ID is known then.
+	// Gone is the refusal for a source that is deleted or unknown. At most a snapshot's ID is known then.
 	Gone error
 	// Row is where its chain begins on the shard that has read it: at Layer, or at a link to Layer.
 	Row ids.Layer
@@ -62,11 +62,14 @@ type Creation struct {
 	catalog.Request
 	Name   ids.SandboxName
 	Source Source
-	IsFork bool  // the source was a sandbox's head, which may have moved since it was read
+	From   schema.Provenance
 	TTL    int64 // in milliseconds; 0 if it does not expire
 	// Anchors is the number of anchors.
 	Anchors int
 }
+
+// IsFork reports whether the source is a sandbox's head, which may have moved since it was read.
+func (req Creation) IsFork() bool { return req.From.Sandbox.Serial != 0 }
 
 // errSourceMoved is not final. A retry reads the source again.
 var errSourceMoved = errors.New("the sandbox that is being forked has moved on; retry with the same token")
@@ -109,12 +112,12 @@ func create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (ids.Sandbo
 	serial := tx.NewID()
 	box := schema.Sandbox{
 		ID: ids.Sandbox{Shard: tx.Shard, Serial: serial}, Name: req.Name, Generation: serial,
-		Head: req.Source.Snapshot, Base: schema.Base{Layer: req.Source.Layer, Key: req.Source.Key},
+		Head: req.Source.Snapshot, Base: schema.Base{Layer: req.Source.Layer, Key: req.Source.Key, From: req.From},
 		Created: tx.Env.Now, Expires: policy.ExpiryAfter(&tx.Tx, req.Token, req.TTL),
 	}
 	if box.Base.Layer.Serial != 0 {
 		err := tx.KeepBase(&box, req.Token, answer)
-		if collected := err == schema.LayerCondemned || err == schema.UnknownLayer; collected && req.IsFork {
+		if collected := err == schema.LayerCondemned || err == schema.UnknownLayer; collected && req.IsFork() {
 			return ids.Sandbox{}, errSourceMoved
 		}
 		if err != nil {
@@ -140,10 +143,19 @@ func prolong(tx *catalog.Tx, box schema.Sandbox, expires int64) {
 // wouldMake reports whether a sandbox is what the request asks for. A caller
 // that has crashed and lost its token can then simply ask again.
 func (req Creation) wouldMake(box schema.Sandbox) bool {
-	sameSource := box.Base.Layer == req.Source.Layer
-	if req.Source.Gone != nil {
-		sameSource = box.Head == req.Source.Snapshot
-	}
-	isUnchanged := box.Sequence == 0 && sameSource
+	isUnchanged := box.Sequence == 0 && req.hasSourceOf(box)
 	return isUnchanged && (box.Expires == 0) == (req.TTL == 0)
+}
+
+// hasSourceOf reports whether a sandbox with no checkpoint starts from the request's source.
+func (req Creation) hasSourceOf(box schema.Sandbox) bool {
+	switch {
+	case req.Source.Gone == nil:
+		return box.Base.Layer == req.Source.Layer
+	case req.IsFork():
+		return box.Base.From.Sandbox == req.From.Sandbox
+	case req.Source.Snapshot.Serial != 0:
+		return box.Head == req.Source.Snapshot
+	}
+	return req.From.Name != "" && box.Base.From.Name == req.From.Name
 }

@@ -76,6 +76,13 @@ type Base struct {
 	Layer ids.Layer
 	Row   uint64 // the row that has the reference: the layer, or a link to it
 	Key   string // wrapped, if the layer is encrypted
+	From  Provenance
+}
+
+// A Provenance says how a creation has named its source, so that a repeat is recognised after the source has gone.
+type Provenance struct {
+	Sandbox ids.Sandbox // the original of a fork
+	Name    string      // of that sandbox or of the snapshot, if the caller gave one
 }
 
 func (s *Sandbox) fields(c *codec) {
@@ -96,9 +103,15 @@ func (s *Sandbox) fields(c *codec) {
 	number(c, &s.TrashedFirm)
 	number(c, &s.TrashedUntil)
 	newer(c, s.ID.Serial, &s.Stamp)
-	if c.optional(s.Undeleted != 0) {
+	hasProvenance := s.Base.From != Provenance{}
+	if c.optional(s.Undeleted != 0 || hasProvenance) {
 		number(c, &s.Undeleted)
 		number(c, &s.UndeletedSequence)
+	}
+	if c.optional(hasProvenance) {
+		number(c, &s.Base.From.Sandbox.Shard)
+		number(c, &s.Base.From.Sandbox.Serial)
+		c.text(&s.Base.From.Name)
 	}
 }
 
