@@ -24,3 +24,27 @@ func TestARepeatedRequestForAnAPIKeyMakesOnlyOne(t *testing.T) {
 	listed := ask(w, admin.ListApiKeys, &api.ListApiKeysRequest{})
 	w.expect(len(listed.Keys) == 1, listed)
 }
+
+func TestARepeatedRequestRevivesNoRevokedAPIKey(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	node := w.cluster.Nodes()[0]
+	connectWith := func(config client.Config) api.AccessServiceClient {
+		config.Authority = w.authorityFile()
+		over, err := config.HTTP()
+		w.check(err)
+		return api.NewAccessServiceClient(over, node.URL)
+	}
+	admin := connectWith(client.Config{Credential: w.cluster.Admin()})
+	req := &api.CreateApiKeyRequest{Token: token(), Key: &api.ApiKey{Name: "ada", Read: []string{"acme"}}}
+	first := ask(w, admin.CreateApiKey, req)
+	ask(w, connectWith(client.Config{APIKey: first.Secret}).GetCaller, &api.GetCallerRequest{})
+	ask(w, admin.Revoke, &api.RevokeRequest{Credential: first.Key.Id})
+
+	again := ask(w, admin.CreateApiKey, req)
+	w.expect(again.Secret == first.Secret && again.Key.Revoked, again.Key)
+	_, err := connectWith(client.Config{APIKey: again.Secret}).GetCaller(w.ctx, &api.GetCallerRequest{})
+	w.expect(api.ReasonOf(err) == api.Unauthenticated, err)
+	listed := ask(w, admin.ListApiKeys, &api.ListApiKeysRequest{})
+	w.expect(len(listed.Keys) == 1, listed)
+}

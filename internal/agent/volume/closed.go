@@ -104,15 +104,32 @@ func (m *Manager) keepReceipts(id uint64, record volumeRecord, isSaved bool) {
 			_ = os.Link(own.Path(key), kept.Path(key))
 		}
 	}
-	if opening, _ := own.Read(receipt.OpenKey); opening != nil && opening.Token != "" {
-		_ = os.Remove(m.spentPath(record.Name, opening.Token)) // another request may have had the token
-		_ = os.Symlink(opening.Fingerprint(), m.spentPath(record.Name, opening.Token))
-	}
+	opening, _ := own.Read(receipt.OpenKey)
+	m.spend(record.Name, opening)
 	if _, err := os.Stat(string(kept)); err == nil {
 		_ = os.Symlink(filepath.Base(string(kept)), m.closedPath(record.Name, 0))
 		_ = dirs.Sync(string(kept))
 	}
 	_ = dirs.Sync(parent)
+}
+
+// spend makes CheckTokenUnspent refuse an open, if there is one with a token. The caller syncs closedDir.
+func (m *Manager) spend(name string, opening *receipt.Receipt) {
+	if opening != nil && opening.Token != "" {
+		_ = os.Remove(m.spentPath(name, opening.Token)) // another request may have had the token
+		_ = os.Symlink(opening.Fingerprint(), m.spentPath(name, opening.Token))
+	}
+}
+
+// spendAfterClose spends an open's token if keepReceipts had no room for that. The close has just freed some.
+func (m *Manager) spendAfterClose(name string, opening *receipt.Receipt) {
+	if opening == nil || opening.Token == "" || errors.Is(m.CheckTokenUnspent(name, opening), api.TokenExpired) {
+		return
+	}
+	dir := filepath.Join(m.options.Dir, closedDir)
+	_ = dirs.Make(dir)
+	m.spend(name, opening)
+	_ = dirs.Sync(dir)
 }
 
 // unlinkClosed must succeed before a new volume gets a name. A token that its caller uses for every

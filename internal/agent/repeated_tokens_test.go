@@ -1,0 +1,59 @@
+package agent_test
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/knownbug"
+	"github.com/tidemark/tidemark/lab/loopdisk"
+)
+
+// A second volume would let the checkpoint's token make a second snapshot, without the work.
+func TestACloseOnAFullDiskStillSpendsTheOpensToken(t *testing.T) {
+	w := newWorld(t, 1)
+	loopdisk.Need(t)
+	const size = 32 * mib
+	h := w.newHost("--cache", t.TempDir())
+	w.check(os.MkdirAll(h.State, 0o700))
+	loopdisk.Mount(t, loopdisk.Create(t, "32M"), h.State)
+	t.Cleanup(func() {
+		h.KillAll()
+		w.check(syscall.Unmount(h.State, syscall.MNT_DETACH))
+	})
+	h.start()
+	open := &api.OpenVolumeRequest{Name: "vm", Snapshot: w.push(files{"disk": noise(page)}), Token: "once"}
+	_, err := h.OpenVolume(w.ctx, open)
+	w.check(err)
+	h.volume("checkpoint", "vm", "--token", "once")
+	w.wantError("filling the disk", os.WriteFile(filepath.Join(h.State, "filler"), make([]byte, size), 0o600), syscall.ENOSPC)
+	for err == nil {
+		_, err = os.MkdirTemp(h.State, "filler") // These take the last blocks.
+	}
+	h.volume("close", "vm")
+	fillers, _ := filepath.Glob(filepath.Join(h.State, "filler*"))
+	for _, filler := range fillers {
+		w.check(os.Remove(filler))
+	}
+	_, err = h.OpenVolume(w.ctx, open)
+	w.wantError("the repeat of a closed volume's open", err, api.TokenExpired)
+}
+
+// The second call has the same bytes as the first checkpoint of a caller that numbers each volume's turns from 1.
+func TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain(t *testing.T) {
+	bug := knownbug.Open(t, "checkpoint-token-on-a-later-volume")
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.createWithWork("vm")
+	req := &api.CheckpointVolumeRequest{Name: "vm", Token: "turn-1"}
+	first, err := h.CheckpointVolume(w.ctx, req)
+	w.check(err)
+	h.volume("close", "vm")
+	h.createWithWork("vm")
+	second, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: req.Name, Token: req.Token})
+	if err == nil && second.Snapshot.Id != first.Snapshot.Id {
+		bug.Errorf("one token has made %s and %s", first.Snapshot.Id, second.Snapshot.Id)
+	}
+}
