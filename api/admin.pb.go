@@ -495,8 +495,8 @@ func (*ResumeCollectorResponse) Descriptor() ([]byte, []int) {
 type GetCollectorRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Without this, the answer needs no bucket, so it may come from a replaced leader, or show a pause that can still be lost.
-	// With it, the shard takes up to 3 s to rule both out, and sets `unconfirmed` if it cannot.
+	// Without this, the answer never waits for the bucket. It has `unconfirmed` if its leader may have been replaced, but it
+	// may show a pause whose call has yet to succeed. With this, the shard takes up to 3 s to rule both out.
 	Confirm       bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -575,7 +575,7 @@ type GetCollectorResponse struct {
 	PauseReasons     []PauseReason `protobuf:"varint,121,rep,packed,name=pause_reasons,json=pauseReasons,proto3,enum=tidemark.v1.PauseReason" json:"pause_reasons,omitempty"` // what `paused` says in words
 	PauseVersion     uint64        `protobuf:"varint,181,opt,name=pause_version,json=pauseVersion,proto3" json:"pause_version,omitempty"`                                     // changes with each pause, alarm and unclean stop
 	PauseAgeMs       int64         `protobuf:"varint,182,opt,name=pause_age_ms,json=pauseAgeMs,proto3" json:"pause_age_ms,omitempty"`                                         // how long ago `pause_version` changed; 0 if that is not known
-	Unconfirmed      string        `protobuf:"bytes,183,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`                                                            // why `confirm` has failed; the other fields may then be out of date, or be undone
+	Unconfirmed      string        `protobuf:"bytes,183,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`                                                            // if set, why the other fields may be out of date, or be undone
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }

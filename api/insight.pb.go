@@ -337,7 +337,7 @@ func (x *LatencyBucket) GetCalls() int64 {
 }
 
 // Lists the suspects, which are the holders that have stopped sending heartbeats, with the bytes
-// that each keeps from being reclaimed.
+// that each keeps from being reclaimed. Like any read, it gets `unavailable` while the bucket is down.
 type ListSuspectsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -569,9 +569,10 @@ func (x *ExplainLayerRequest) GetLimit() int32 {
 
 type ExplainLayerResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Layer         string                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`         // the one that was asked about, or the snapshot's head
-	Relatives     []*Relative            `protobuf:"bytes,2,rep,name=relatives,proto3" json:"relatives,omitempty"` // a tree, each after its parent
-	Holders       []*Holder              `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`     // the holders of the relatives' holds
+	Layer         string                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`              // the one that was asked about, or the snapshot's head
+	Relatives     []*Relative            `protobuf:"bytes,2,rep,name=relatives,proto3" json:"relatives,omitempty"`      // a tree, each after its parent
+	Holders       []*Holder              `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`          // the holders of the relatives' holds
+	Unconfirmed   bool                   `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // the nodes cannot reach the bucket, so a recovery may have replaced them, and this may be out of date
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +626,13 @@ func (x *ExplainLayerResponse) GetHolders() []*Holder {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *ExplainLayerResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 type Relative struct {
@@ -964,11 +972,12 @@ const file_insight_proto_rawDesc = "" +
 	"\x13ExplainLayerRequest\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\tR\x05layer\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\x05R\x05limit\"\x90\x01\n" +
+	"\x05limit\x18\x03 \x01(\x05R\x05limit\"\xb2\x01\n" +
 	"\x14ExplainLayerResponse\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\tR\x05layer\x123\n" +
 	"\trelatives\x18\x02 \x03(\v2\x15.tidemark.v1.RelativeR\trelatives\x12-\n" +
-	"\aholders\x18\x03 \x03(\v2\x13.tidemark.v1.HolderR\aholders\"\xa8\x02\n" +
+	"\aholders\x18\x03 \x03(\v2\x13.tidemark.v1.HolderR\aholders\x12 \n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\"\xa8\x02\n" +
 	"\bRelative\x12(\n" +
 	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\x123\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12'\n" +

@@ -2518,6 +2518,7 @@ type ReadReferencesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LeadsTo       []string               `protobuf:"bytes,2,rep,name=leads_to,json=leadsTo,proto3" json:"leads_to,omitempty"` // the layers of the subject, root first; for a name, its snapshot
 	References    []*References          `protobuf:"bytes,1,rep,name=references,proto3" json:"references,omitempty"`          // one for each layer
+	Unconfirmed   bool                   `protobuf:"varint,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`       // as in ExplainLayerResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2564,6 +2565,13 @@ func (x *ReadReferencesResponse) GetReferences() []*References {
 		return x.References
 	}
 	return nil
+}
+
+func (x *ReadReferencesResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 type References struct {
@@ -2688,7 +2696,8 @@ func (x *FindHoldsRequest) GetSerials() []uint64 {
 
 type FindHoldsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holds         []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"` // those of format 8 lack their holders, which only shard 0 can name
+	Holds         []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`              // those of format 8 lack their holders, which only shard 0 can name
+	Unconfirmed   bool                   `protobuf:"varint,2,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // as in ExplainLayerResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2728,6 +2737,13 @@ func (x *FindHoldsResponse) GetHolds() []*Hold {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *FindHoldsResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 type ReadHoldersRequest struct {
@@ -2785,7 +2801,8 @@ func (x *ReadHoldersRequest) GetSuspects() bool {
 type ReadHoldersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holders       map[uint32]*Holder     `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Suspects      int64                  `protobuf:"varint,2,opt,name=suspects,proto3" json:"suspects,omitempty"` // how many there are in all, if they were asked for
+	Suspects      int64                  `protobuf:"varint,2,opt,name=suspects,proto3" json:"suspects,omitempty"`       // how many there are in all, if they were asked for
+	Unconfirmed   bool                   `protobuf:"varint,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // as in ExplainLayerResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2832,6 +2849,13 @@ func (x *ReadHoldersResponse) GetSuspects() int64 {
 		return x.Suspects
 	}
 	return 0
+}
+
+func (x *ReadHoldersResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 // Asks how many bytes some holders keep on one shard. The reply has a Suspect for each number, in
@@ -5655,12 +5679,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x15ReadReferencesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06layers\x18\x02 \x03(\tR\x06layers\x12\x18\n" +
-	"\asubject\x18\x03 \x01(\tR\asubject\"l\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\"\x8e\x01\n" +
 	"\x16ReadReferencesResponse\x12\x19\n" +
 	"\bleads_to\x18\x02 \x03(\tR\aleadsTo\x127\n" +
 	"\n" +
 	"references\x18\x01 \x03(\v2\x17.tidemark.v1.ReferencesR\n" +
-	"references\"\x87\x01\n" +
+	"references\x12 \n" +
+	"\vunconfirmed\x18\x03 \x01(\bR\vunconfirmed\"\x87\x01\n" +
 	"\n" +
 	"References\x121\n" +
 	"\brelative\x18\x01 \x01(\v2\x15.tidemark.v1.RelativeR\brelative\x12\x1a\n" +
@@ -5669,15 +5694,17 @@ const file_peer_proto_rawDesc = "" +
 	"\x05links\x18\x04 \x03(\rR\x05links\"B\n" +
 	"\x10FindHoldsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\aserials\x18\x02 \x03(\x04R\aserials\"<\n" +
+	"\aserials\x18\x02 \x03(\x04R\aserials\"^\n" +
 	"\x11FindHoldsResponse\x12'\n" +
-	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\"J\n" +
+	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\x12 \n" +
+	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\"J\n" +
 	"\x12ReadHoldersRequest\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\rR\anumbers\x12\x1a\n" +
-	"\bsuspects\x18\x02 \x01(\bR\bsuspects\"\xcb\x01\n" +
+	"\bsuspects\x18\x02 \x01(\bR\bsuspects\"\xed\x01\n" +
 	"\x13ReadHoldersResponse\x12G\n" +
 	"\aholders\x18\x01 \x03(\v2-.tidemark.v1.ReadHoldersResponse.HoldersEntryR\aholders\x12\x1a\n" +
-	"\bsuspects\x18\x02 \x01(\x03R\bsuspects\x1aO\n" +
+	"\bsuspects\x18\x02 \x01(\x03R\bsuspects\x12 \n" +
+	"\vunconfirmed\x18\x03 \x01(\bR\vunconfirmed\x1aO\n" +
 	"\fHoldersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.tidemark.v1.HolderR\x05value:\x028\x01\"E\n" +

@@ -57,7 +57,7 @@ func (tx *Tx) Pin(req Pin) (schema.Hold, error) {
 		if !req.HasAnswered && tx.mayBeLost(req.Request) {
 			return schema.Hold{}, ErrMayBeLost
 		}
-		req.Durable = req.Durable || req.Token.UnixMilli() > tx.Env.Now+earlyTokenLead
+		req.Durable = req.Durable || !tx.precedesAnyDoubt(req.Token)
 	}
 	return tx.pinOnce(req.Request, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {

@@ -60,9 +60,18 @@ func lostInThisDoubt(v *schema.View, s *schema.State, serial uint64) bool {
 // ErrMayBeLost is not a final answer (H5).
 var ErrMayBeLost = errors.New("the shard may have lost its first answer to this token; present that receipt with GetHold, or answer the roll call")
 
-// earlyTokenLead is how many milliseconds ahead the token of an early pin may be. A doubt begins
-// longer than that after the last answer, because of the wait before a claim (G3).
+// earlyTokenLead is how many milliseconds a claim, and so a doubt, comes after the end of the lease at least (G3, G22).
 const earlyTokenLead = 500
+
+// precedesAnyDoubt reports whether a token is older than any doubt in which this decision could turn out lost (H5).
+// The leader's clock may be as fast as the caller's, so the store's counts too. The doubt begins by that same clock.
+func (tx *Tx) precedesAnyDoubt(token ids.Token) bool {
+	earliest := tx.Env.Now
+	if tx.Env.StoreTime != 0 {
+		earliest = min(earliest, tx.Env.StoreTime+tx.LeaseLeft-schema.StoreTick)
+	}
+	return token.UnixMilli() <= earliest+earlyTokenLead
+}
 
 // mayBeLost reports whether a request may be the duplicate of a pin that the shard has lost.
 func (tx *Tx) mayBeLost(req Request) bool {

@@ -78,7 +78,7 @@ func resumeAfterUncleanStop(ctx context.Context, r *remote, ordered time.Time) e
 		if _, err := r.Raw().ResumeCollectorAsOf(ctx, &api.ResumeCollectorRequest{Shard: shard, UncleanStop: true}, ordered); err != nil {
 			return nil, err
 		}
-		return r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})
+		return r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard, Confirm: true})
 	}, func(c *api.GetCollectorResponse) []any { return []any{collectorState(c)} })
 	return err
 }

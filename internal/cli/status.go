@@ -37,7 +37,7 @@ there is any, it exits with 1.`,
 			return err
 		}
 		if len(status.Shards) > 0 && status.Shards[0].Error == "" && !slices.ContainsFunc(status.Shards, stoppedByRecord) {
-			troubles = append(troubles, r.suspectTable(ctx))
+			troubles = append(troubles, r.suspectTable(ctx, status.Shards[0].Collector))
 		}
 		if err := errors.Join(troubles...); err != nil {
 			return fmt.Errorf("this needs attention:\n%v", err)
@@ -187,12 +187,21 @@ func missingCopies(status *api.GetStatusResponse) (troubles []error) {
 	return troubles
 }
 
-func (r *remote) suspectTable(ctx context.Context) (trouble error) {
-	silent, err := r.Raw().ListSuspects(ctx, &api.ListSuspectsRequest{})
-	if err == nil {
-		err = r.object(silent, nil)
+func (r *remote) suspectTable(ctx context.Context, firstShard *api.GetCollectorResponse) (trouble error) {
+	patience := 10 * time.Second // The list needs the bucket, and status must not wait for the end of an outage.
+	if firstShard.GetUnconfirmed() != "" {
+		patience = 2 * time.Second
+		if firstShard.Ownership.GetProblem() != nil {
+			return fmt.Errorf("the silent hosts are unknown: %s", firstShard.Unconfirmed)
+		}
 	}
-	if err != nil || silent.Count == 0 {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	silent, err := r.Raw().ListSuspects(ctx, &api.ListSuspectsRequest{})
+	if err != nil {
+		return fmt.Errorf("the silent hosts are unknown: %w", err)
+	}
+	if err := r.object(silent, nil); err != nil || silent.Count == 0 {
 		return err
 	}
 	r.row("")

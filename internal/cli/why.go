@@ -25,7 +25,7 @@ A template can have millions, so it stops at --limit, and says so.`,
 		Args: cobra.ExactArgs(1),
 	}
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
-		layer, err := r.layerOrHead(ctx, args[0])
+		layer, unconfirmed, err := r.layerOrHead(ctx, args[0])
 		if err != nil {
 			return err
 		}
@@ -43,6 +43,10 @@ A template can have millions, so it stops at --limit, and says so.`,
 		default:
 			r.row(fmt.Sprintf("%s was deleted at %s: %s.", d.Id, timeOf(d.UnixMs), d.Why))
 		}
+		if tree.Unconfirmed || unconfirmed {
+			tree.Unconfirmed = true
+			r.row("This may be out of date: the nodes cannot reach the bucket, so a recovery may have replaced them; see tidemark status.")
+		}
 		return r.object(tree, nil)
 	})
 	cmd.Flags().Int32Var(&limit, "limit", 1000, "about how many layers, snapshots and holds to look at")
@@ -50,12 +54,12 @@ A template can have millions, so it stops at --limit, and says so.`,
 }
 
 // layerOrHead returns the head of a snapshot that is given by its ID or name. Anything else is taken for a layer's ID.
-func (r *remote) layerOrHead(ctx context.Context, arg string) (string, error) {
+func (r *remote) layerOrHead(ctx context.Context, arg string) (layer string, unconfirmed bool, _ error) {
 	if _, notAnID := ids.ParseSnapshot(arg); notAnID != nil && !ids.IsName(arg) {
-		return arg, nil
+		return arg, false, nil
 	}
 	chain, err := r.Raw().ExplainLayer(ctx, &api.ExplainLayerRequest{Snapshot: arg, Limit: 1}) // Unlike GetSnapshot, this needs no bucket.
-	return chain.GetLayer(), err
+	return chain.GetLayer(), chain.GetUnconfirmed(), err
 }
 
 func (r *remote) printReferences(tree *api.ExplainLayerResponse) {

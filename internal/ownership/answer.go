@@ -59,6 +59,9 @@ func (o *Owner) Decide(tx *catalog.Tx, f func(*catalog.Tx) error) Outcome {
 	if o != nil && o.unnoted.Load() != nil {
 		recovery.NoteShipped(tx, *o.unnoted.Load())
 	}
+	if o != nil {
+		tx.LeaseLeft = o.leaseLeft(o.Clock.Monotonic()).Milliseconds()
+	}
 	before := *tx.State
 	outcome := Outcome{err: f(tx)}
 	if isFinal(outcome.err) {

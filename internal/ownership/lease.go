@@ -22,21 +22,27 @@ type Poll struct {
 func (o *Owner) leaseTerm() time.Duration { return periodsToWait*o.Period - o.Period/2 }
 
 // lacksLease reports whether another history may have claimed the head by now.
-func (o *Owner) lacksLease(now time.Duration) bool {
+func (o *Owner) lacksLease(now time.Duration) bool { return o.LastPoll != nil && o.leaseLeft(now) <= 0 }
+
+// leaseLeft returns how much longer the lease lasts. Where answers need none, it is a whole term.
+func (o *Owner) leaseLeft(now time.Duration) time.Duration {
 	if o.LastPoll == nil {
-		return false
+		return o.leaseTerm()
 	}
 	prepared := o.headPrepared.Load()
 	if prepared == nil {
-		return true
+		return 0
 	}
 	unchallenged := *prepared
 	// A question that the node first saw after the head was prepared may be that of a claim which has succeeded.
 	if poll := o.LastPoll(); poll.Since < *prepared {
 		unchallenged = max(unchallenged, poll.Until)
 	}
-	return now >= unchallenged+o.leaseTerm()
+	return unchallenged + o.leaseTerm() - now
 }
+
+// MayBeDeposed reports whether what has been read so far may be out of date, because another history has the head.
+func (o *Owner) MayBeDeposed() bool { return o.Superseded() || o.lacksLease(o.Clock.Monotonic()) }
 
 // renewLease is told of each record that has become this epoch's latest head.
 func (o *Owner) renewLease(record recovery.RecordWrite) {

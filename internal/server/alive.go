@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
 )
 
 // This file keeps a mistaken ID from ending the holds of a host that runs. See journal/safe-defaults.md.
@@ -27,9 +28,10 @@ func (l *Local) ReadLiveness(ctx context.Context, req *api.ReadLivenessRequest) 
 	if err != nil {
 		return nil, err
 	}
-	// To a leader that has been replaced, every holder is silent. The commit proves that this one has not (I2).
-	return arbiter.Decide(ctx, l.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.ReadLivenessResponse, error) {
-		return &api.ReadLivenessResponse{Liveness: liveness}, tx.State.Serving()
+	// To a leader that has been replaced, every holder is silent. The commit and the lease prove that this one has not (I2, G22).
+	return ownership.Answer(ctx, l.Arbiter, l.Owner, arbiter.Grant, func(tx *catalog.Tx) (*api.ReadLivenessResponse, error) {
+		tx.AllowEarly()
+		return &api.ReadLivenessResponse{Liveness: liveness}, nil
 	})
 }
 

@@ -292,6 +292,8 @@ func (l *Local) GetCollector(ctx context.Context, req *api.GetCollectorRequest) 
 		if err != nil {
 			status.Unconfirmed = err.Error()
 		}
+	} else if l.Owner.MayBeDeposed() {
+		status.Unconfirmed = "the bucket has not lately confirmed this leader, so a recovery may have replaced it"
 	}
 	// One commit can both check the records and pause the shard, so both must come from one state.
 	status.Ownership = l.Owner.Describe(state)

@@ -28,9 +28,9 @@ func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesReque
 		return s.lookUpSubject(ctx, req.Subject)
 	}
 	s.beforeShowingSnapshotsOf(req.Layers)
-	return lookForWhy(ctx, s, func(view catalog.Committed) (*api.ReadReferencesResponse, error) {
+	return lookForWhy(ctx, s, func(view catalog.Committed, unconfirmed bool) (*api.ReadReferencesResponse, error) {
 		f := newForm("keepers")
-		reply := &api.ReadReferencesResponse{}
+		reply := &api.ReadReferencesResponse{Unconfirmed: unconfirmed}
 		room := schema.MaxPageBytes
 		for _, id := range req.Layers {
 			reply.References = append(reply.References, s.referencesReply(view, field(f, "layer", id, ids.ParseLayer), &room))
@@ -40,11 +40,11 @@ func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesReque
 }
 
 // lookForWhy is look, but in an outage it needs neither a record nor a lease, as status does not.
-// An operator needs `tidemark why` most when the store is failing.
-func lookForWhy[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
-	reply, err := look(ctx, s, read)
+// An operator needs `tidemark why` most when the store is failing. Such a reply must say that it is unconfirmed.
+func lookForWhy[T any](ctx context.Context, s *Shard, read func(_ catalog.Committed, unconfirmed bool) (*T, error)) (*T, error) {
+	reply, err := look(ctx, s, func(view catalog.Committed) (*T, error) { return read(view, false) })
 	if err != nil && s.Owner.Outage() != nil && !s.Owner.Superseded() {
-		return peek(ctx, s, read)
+		return peek(ctx, s, func(view catalog.Committed) (*T, error) { return read(view, true) })
 	}
 	return reply, err
 }
@@ -123,8 +123,8 @@ func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer, room *int)
 
 // FindHolds reads holds whose holders are not known.
 func (s *Shard) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.FindHoldsResponse, error) {
-	return lookForWhy(ctx, s, func(view catalog.Committed) (*api.FindHoldsResponse, error) {
-		reply := &api.FindHoldsResponse{}
+	return lookForWhy(ctx, s, func(view catalog.Committed, unconfirmed bool) (*api.FindHoldsResponse, error) {
+		reply := &api.FindHoldsResponse{Unconfirmed: unconfirmed}
 		secret := view.State().Secret
 		for _, h := range inspect.FindHolds(view.View, req.Serials) {
 			found := holdReply(h, "")
@@ -139,23 +139,28 @@ func (s *Shard) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.
 
 // ReadHolders reads holders by number, or the suspects. It runs on shard 0.
 func (s *Shard) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
-	return peek(ctx, s, func(view catalog.Committed) (*api.ReadHoldersResponse, error) {
-		numbers := req.Numbers
-		reply := &api.ReadHoldersResponse{Holders: map[uint32]*api.Holder{}}
-		if req.Suspects {
-			numbers = inspect.Suspects(view.View)
-			reply.Suspects = int64(len(numbers))
-		}
-		for _, h := range inspect.HoldersByNumber(view.View, numbers[:min(len(numbers), maxPage)]) {
-			reply.Holders[h.ID.Number] = holderReply(h)
-		}
-		return reply, nil
-	})
+	if !req.Suspects {
+		return lookForWhy(ctx, s, func(view catalog.Committed, unconfirmed bool) (*api.ReadHoldersResponse, error) {
+			return &api.ReadHoldersResponse{Holders: holdersReply(view, req.Numbers), Unconfirmed: unconfirmed}, nil
+		})
+	}
+	return lookAnd(ctx, s, func(view catalog.Committed) (*api.ReadHoldersResponse, error) {
+		suspects := inspect.Suspects(view.View)
+		return &api.ReadHoldersResponse{Holders: holdersReply(view, suspects), Suspects: int64(len(suspects))}, nil
+	}, (*catalog.Tx).AllowEarly) // It needs the lease, because every holder is silent to a leader that has been replaced.
+}
+
+func holdersReply(view catalog.Committed, numbers []uint32) map[uint32]*api.Holder {
+	holders := map[uint32]*api.Holder{}
+	for _, h := range inspect.HoldersByNumber(view.View, numbers[:min(len(numbers), maxPage)]) {
+		holders[h.ID.Number] = holderReply(h)
+	}
+	return holders
 }
 
 // WeighHolders says how many bytes some holders keep on this shard.
 func (s *Shard) WeighHolders(ctx context.Context, req *api.WeighHoldersRequest) (*api.ListSuspectsResponse, error) {
-	return peek(ctx, s, func(view catalog.Committed) (*api.ListSuspectsResponse, error) {
+	return lookAtHolds(ctx, s, func(view catalog.Committed) (*api.ListSuspectsResponse, error) {
 		w := inspect.Weigh(view.View, req.Numbers, maxWeighed)
 		reply := &api.ListSuspectsResponse{PinnedBytes: w.Total}
 		for i := range req.Numbers {

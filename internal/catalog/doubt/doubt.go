@@ -19,7 +19,7 @@ func Begin(tx *catalog.Tx) {
 	d := &s.Doubt
 	// What was shipped cannot have been lost, and an earlier doubt has dealt with the earlier groups.
 	d.From = cmp.Or(d.From, max(s.Shipping.Below, d.Group, 1))
-	d.Began = max(d.Began, tx.LatestTime(), tx.Env.StoreTime)
+	d.Began = max(d.Began, tx.LatestTime(), tx.Env.StoreTime+tx.Env.StoreLag-schema.StoreTick)
 	d.Unvoided = cmp.Or(d.Unvoided, d.From)
 	d.NeedsOperator = d.NeedsOperator || s.OthersMayHoldEarly()
 	if d.NeedsOperator {

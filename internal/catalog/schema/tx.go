@@ -16,6 +16,9 @@ type Rows interface {
 	Uncommitted(from, to []byte) bool
 }
 
+// StoreTick is the part of Env.StoreLag that is there because a store tells the time in whole seconds.
+const StoreTick = 1000
+
 // Env is all that a rule knows of the world. Times are in milliseconds.
 type Env struct {
 	Shard  ids.Shard
@@ -49,6 +52,8 @@ type Tx struct {
 	StandsInOutage bool
 	// NeedsNoLease says that nobody relies on the answer, so a deposed leader may give it too (G22).
 	NeedsNoLease bool
+	// LeaseLeft is for how many more milliseconds the lease lasts (G22).
+	LeaseLeft int64
 	// WaitsForRoom undoes a decision that would take the last room of a full bucket, which deletions need.
 	WaitsForRoom bool
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,18 +37,23 @@ type walk struct {
 	seen    map[string]bool
 	found   []*api.Relative
 	holds   map[uint32][]uint64 // serials, by shard
+	// unconfirmed says that some part was read without the lease.
+	unconfirmed atomic.Bool
 }
+
+func (w *walk) noteUnconfirmed(unconfirmed bool) { w.unconfirmed.CompareAndSwap(false, unconfirmed) }
 
 // Explain finds what keeps a layer, or the layers of a snapshot.
 func (o *Observer) Explain(ctx context.Context, req *api.ExplainLayerRequest) (*api.ExplainLayerResponse, error) {
 	if req.Limit < 0 || req.Limit > maxLimit {
 		return nil, api.Errorf(api.InvalidArgument, "limit: use 0 for the default, or up to %d", maxLimit)
 	}
-	chain, err := o.subjects(ctx, req)
+	chain, unconfirmed, err := o.subjects(ctx, req)
 	if err != nil {
 		return nil, err
 	}
 	w := &walk{cluster: o.Cluster, budget: int(cmp.Or(req.Limit, defaultLimit)), seen: map[string]bool{}, holds: map[uint32][]uint64{}}
+	w.noteUnconfirmed(unconfirmed)
 	// Read so few layers at a time that the budget lasts to the end of the deepest chain.
 	width := max(1, w.budget/(schema.MaxDepth+1))
 	for _, layer := range chain {
@@ -58,6 +64,9 @@ func (o *Observer) Explain(ctx context.Context, req *api.ExplainLayerRequest) (*
 			return nil, err
 		}
 	}
+	if len(w.found) == 0 && w.unconfirmed.Load() {
+		return nil, api.Errorf(api.Unavailable, "these nodes know no such layer, but cannot confirm that without the bucket; see tidemark status")
+	}
 	if len(w.found) == 0 {
 		return nil, api.Errorf(api.NotFound, "%v", schema.UnknownLayer)
 	}
@@ -65,25 +74,25 @@ func (o *Observer) Explain(ctx context.Context, req *api.ExplainLayerRequest) (*
 		left.from.More = true
 	}
 	holders, err := w.nameHolds(ctx)
-	return &api.ExplainLayerResponse{Layer: chain[len(chain)-1], Relatives: w.found, Holders: holders}, err
+	return &api.ExplainLayerResponse{Layer: chain[len(chain)-1], Relatives: w.found, Holders: holders, Unconfirmed: w.unconfirmed.Load()}, err
 }
 
 // subjects returns the layers to start from, root first.
-func (o *Observer) subjects(ctx context.Context, req *api.ExplainLayerRequest) (layers []string, err error) {
+func (o *Observer) subjects(ctx context.Context, req *api.ExplainLayerRequest) (layers []string, unconfirmed bool, err error) {
 	snapshot := req.Snapshot
 	if snapshot == "" {
 		if _, err := ids.ParseLayer(req.Layer); err != nil {
-			return nil, api.Errorf(api.InvalidArgument, "layer: %v", err)
+			return nil, false, api.Errorf(api.InvalidArgument, "layer: %v", err)
 		}
-		return []string{req.Layer}, nil
+		return []string{req.Layer}, false, nil
 	}
 	layers, err = o.chainOf(ctx, snapshot)
 	if err != nil && api.ReasonOf(err).Retryable() {
 		if layers := o.chainInOutage(ctx, snapshot); len(layers) > 0 {
-			return layers, nil
+			return layers, true, nil
 		}
 	}
-	return layers, err
+	return layers, false, err
 }
 
 // chainInOutage is chainOf, but needs no bucket. It returns nil if it fails.
@@ -140,6 +149,7 @@ func (w *walk) take(ctx context.Context, n int) error {
 				req.Layers = append(req.Layers, steps[i].layer)
 			}
 			reply, err := w.cluster.ReadReferences(ctx, req)
+			w.noteUnconfirmed(reply.GetUnconfirmed())
 			for j, k := range reply.GetReferences() {
 				answers[at[j]] = k
 			}
@@ -187,6 +197,7 @@ func (w *walk) nameHolds(ctx context.Context) ([]*api.Holder, error) {
 		if err != nil {
 			return nil, err
 		}
+		w.noteUnconfirmed(reply.Unconfirmed)
 		for _, h := range reply.Holds {
 			id, _ := ids.ParseHold(h.Id) // it came from a shard, so it is valid
 			byHolder[id.Holder] = append(byHolder[id.Holder], h)
@@ -199,6 +210,7 @@ func (w *walk) nameHolds(ctx context.Context) ([]*api.Holder, error) {
 		if err != nil {
 			return nil, err
 		}
+		w.noteUnconfirmed(reply.Unconfirmed)
 		for _, number := range numbers {
 			holder := cmp.Or(reply.Holders[number], &api.Holder{}) // shard 0 may have forgotten it
 			for _, h := range byHolder[number] {

@@ -352,7 +352,7 @@ export interface CreateApiKeyResponse {
 }
 
 /** Creates or forks a sandbox. A request with a new token succeeds too, if the sandbox
- * that has the name starts from the same layers and has no checkpoint yet. */
+ * that has the name starts from the same layers and has no checkpoint yet. If the source is gone, that sandbox must have been made from it. */
 export interface CreateSandboxRequest {
   token: string;
   name: string;
@@ -1407,7 +1407,8 @@ export interface PruneResponse {
   abandoned: number;
   /** the time up to which ages counted; see GetNamespaceResponse */
   nowUnixMs: number;
-  /** it could not judge them all in 40 s or, without `only`, in its memory, so more may be due */
+  /** It could not judge them all in 40 s or, without `only`, in its memory, so more may be due.
+   * A deletion with `only` lists those as `spared` instead. */
   incomplete: boolean;
 }
 

@@ -355,7 +355,7 @@ class CreateApiKeyResponse:
 @dataclass(frozen=True, kw_only=True)
 class CreateSandboxRequest:
     """Creates or forks a sandbox. A request with a new token succeeds too, if the sandbox
-    that has the name starts from the same layers and has no checkpoint yet."""
+    that has the name starts from the same layers and has no checkpoint yet. If the source is gone, that sandbox must have been made from it."""
     token: str = ""
     name: str = ""
     source: str = ""
@@ -1506,7 +1506,8 @@ class PruneResponse:
     now_unix_ms: int = 0
     """the time up to which ages counted; see GetNamespaceResponse"""
     incomplete: bool = False
-    """it could not judge them all in 40 s or, without `only`, in its memory, so more may be due"""
+    """It could not judge them all in 40 s or, without `only`, in its memory, so more may be due.
+    A deletion with `only` lists those as `spared` instead."""
 
 
 @dataclass(frozen=True, kw_only=True)
