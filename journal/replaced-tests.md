@@ -300,3 +300,8 @@ Models that did not write these changes read them.
 | Change | Verdict |
 |---|---|
 | `FuzzReplies` takes a frame with a cause for a refusal too, and decodes none that says "too large". | The fuzzer failed on the first kind, which is younger than the test. Not reviewed yet. |
+
+## After the SDKs began to read the count of undeletions
+
+`TestAnUndeletionKeepsItsAgeUnderANewLeader` was expected to fail. It wanted an age that a new leader cannot know, and on which no SDK now relies.
+`TestADeletionJustAfterAnUndeletionOutlastsItsLeader` takes its place, and demands that the deletion succeed, in three SDKs and on real processes. Nobody else has checked that yet.

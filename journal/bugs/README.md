@@ -107,8 +107,14 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A revert was missed against a node that had been cut off. | Fixed | `TestALapseIsFoundAgainstANodeThatWasCutOffDuringAnEarlierOne` and `TestALapseIsFoundAgainstANodeThatOnlyOthersHadReached` in `internal/engine/raft/cluster/gossip` | A roster has an uptime for each live node. One long pause of a VM may count as several lapses. | [Journal](../../journal/bugs/a-revert-was-missed-against-a-cut-off-node.md) |
 | Lost data | The automatic fence of such a holder ended a new hold. | Fixed | None. That fence was undone. | The leak is back. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
 | Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Fixed in part | `TestAQEMUThatItsOwnerStopsDuringACaptureStaysStopped`, `TestAFirecrackerThatItsOwnerPausesDuringACaptureStaysPaused`, `TestTheOwnersPauseDuringACaptureIsKept` in `internal/agent` | The owner's requests wait during a capture. Firecracker's API is traced during the pause. | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
-| Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  |  |
-| Wrong answer | If the leader changes during a deletion that began just after an undeletion, the deletion can get `snapshot_undeleted`. | Open | `TestAnUndeletionKeepsItsAgeUnderANewLeader` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/an-undeletion-did-not-age.md) |
+| Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  | [Journal](../../journal/bugs/one-token-serves-two-shards.md) |
+| Wrong answer | A late `SetName` that was not begun, from a fast clock, replaces a name that came back. | Open | `TestALateSwapFromAFastClockLeavesANameThatCameBack` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/a-late-swap-replaces-a-name-that-came-back.md) |
+| Wrong answer | A repeated checkpoint with no `id` saves a later volume of its name. | Open | `TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain` in `internal/agent` |  | [Journal](../../journal/bugs/a-checkpoints-token-reaches-a-later-volume.md) |
+| Wrong answer | If the leader changes during a deletion that began just after an undeletion, the deletion can get `snapshot_undeleted`. | Fixed | `TestADeletionJustAfterAnUndeletionOutlastsItsLeader` in `test/sdk` | One more read for each of the SDKs' deletions. | [Journal](../../journal/bugs/a-new-leader-refused-a-deletion-after-an-undeletion.md) |
+| Wrong answer | Replaced nodes gave stale answers to `ListSuspects`, `GetCollector` and `why`, and called holders silent. | Fixed | `TestNoReadPassesForCurrentWithoutTheLease` in `test` | No suspects are listed while the bucket is down. | [Journal](../../journal/bugs/replaced-nodes-answered-an-operators-reads.md) |
+| Wrong answer | With two fast clocks, the duplicate of a lost pin got another hold. | Fixed | `TestTwoFastClocksGetALostPinNoOtherAnswer` in `test` | Earlier agents' pins wait for the bucket if the store's clock is a second behind. | [Journal](../../journal/bugs/a-lost-pins-duplicate-got-another-answer.md) |
+| Wrong answer | A repeated prune that ran out of time called its deletions `spared`. | Fixed | `TestARepeatedPruneThatRunsOutOfTimeCallsNoDeletedSnapshotSpared` in `internal/tenancy/retention` | One more look-up after the 40 s. | [Journal](../../journal/bugs/a-prune-called-its-deletions-spared.md) |
+| Wrong answer | After a close on a full disk, a repeated open made a second volume. | Fixed in part | `TestACloseOnAFullDiskStillSpendsTheOpensToken` in `internal/agent` | None. | [Journal](../../journal/bugs/a-repeated-open-made-a-second-volume.md) |
 | Wrong answer | `agent warm` on a full disk reports bytes that it has not cached. | Fixed | `TestWarmingAdmitsWhatAFullDiskLeftOut` in `internal/agent` |  | [Journal](../../journal/bugs/warming-counted-what-the-cache-had-refused.md) |
 | Wrong answer | In Python and TypeScript, a repeat of `sandboxes.create` gets `token_mismatch` if the template's name has moved, though it made the sandbox. | Fixed | `TestACreationIsRepeatedAfterItsTemplatesNameHasMoved` in `test/sdk` |  | [Journal](../../journal/bugs/a-repeated-creation-resolved-its-name-again.md) |
 | Wrong answer | `AddLayers` with `beside`, on a parent that is not yet sealed, gets `layer_condemned`, and during `gc pause` that sticks. | Fixed | `TestAParentThatWasNotYetSealedIsNotCalledCondemned` in `test` | None. | [Journal](../../journal/bugs/an-open-parent-was-called-condemned.md) |
@@ -285,7 +291,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | A snapshot stayed for good if its deletion failed and its successor was abandoned. | Fixed | `TestPassesOverChangesDeleteWhatFullPassesDo` in `internal/tenancy/retention` | A group's abandoned branches wait while the deletion of a displaced snapshot of that group fails. | [Journal](../../journal/bugs/an-abandoned-branch-went-before-what-it-displaced.md) |
 | Leak | A salvage forgot the silent hosts. | Fixed | `TestASilentHostIsStillReportedAfterASalvage` in `test`, `TestTheAgentSparesAHostThatWasNotHeardSinceASalvage` in `internal/hosts` | One flag in a row. A host that does not come back after a salvage is reported until it is fenced by hand. | [Journal](../../journal/bugs/a-salvage-forgot-the-silent-hosts.md) |
 | Leak | An outage of the bucket just after an upgrade can stop deletion until an operator comes. | Fixed | `TestAnOutageKeepsNoBlockBelowTheFloor` in `internal/catalog/recovery`, and `TestUpgrades` in `lab/sim` |  | [Journal](../../journal/bugs/an-outage-kept-a-block-below-the-floor.md) |
-| Slight | A repeated fork is refused once its original is deleted. | Open | `TestAForkIsRepeatedAfterItsOriginalHasGone` in `test` |  |  |
+| Slight | A repeated fork is refused once its original is deleted. | Fixed | `TestAForkIsRepeatedAfterItsOriginalHasGone` in `test` | A new sandbox's row has its source's name. | [Journal](../../journal/bugs/a-repeated-creation-needed-its-source.md) |
 | Slight | Checkpoints fail once a volume's folder in the state directory is deleted. | Fixed | `TestAVolumeIsSavedAfterItsFolderWasDeleted` in `internal/agent` |  | [Journal](../../journal/bugs/a-deleted-folder-stopped-checkpoints.md) |
 | Slight | A lack of descriptors makes a node give up old parts of its Raft log, or deny their entries, so replicas are rebuilt. | Fixed | `TestALackOfDescriptorsDoesNotShortenTheLog` in `internal/engine/raft/raftlog` |  | [Journal](../../journal/bugs/a-shortage-was-taken-for-damage.md) |
 | Slight | A checkpoint that timed out and then succeeded keeps `agent_volume_failed` on. | Fixed | `TestACheckpointThatSucceedsLateIsNoFailure` in `internal/agent` | None. | [Journal](../../journal/bugs/a-late-success-stayed-a-failure.md) |

@@ -24,6 +24,11 @@ The rule is narrow, because wider ones would stop hosts:
 - Tokens may be five minutes ahead, so every pin of the doubt's first five minutes would count as old. Instead, a pin whose token is ahead is not answered early.
 - The Go SDK already compares each answer with its receipts, and never shows the second. It sets `checks_receipts`, so agents' pins wait for nothing new.
 
-## What is left
+## Two fast clocks
 
-If both the old leader's clock and the holder's were ahead by more than the time between the crash and the doubt, the duplicate passes for new. The receipt then still puts the first answer back.
+If both the old leader's clock and the holder's were ahead, the pin was early, and its duplicate passed for new. With both a minute ahead, `TestTwoFastClocksGetALostPinNoOtherAnswer` got two holds for one token.
+
+The two leaders had judged by two clocks. Now both also use the store's. A pin is early only if its token is older than the earliest time, by that clock, at which a doubt could begin: half a second after the lease ends, less the second that a reading may lack.
+So only a store whose clock goes back can still mislead them. The cost: where the store's clock is a second or more behind a holder's, its pins wait for the bucket, unless it sets `checks_receipts`.
+
+Two rules with no clock were not built. Refusing every unknown token until its ticket has answered would make earlier agents' new pins need shard 0. Shipping a bound on the tokens' dates would make the first pin after each idle spell wait for the bucket.

@@ -16,3 +16,8 @@ The SDKs and the command line call a snapshot of `only` gone if the reply lacks 
 ## How it was fixed
 
 With `only`, the flag again means just that the listing ran out of time. This also serves clients of the last release. Having each SDK look up the missing snapshots was not built. That would also settle a repeat which runs out of time.
+
+## A repeat that ran out of time
+
+That still called the first try's deletions `spared`. With `only`, the node now looks up those that it had no time to judge, and lists the ones that are still there as `spared`. Its reply is then never `incomplete`, and what it lacks is gone.
+This is one change for all three SDKs. It costs one more look-up of up to 10,000 snapshots after the 40 s. `TestARepeatedPruneThatRunsOutOfTimeCallsNoDeletedSnapshotSpared` shows it, but not on real processes.

@@ -16,3 +16,8 @@ An open's request was forgotten at the close, and the new volume hid the old one
 ## How it was fixed
 
 The token is remembered for a day after the close, and its repeat gets `token_expired`. With `not_found`, a scheduler could take the sandbox for deleted. An open that the agent itself undoes, as for `does_not_fit`, leaves its token unspent.
+
+## On a full disk
+
+A close must work on a full disk, so it ignored a failure to write that link. The repeat then made a second volume after all, as `TestACloseOnAFullDiskStillSpendsTheOpensToken` showed on ext4.
+The close now writes the link again once it has freed the volume's room. That still fails if the agent dies, or another writer takes all that room, between the two steps. Writing the link at the open would close that gap, but a crash could then spend a token that had opened nothing.

@@ -21,4 +21,4 @@ Two other designs were not built. Storing the horizon's time at the undeletion i
 
 ## What is left
 
-The age can still be too short if the leader changes during the deletion, the horizon lags, and the undeletion was within a second or two, or within the difference of the two clocks. The refusal is safe, and a new deletion succeeds. `TestAnUndeletionKeepsItsAgeUnderANewLeader` shows that.
+The age can still be too short under a new leader, so [the SDKs no longer go by it](a-new-leader-refused-a-deletion-after-an-undeletion.md).

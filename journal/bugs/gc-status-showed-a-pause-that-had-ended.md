@@ -18,4 +18,4 @@ Nodes that `recover` had replaced said paused, with exit status 0, after deletio
 `gc status` sets `confirm`. The shard then holds its answer to the rules of any other read, and says so if that fails. The command shows the counts, calls the collector unknown, and fails. `DryRunMark` always follows those rules.
 
 Printing the ownership's problem was proposed, but that appears only after 5 s, and a claim takes 3. Confirming every call would delay the metrics just when they are needed.
-So a bare `GetCollector` and `ListSuspects` may still show what can be undone (W2).
+[The other reads](replaced-nodes-answered-an-operators-reads.md) were fixed later.

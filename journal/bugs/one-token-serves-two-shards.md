@@ -1,8 +1,8 @@
 # One token serves two requests on two shards
 
 - **Bugs:** token-on-two-shards
-- **Status:** an assumption of the guarantees
-- **Tests:** `TestATokenServesOneRequestOnEachShard` in `test`
+- **Status:** open; no fix keeps the other promises
+- **Tests:** `TestATokenServesOneRequestOnEachShard` and `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test`
 - **Cost:** Less than a wrong answer: a caller's slip is not pointed out, and both answers are right for their requests.
 - **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
@@ -25,3 +25,14 @@ Asking the other shards only when they answer in time would take silence for "un
 ## How it ended
 
 The promise is for one shard, and the guarantees assume one token for each request. The test now checks that promise.
+
+## A second look, and an attempt
+
+The argument from speed proves nothing, since a fix may be slow. That from a shard that is down does. Let shard A be down, and let B get a pin with a token that it has not seen.
+In one history A has granted that token, and in another nobody has. If A could grant it while all other shards were down, nothing that B can ask tells the two apart. B must grant in the second (promise 37), and refuse in the first (promise 20).
+
+That leaves out the bucket, which both can reach. A conditional PUT for each token would keep both promises. But it is 8,000 PUTs a second, and each pin would wait for the store, which [misses the 50 ms](../the-cost-of-closing-the-losses.md) that is promised too. It was not built.
+
+[A claim on shard 0](../../lab/alternatives/token-claims/README.md) was built, for pins. The second pin got `token_mismatch`. But `TestOtherShardsGoOnWithoutShardZero` failed, and `TestANameIsPinnedWithoutShardZero` hung: no VM can start while one shard is down. Choosing the shard by the token only spreads that outage. It is worse than the bug, so it was not kept.
+
+The promise that a retry gets the same result is not at stake. A pin's shard follows from the ID in it, so every retry reaches the same one.
