@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -28,6 +29,15 @@ func TestACloseOnAFullDiskStillSpendsTheOpensToken(t *testing.T) {
 	_, err := h.OpenVolume(w.ctx, open)
 	w.check(err)
 	h.volume("checkpoint", "vm", "--token", "once")
+	w.check(filepath.WalkDir(h.State, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.Type()&^fs.ModeDir != 0 {
+			return nil
+		}
+		if file, err := os.Open(path); err == nil { // What is open keeps its blocks, so the close frees none.
+			t.Cleanup(func() { _ = file.Close() })
+		}
+		return nil
+	}))
 	w.wantError("filling the disk", os.WriteFile(filepath.Join(h.State, "filler"), make([]byte, size), 0o600), syscall.ENOSPC)
 	for err == nil {
 		_, err = os.MkdirTemp(h.State, "filler") // These take the last blocks.

@@ -201,6 +201,9 @@ func (a *agent) addVolume(ctx context.Context, name string, req volumeRequest, m
 		return nil, err
 	}
 	err = checkMemory(v, o.Memory)
+	if err == nil {
+		err = v.SpendToken()
+	}
 	if err != nil {
 		return nil, errors.Join(err, v.ForgetOpening(), a.removeVolume(ctx, v))
 	}

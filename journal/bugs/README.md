@@ -114,7 +114,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | Replaced nodes gave stale answers to `ListSuspects`, `GetCollector` and `why`, and called holders silent. | Fixed | `TestNoReadPassesForCurrentWithoutTheLease` in `test` | No suspects are listed while the bucket is down. | [Journal](../../journal/bugs/replaced-nodes-answered-an-operators-reads.md) |
 | Wrong answer | With two fast clocks, the duplicate of a lost pin got another hold. | Fixed | `TestTwoFastClocksGetALostPinNoOtherAnswer` in `test` | Earlier agents' pins wait for the bucket if the store's clock is a second behind. | [Journal](../../journal/bugs/a-lost-pins-duplicate-got-another-answer.md) |
 | Wrong answer | A repeated prune that ran out of time called its deletions `spared`. | Fixed | `TestARepeatedPruneThatRunsOutOfTimeCallsNoDeletedSnapshotSpared` in `internal/tenancy/retention` | One more look-up after the 40 s. | [Journal](../../journal/bugs/a-prune-called-its-deletions-spared.md) |
-| Wrong answer | After a close on a full disk, a repeated open made a second volume. | Fixed in part | `TestACloseOnAFullDiskStillSpendsTheOpensToken` in `internal/agent` | None. | [Journal](../../journal/bugs/a-repeated-open-made-a-second-volume.md) |
+| Wrong answer | After a close on a full disk, a repeated open made a second volume. | Fixed | `TestACloseOnAFullDiskStillSpendsTheOpensToken` in `internal/agent` | None. | [Journal](../../journal/bugs/a-repeated-open-made-a-second-volume.md) |
 | Wrong answer | `agent warm` on a full disk reports bytes that it has not cached. | Fixed | `TestWarmingAdmitsWhatAFullDiskLeftOut` in `internal/agent` |  | [Journal](../../journal/bugs/warming-counted-what-the-cache-had-refused.md) |
 | Wrong answer | In Python and TypeScript, a repeat of `sandboxes.create` gets `token_mismatch` if the template's name has moved, though it made the sandbox. | Fixed | `TestACreationIsRepeatedAfterItsTemplatesNameHasMoved` in `test/sdk` |  | [Journal](../../journal/bugs/a-repeated-creation-resolved-its-name-again.md) |
 | Wrong answer | `AddLayers` with `beside`, on a parent that is not yet sealed, gets `layer_condemned`, and during `gc pause` that sticks. | Fixed | `TestAParentThatWasNotYetSealedIsNotCalledCondemned` in `test` | None. | [Journal](../../journal/bugs/an-open-parent-was-called-condemned.md) |

@@ -20,4 +20,5 @@ The token is remembered for a day after the close, and its repeat gets `token_ex
 ## On a full disk
 
 A close must work on a full disk, so it ignored a failure to write that link. The repeat then made a second volume after all, as `TestACloseOnAFullDiskStillSpendsTheOpensToken` showed on ext4.
-The close now writes the link again once it has freed the volume's room. That still fails if the agent dies, or another writer takes all that room, between the two steps. Writing the link at the open would close that gap, but a crash could then spend a token that had opened nothing.
+The open now writes the link, and fails if it cannot. The close only renews its date, which takes no room.
+Writing it again after the close had freed the volume's room passed a first test. It was dropped, because another writer can take that room.

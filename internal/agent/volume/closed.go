@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/base/clock"
@@ -20,7 +22,7 @@ import (
 //
 //	NAME.ID/          the receipts of a closed volume, where NAME is the hash of its name
 //	NAME              a link to them, until another volume gets the name
-//	NAME.open-TOKEN   a link with the fingerprint of an open whose volume is closed
+//	NAME.open-TOKEN   a link with the fingerprint of an open, which counts once its volume is closed
 const closedDir = "closed"
 
 // closedSweepEvery is how often old entries are removed from closedDir.
@@ -105,7 +107,7 @@ func (m *Manager) keepReceipts(id uint64, record volumeRecord, isSaved bool) {
 		}
 	}
 	opening, _ := own.Read(receipt.OpenKey)
-	m.spend(record.Name, opening)
+	_ = m.spend(record.Name, opening)
 	if _, err := os.Stat(string(kept)); err == nil {
 		_ = os.Symlink(filepath.Base(string(kept)), m.closedPath(record.Name, 0))
 		_ = dirs.Sync(string(kept))
@@ -113,23 +115,23 @@ func (m *Manager) keepReceipts(id uint64, record volumeRecord, isSaved bool) {
 	_ = dirs.Sync(parent)
 }
 
-// spend makes CheckTokenUnspent refuse an open, if there is one with a token. The caller syncs closedDir.
-func (m *Manager) spend(name string, opening *receipt.Receipt) {
-	if opening != nil && opening.Token != "" {
-		_ = os.Remove(m.spentPath(name, opening.Token)) // another request may have had the token
-		_ = os.Symlink(opening.Fingerprint(), m.spentPath(name, opening.Token))
-	}
-}
+// SpendToken makes CheckTokenUnspent refuse the volume's open. That is done at the open, because a close may find the disk full.
+func (v *Volume) SpendToken() error { return v.m.spend(v.name, v.Opening()) }
 
-// spendAfterClose spends an open's token if keepReceipts had no room for that. The close has just freed some.
-func (m *Manager) spendAfterClose(name string, opening *receipt.Receipt) {
-	if opening == nil || opening.Token == "" || errors.Is(m.CheckTokenUnspent(name, opening), api.TokenExpired) {
-		return
+// spend writes the link of an open that has a token. If the link is there, it gets a new life, which takes no room.
+func (m *Manager) spend(name string, opening *receipt.Receipt) error {
+	if opening == nil || opening.Token == "" {
+		return nil
 	}
-	dir := filepath.Join(m.options.Dir, closedDir)
-	_ = dirs.Make(dir)
-	m.spend(name, opening)
-	_ = dirs.Sync(dir)
+	link := m.spentPath(name, opening.Token)
+	if spentOn, _ := os.Readlink(link); spentOn == opening.Fingerprint() {
+		return unix.Lutimes(link, nil)
+	}
+	if err := dirs.Make(filepath.Dir(link)); err != nil {
+		return err
+	}
+	_ = os.Remove(link) // another request may have had the token
+	return os.Symlink(opening.Fingerprint(), link)
 }
 
 // unlinkClosed must succeed before a new volume gets a name. A token that its caller uses for every
@@ -155,11 +157,19 @@ func (m *Manager) sweepClosed() {
 // dropClosed removes the entries that are old. One that stays is tried again.
 func (m *Manager) dropClosed(now time.Time) {
 	dir := filepath.Join(m.options.Dir, closedDir)
+	ofOpenVolumes := map[string]bool{}
+	for _, v := range m.Volumes() {
+		if opening := v.Opening(); opening != nil {
+			ofOpenVolumes[m.spentPath(v.name, opening.Token)] = true
+		}
+	}
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
 		info, err := entry.Info()
-		if err == nil && now.Sub(info.ModTime()) > receipt.Life {
-			_ = os.RemoveAll(filepath.Join(dir, entry.Name()))
+		isOld := err == nil && now.Sub(info.ModTime()) > receipt.Life
+		if isOld && !ofOpenVolumes[path] {
+			_ = os.RemoveAll(path)
 		}
 	}
 }

@@ -124,8 +124,13 @@ func (v *Volume) Opening() *receipt.Receipt {
 	return r
 }
 
-// ForgetOpening makes Opening return nil.
-func (v *Volume) ForgetOpening() error { return os.Remove(v.receipts().Path(receipt.OpenKey)) }
+// ForgetOpening makes Opening return nil, and undoes SpendToken.
+func (v *Volume) ForgetOpening() error {
+	if opening := v.Opening(); opening != nil && v.m.CheckTokenUnspent(v.name, opening) != nil {
+		_ = os.Remove(v.m.spentPath(v.name, opening.Token)) // at worst, a repeat needs a new token
+	}
+	return os.Remove(v.receipts().Path(receipt.OpenKey))
+}
 
 // writeReceipt records the outcome of the next checkpoint. The volume's record gets it in memory, and the disk gets
 // that with the record that drops Next. A token's receipt is synced now, because that record would otherwise outlast

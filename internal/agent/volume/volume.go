@@ -330,12 +330,10 @@ func (v *Volume) remove() error {
 	}
 	v.leaveSandbox()
 	v.leaveNextSandbox()
-	opening := v.Opening()
 	v.m.keepReceipts(v.id, v.record, v.endsSaved)
 	if err := v.m.disk.remove(volumesDir, v.id); err != nil {
 		return err
 	}
-	v.m.spendAfterClose(v.name, opening)
 	v.closed = true
 	v.letGo()
 	v.m.mu.Lock()
