@@ -26,7 +26,7 @@ type SandboxOptions struct {
 // with api.AlreadyExists, unless that sandbox starts from the same layers and has no checkpoint yet.
 func (c *Client) CreateSandbox(ctx context.Context, name string, o SandboxOptions) (*api.Sandbox, error) {
 	var sourceName string
-	if IsName(o.Source) || ids.IsSandboxName(o.Source) {
+	if !IsName(o.Source) && ids.IsSandboxName(o.Source) {
 		sourceName = o.Source
 	}
 	create := func(source string) (*api.Sandbox, error) {
@@ -38,7 +38,7 @@ func (c *Client) CreateSandbox(ctx context.Context, name string, o SandboxOption
 	if sourceName == "" || !errors.Is(err, api.NotFound) {
 		return box, err
 	}
-	// The source's name is gone, but an earlier call may have made the sandbox from it.
+	// The original is gone, but an earlier call may have forked it.
 	box, repeatErr := create(sourceName)
 	if repeatErr == nil || api.ReasonOf(repeatErr).Retryable() {
 		return box, repeatErr

@@ -123,8 +123,7 @@ func TestAForkIsRepeatedAfterItsOriginalHasGone(t *testing.T) {
 	w.check(err)
 	sibling, err := create("acme/sibling", template)
 	w.check(err)
-	w.check(w.sdk.MoveName(w.ctx, "acme/base:1", "", template))
-	sources := map[string]string{"acme/by-id": original.Id, "acme/by-name": original.Name, "acme/of-a-snapshot": "acme/base:1"}
+	sources := map[string]string{"acme/by-id": original.Id, "acme/by-name": original.Name}
 	made := map[string]string{}
 	for name, source := range sources {
 		fork, err := create(name, source)
@@ -133,7 +132,6 @@ func TestAForkIsRepeatedAfterItsOriginalHasGone(t *testing.T) {
 	}
 	w.cli(0, "sandbox", "delete", original.Name)
 	w.cli(0, "sandbox", "delete", sibling.Name)
-	w.check(w.sdk.MoveName(w.ctx, "acme/base:1", template, ""))
 	for name, source := range sources {
 		if again, err := create(name, source); again.GetId() != made[name] {
 			t.Errorf("%s is what the repeat would make, and that got %v, %v", name, again, err)

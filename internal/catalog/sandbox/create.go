@@ -112,8 +112,11 @@ func create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (ids.Sandbo
 	serial := tx.NewID()
 	box := schema.Sandbox{
 		ID: ids.Sandbox{Shard: tx.Shard, Serial: serial}, Name: req.Name, Generation: serial,
-		Head: req.Source.Snapshot, Base: schema.Base{Layer: req.Source.Layer, Key: req.Source.Key, From: req.From},
+		Head: req.Source.Snapshot, Base: schema.Base{Layer: req.Source.Layer, Key: req.Source.Key},
 		Created: tx.Env.Now, Expires: policy.ExpiryAfter(&tx.Tx, req.Token, req.TTL),
+	}
+	if req.IsFork() { // A snapshot's name moves, so it says nothing of what a later request would make.
+		box.Base.From = req.From
 	}
 	if box.Base.Layer.Serial != 0 {
 		err := tx.KeepBase(&box, req.Token, answer)

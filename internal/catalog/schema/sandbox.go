@@ -79,10 +79,10 @@ type Base struct {
 	From  Provenance
 }
 
-// A Provenance says how a creation has named its source, so that a repeat is recognised after the source has gone.
+// A Provenance says how a fork has named its original, so that a repeat is recognised after the original has gone.
 type Provenance struct {
-	Sandbox ids.Sandbox // the original of a fork
-	Name    string      // of that sandbox or of the snapshot, if the caller gave one
+	Sandbox ids.Sandbox
+	Name    string // if the caller gave one
 }
 
 func (s *Sandbox) fields(c *codec) {
