@@ -292,6 +292,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | A salvage forgot the silent hosts. | Fixed | `TestASilentHostIsStillReportedAfterASalvage` in `test`, `TestTheAgentSparesAHostThatWasNotHeardSinceASalvage` in `internal/hosts` | One flag in a row. A host that does not come back after a salvage is reported until it is fenced by hand. | [Journal](../../journal/bugs/a-salvage-forgot-the-silent-hosts.md) |
 | Leak | An outage of the bucket just after an upgrade can stop deletion until an operator comes. | Fixed | `TestAnOutageKeepsNoBlockBelowTheFloor` in `internal/catalog/recovery`, and `TestUpgrades` in `lab/sim` |  | [Journal](../../journal/bugs/an-outage-kept-a-block-below-the-floor.md) |
 | Slight | A repeated fork is refused once its original is deleted. | Fixed | `TestAForkIsRepeatedAfterItsOriginalHasGone` in `test` | A new fork's row names its original. | [Journal](../../journal/bugs/a-repeated-creation-needed-its-source.md) |
+| Slight | Under Yama, a QEMU with `-daemonize` could not start unless it was root. | Fixed | `TestAQEMUThatGoesIntoTheBackgroundStaysADescendantWhileItStarts` in `internal/agent` | Such a `volume qemu` passes no signal on while QEMU starts. | [Journal](../../journal/bugs/yama-kept-a-daemonized-qemu-from-starting.md) |
 | Slight | Checkpoints fail once a volume's folder in the state directory is deleted. | Fixed | `TestAVolumeIsSavedAfterItsFolderWasDeleted` in `internal/agent` |  | [Journal](../../journal/bugs/a-deleted-folder-stopped-checkpoints.md) |
 | Slight | A lack of descriptors makes a node give up old parts of its Raft log, or deny their entries, so replicas are rebuilt. | Fixed | `TestALackOfDescriptorsDoesNotShortenTheLog` in `internal/engine/raft/raftlog` |  | [Journal](../../journal/bugs/a-shortage-was-taken-for-damage.md) |
 | Slight | A checkpoint that timed out and then succeeded keeps `agent_volume_failed` on. | Fixed | `TestACheckpointThatSucceedsLateIsNoFailure` in `internal/agent` | None. | [Journal](../../journal/bugs/a-late-success-stayed-a-failure.md) |

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -82,7 +83,7 @@ func (l Launch) Arguments(stateFD int) []string {
 	return append(arguments, "-incoming", fmt.Sprintf("fd:%d", stateFD))
 }
 
-// Exec replaces this process with QEMU. It returns only if that fails.
+// Exec replaces this process with QEMU. It returns only if that fails, or once a QEMU with -daemonize has started.
 func (l Launch) Exec(program string, arguments []string) error {
 	stateFD := -1
 	if l.State != "" && !l.opensState() {
@@ -100,14 +101,21 @@ func (l Launch) Exec(program string, arguments []string) error {
 		return fmt.Errorf("installing the filter for MADV_HUGEPAGE: %w", err)
 	}
 	l.balloon = balloonIn(arguments)
+	var listener *os.File
 	if !l.opensReadOnly() {
-		err = startOpener(l.Opener, l.balloon)
+		listener, err = filterForOpener(l.balloon)
 		if errors.Is(err, unix.EBUSY) && isAtLeast(l.Version, 8, 2) {
 			fmt.Fprintf(os.Stderr, "The VM's balloon will free no memory: %v.\n", err)
 			l.balloon, err = NoBalloon, nil
 		}
 		if err != nil {
-			return fmt.Errorf("starting the process that opens the memory file for QEMU: %w", err)
+			return fmt.Errorf("preparing to open the memory file for QEMU: %w", err)
+		}
+	}
+	isAdopted := listener != nil && daemonizes(arguments)
+	if listener != nil && !isAdopted {
+		if err := startOpener(l.Opener, l.balloon, listener); err != nil {
+			return err
 		}
 	}
 	if l.Lock != nil {
@@ -117,8 +125,11 @@ func (l Launch) Exec(program string, arguments []string) error {
 			return fmt.Errorf("passing %s on to QEMU: %w", l.Lock.Name(), err)
 		}
 	}
-	argv := append([]string{program}, arguments...)
-	return syscall.Exec(program, append(argv, l.Arguments(stateFD)...), os.Environ())
+	argv := slices.Concat([]string{program}, arguments, l.Arguments(stateFD))
+	if isAdopted {
+		return l.startDaemon(argv, listener)
+	}
+	return syscall.Exec(program, argv, os.Environ())
 }
 
 // refuseHugePages makes madvise(MADV_HUGEPAGE) fail for a range of one length.

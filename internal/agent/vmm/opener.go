@@ -29,8 +29,8 @@ const listenerFD = 3
 // largeFileFlag is the kernel's O_LARGEFILE on x86-64, which musl adds to every open.
 const largeFileFlag = 0x8000
 
-// startOpener installs the filter on this thread, and starts the opener with the given command.
-func startOpener(command []string, balloon Balloon) error {
+// filterForOpener installs the filter on this thread, and returns its listener.
+func filterForOpener(balloon Balloon) (*os.File, error) {
 	rules := []rule{{
 		{offset: syscallNumber, value: unix.SYS_OPENAT},
 		// QEMU adds O_CLOEXEC for nearly all its other files, so few calls reach the opener.
@@ -38,19 +38,25 @@ func startOpener(command []string, balloon Balloon) error {
 	}}
 	if balloon != NoBalloon {
 		if _, err := unix.FcntlInt(memoryFD, unix.F_GETFD, 0); err == nil {
-			return fmt.Errorf("a QEMU with a balloon must not inherit descriptor %d", memoryFD)
+			return nil, fmt.Errorf("a QEMU with a balloon must not inherit descriptor %d", memoryFD)
 		}
 		rules = append(rules, punchingMemory)
-		command = append(slices.Clip(command), "--balloon="+string(balloon))
 	}
 	listener, err := installFilter(unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, rules...)
 	if err != nil {
-		return fmt.Errorf("installing a filter, which needs Linux 5.9 and no other seccomp listener: %w", err)
+		return nil, fmt.Errorf("installing a filter, which needs Linux 5.9 and no other seccomp listener: %w", err)
 	}
-	file := os.NewFile(listener, "seccomp listener")
-	defer file.Close()
+	return os.NewFile(listener, "seccomp listener"), nil
+}
+
+// startOpener starts the opener with the given command, and closes our descriptor of the listener.
+func startOpener(command []string, balloon Balloon, listener *os.File) error {
+	defer listener.Close()
+	if balloon != NoBalloon {
+		command = append(slices.Clip(command), "--balloon="+string(balloon))
+	}
 	cmd := exec.Command(command[0], command[1:]...)
-	cmd.ExtraFiles = []*os.File{file}
+	cmd.ExtraFiles = []*os.File{listener}
 	// The opener must keep no mount busy, and must get none of a terminal's signals.
 	cmd.Dir = "/"
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
@@ -58,9 +64,8 @@ func startOpener(command []string, balloon Balloon) error {
 	// the filter's last user exit.
 	started := make(chan error)
 	go func() { started <- cmd.Start() }()
-	err = <-started
-	if err != nil {
-		return err
+	if err := <-started; err != nil {
+		return fmt.Errorf("starting the process that opens the memory file for QEMU: %w", err)
 	}
 	// With Yama, the opener may read a path from its parent's memory only by permission. Without
 	// Yama this fails, and is not needed.
@@ -96,8 +101,9 @@ func (call seccompNotification) passOn() seccompResponse {
 
 // An opener is the state of RunOpener.
 type opener struct {
-	memory  string
-	balloon Balloon
+	listener int
+	memory   string
+	balloon  Balloon
 	// With a balloon, these are of the memory file once QEMU has asked for it.
 	fd int
 	id fileID
@@ -105,12 +111,22 @@ type opener struct {
 
 // RunOpener is the process that Launch.Opener starts. It returns once QEMU has exited.
 func RunOpener(memory string, balloon Balloon) error {
+	o := &opener{listener: listenerFD, memory: memory, balloon: balloon}
+	if balloon != NoBalloon {
+		if _, err := unix.FcntlInt(memoryFD, unix.F_SETFD, unix.FD_CLOEXEC); err == nil { // it is from startDaemon
+			o.keep(memoryFD)
+		}
+	}
 	closeInherited()
-	o := &opener{memory: memory, balloon: balloon}
 	// An inflating balloon makes a call for each page. From Linux 6.6 on, this has them answered on the caller's core.
 	_ = unix.IoctlSetInt(listenerFD, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
+	return o.serve(-1)
+}
+
+// serve answers calls until QEMU has exited, or the descriptor ended is readable. That may be -1.
+func (o *opener) serve(ended int) error {
 	for {
-		fds := []unix.PollFd{{Fd: listenerFD, Events: unix.POLLIN}}
+		fds := []unix.PollFd{{Fd: int32(o.listener), Events: unix.POLLIN}, {Fd: int32(ended), Events: unix.POLLIN}}
 		_, err := unix.Poll(fds, -1)
 		if err == unix.EINTR {
 			continue
@@ -119,7 +135,7 @@ func RunOpener(memory string, balloon Balloon) error {
 			return err
 		}
 		var call seccompNotification
-		_, err = controlListener(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call))
+		_, err = o.control(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call))
 		if err == unix.EINTR || err == unix.ENOENT { // ENOENT means that the caller has given up
 			continue
 		}
@@ -131,7 +147,7 @@ func RunOpener(memory string, balloon Balloon) error {
 			answer = o.answerPunch
 		}
 		response := answer(call)
-		_, _ = controlListener(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response)) // the caller may have given up
+		_, _ = o.control(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response)) // the caller may have given up
 	}
 }
 
@@ -173,19 +189,24 @@ func (o *opener) passReadOnly(call seccompNotification) (uintptr, error) {
 		defer unix.Close(fd)
 	} else {
 		request.flags, request.target = unix.SECCOMP_ADDFD_FLAG_SETFD, memoryFD
-		o.fd = fd
-		o.id, _, _ = identifyFile(fmt.Sprint("/proc/self/fd/", fd)) // after an error the balloon frees nothing
+		o.keep(fd)
 	}
 	for {
-		number, err := controlListener(unix.SECCOMP_IOCTL_NOTIF_ADDFD, unsafe.Pointer(&request))
+		number, err := o.control(unix.SECCOMP_IOCTL_NOTIF_ADDFD, unsafe.Pointer(&request))
 		if err != unix.EINTR {
 			return number, err
 		}
 	}
 }
 
-func controlListener(request uintptr, argument unsafe.Pointer) (uintptr, error) {
-	result, _, errno := unix.Syscall(unix.SYS_IOCTL, listenerFD, request, uintptr(argument))
+// keep remembers a descriptor of the memory file for the balloon.
+func (o *opener) keep(fd int) {
+	o.fd = fd
+	o.id, _, _ = identifyFile(fmt.Sprint("/proc/self/fd/", fd)) // after an error the balloon frees nothing
+}
+
+func (o *opener) control(request uintptr, argument unsafe.Pointer) (uintptr, error) {
+	result, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(o.listener), request, uintptr(argument))
 	if errno != 0 {
 		return 0, errno
 	}
