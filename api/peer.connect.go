@@ -73,6 +73,8 @@ const (
 	// PeerServiceRefuseHolderProcedure is the fully-qualified name of the PeerService's RefuseHolder
 	// RPC.
 	PeerServiceRefuseHolderProcedure = "/tidemark.v1.PeerService/RefuseHolder"
+	// PeerServiceCloseHolderProcedure is the fully-qualified name of the PeerService's CloseHolder RPC.
+	PeerServiceCloseHolderProcedure = "/tidemark.v1.PeerService/CloseHolder"
 	// PeerServiceCopyNamesProcedure is the fully-qualified name of the PeerService's CopyNames RPC.
 	PeerServiceCopyNamesProcedure = "/tidemark.v1.PeerService/CopyNames"
 	// PeerServiceReadNameCopyProcedure is the fully-qualified name of the PeerService's ReadNameCopy
@@ -206,6 +208,7 @@ type PeerServiceClient interface {
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
+	CloseHolder(context.Context, *CloseHolderRequest) (*CloseHolderResponse, error)
 	CopyNames(context.Context, *CopyNamesRequest) (*CopyNamesResponse, error)
 	ReadNameCopy(context.Context, *ReadNameCopyRequest) (*ReadNameCopyResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
@@ -351,6 +354,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceRefuseHolderProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("RefuseHolder")),
+			connect.WithClientOptions(opts...),
+		),
+		closeHolder: connect.NewClient[CloseHolderRequest, CloseHolderResponse](
+			httpClient,
+			baseURL+PeerServiceCloseHolderProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("CloseHolder")),
 			connect.WithClientOptions(opts...),
 		),
 		copyNames: connect.NewClient[CopyNamesRequest, CopyNamesResponse](
@@ -637,6 +646,7 @@ type peerServiceClient struct {
 	compareLoads          *connect.Client[ShardLoad, CompareLoadsResponse]
 	joinShard             *connect.Client[JoinShardRequest, JoinShardResponse]
 	refuseHolder          *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
+	closeHolder           *connect.Client[CloseHolderRequest, CloseHolderResponse]
 	copyNames             *connect.Client[CopyNamesRequest, CopyNamesResponse]
 	readNameCopy          *connect.Client[ReadNameCopyRequest, ReadNameCopyResponse]
 	listHosts             *connect.Client[ListHostsRequest, ListHostsResponse]
@@ -812,6 +822,15 @@ func (c *peerServiceClient) JoinShard(ctx context.Context, req *JoinShardRequest
 // RefuseHolder calls tidemark.v1.PeerService.RefuseHolder.
 func (c *peerServiceClient) RefuseHolder(ctx context.Context, req *RefuseHolderRequest) (*RefuseHolderResponse, error) {
 	response, err := c.refuseHolder.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CloseHolder calls tidemark.v1.PeerService.CloseHolder.
+func (c *peerServiceClient) CloseHolder(ctx context.Context, req *CloseHolderRequest) (*CloseHolderResponse, error) {
+	response, err := c.closeHolder.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1231,6 +1250,7 @@ type PeerServiceHandler interface {
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
+	CloseHolder(context.Context, *CloseHolderRequest) (*CloseHolderResponse, error)
 	CopyNames(context.Context, *CopyNamesRequest) (*CopyNamesResponse, error)
 	ReadNameCopy(context.Context, *ReadNameCopyRequest) (*ReadNameCopyResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
@@ -1372,6 +1392,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceRefuseHolderProcedure,
 		svc.RefuseHolder,
 		connect.WithSchema(peerServiceMethods.ByName("RefuseHolder")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceCloseHolderHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceCloseHolderProcedure,
+		svc.CloseHolder,
+		connect.WithSchema(peerServiceMethods.ByName("CloseHolder")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceCopyNamesHandler := connect.NewUnaryHandlerSimple(
@@ -1670,6 +1696,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceJoinShardHandler.ServeHTTP(w, r)
 		case PeerServiceRefuseHolderProcedure:
 			peerServiceRefuseHolderHandler.ServeHTTP(w, r)
+		case PeerServiceCloseHolderProcedure:
+			peerServiceCloseHolderHandler.ServeHTTP(w, r)
 		case PeerServiceCopyNamesProcedure:
 			peerServiceCopyNamesHandler.ServeHTTP(w, r)
 		case PeerServiceReadNameCopyProcedure:
@@ -1825,6 +1853,10 @@ func (UnimplementedPeerServiceHandler) JoinShard(context.Context, *JoinShardRequ
 
 func (UnimplementedPeerServiceHandler) RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.RefuseHolder is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) CloseHolder(context.Context, *CloseHolderRequest) (*CloseHolderResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.CloseHolder is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) CopyNames(context.Context, *CopyNamesRequest) (*CopyNamesResponse, error) {

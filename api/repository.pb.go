@@ -117,6 +117,7 @@ const (
 	CommandState_COMMAND_STATE_UNSPECIFIED CommandState = 0
 	CommandState_COMMAND_STATE_RUNNING     CommandState = 1 // if this is not repeated while the holder has holds, status reports it
 	CommandState_COMMAND_STATE_ENDED       CommandState = 2
+	CommandState_COMMAND_STATE_LAST_ENDED  CommandState = 3 // the holder will take no more holds, and is fenced once it has none
 )
 
 // Enum value maps for CommandState.
@@ -125,11 +126,13 @@ var (
 		0: "COMMAND_STATE_UNSPECIFIED",
 		1: "COMMAND_STATE_RUNNING",
 		2: "COMMAND_STATE_ENDED",
+		3: "COMMAND_STATE_LAST_ENDED",
 	}
 	CommandState_value = map[string]int32{
 		"COMMAND_STATE_UNSPECIFIED": 0,
 		"COMMAND_STATE_RUNNING":     1,
 		"COMMAND_STATE_ENDED":       2,
+		"COMMAND_STATE_LAST_ENDED":  3,
 	}
 )
 
@@ -5907,11 +5910,12 @@ const file_repository_proto_rawDesc = "" +
 	"\x10LAYER_STATE_OPEN\x10\x01\x12\x16\n" +
 	"\x12LAYER_STATE_SEALED\x10\x02\x12\x19\n" +
 	"\x15LAYER_STATE_CONDEMNED\x10\x03\x12\x17\n" +
-	"\x13LAYER_STATE_DELETED\x10\x04*a\n" +
+	"\x13LAYER_STATE_DELETED\x10\x04*\x7f\n" +
 	"\fCommandState\x12\x1d\n" +
 	"\x19COMMAND_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15COMMAND_STATE_RUNNING\x10\x01\x12\x17\n" +
-	"\x13COMMAND_STATE_ENDED\x10\x02*X\n" +
+	"\x13COMMAND_STATE_ENDED\x10\x02\x12\x1c\n" +
+	"\x18COMMAND_STATE_LAST_ENDED\x10\x03*X\n" +
 	"\tTrashMode\x12\x1a\n" +
 	"\x16TRASH_MODE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15TRASH_MODE_WHILE_ROOM\x10\x01\x12\x14\n" +

@@ -13,7 +13,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // pushFrom runs a command as a container with that state directory does.
@@ -116,7 +115,6 @@ func (w *world) handOverFromNewContainer() *exec.Cmd {
 
 func TestCommandsThatHandOverAHoldLeaveRoomForTheAgent(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "commands-fill-holder-quota")
 	const quota, lasting = 10, 5
 	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2, Configure: quickSuspicion})
 	w.run(w.handOverFromNewContainer(), 0)
@@ -138,7 +136,7 @@ func TestCommandsThatHandOverAHoldLeaveRoomForTheAgent(t *testing.T) {
 		}
 	}
 	if !comesTrueWithin(10*time.Second, func() bool { return len(w.holdersOfCommands()) == lasting+1 }) {
-		bug.Errorf("the emptied holders for one run keep their room")
+		t.Errorf("the emptied holders for one run keep their room")
 	}
 	w.expect(len(w.holds(w.sdk.Host(holders[0].Id))) == 1, "a hold that was handed over to have ended")
 }

@@ -11,7 +11,7 @@ import (
 // Shard 0 records the fence in a log, which it sends to every shard. Each shard first refuses the
 // holder for ever, and only then releases its holds (I9).
 
-// AdmitHolder refuses a holder that was never issued, or is fenced (I9).
+// AdmitHolder refuses a holder that was never issued, or is fenced (I9). One that is closed has to wait.
 func (tx *Tx) AdmitHolder(holder ids.Holder) error {
 	if tx.State.Cache.IsAdmitted(holder) {
 		return nil
@@ -22,6 +22,9 @@ func (tx *Tx) AdmitHolder(holder ids.Holder) error {
 	}
 	if tx.Has(schema.Table(schema.TableFenced).Holder(holder.Number)) {
 		return schema.HolderFenced
+	}
+	if tx.ClosingRound(holder.Number).Closes() {
+		return schema.ErrHolderClosed
 	}
 	// After a failed read every row looks absent, so the answer must not be cached.
 	if tx.Err() == nil {
@@ -63,6 +66,7 @@ func (tx *Tx) Refuse(holder uint32) {
 	if k := schema.Table(schema.TableFenced).Holder(holder); holder != schema.LinkHolder && !tx.Has(k) {
 		tx.PutKey(k)
 		tx.State.Cache.Fenced(holder)
+		tx.ForgetRound(holder)
 		if tx.Count(schema.Table(schema.TableHold).Holder(holder), 1) > 0 { // On most shards a host holds nothing.
 			tx.PutKey(schema.Table(schema.TableDraining).Holder(holder))
 		}

@@ -43,7 +43,7 @@ func (r *remote) registerCLI(ctx context.Context, dir string) (*client.Host, err
 		defer cancel()
 	}
 	for ; ; life.Number++ {
-		host, fenced, err := r.registerRunning(asking, &api.RegisterHostRequest{Host: name, BootId: life.String(), LeaveRoom: true})
+		host, fenced, err := r.registerRunning(asking, &api.RegisterHostRequest{Host: name, BootId: life.String(), LeaveRoom: true}, api.CommandState_COMMAND_STATE_ENDED)
 		switch {
 		case errors.Is(err, api.QuotaExceeded):
 			return r.registerForOneRun(ctx, name, life)
@@ -89,11 +89,11 @@ func directoryTag(dir string) (string, error) {
 // each command runs in a new container. The run gives this holder's room back, with retireHolder.
 func (r *remote) registerForOneRun(ctx context.Context, name string, life ids.Life) (_ *client.Host, err error) {
 	life.Directory += "-" + rand.Text()
-	r.holderOfRun, _, err = r.registerRunning(ctx, &api.RegisterHostRequest{Host: name, BootId: life.String()})
+	r.holderOfRun, _, err = r.registerRunning(ctx, &api.RegisterHostRequest{Host: name, BootId: life.String()}, api.CommandState_COMMAND_STATE_LAST_ENDED)
 	return r.holderOfRun, err
 }
 
-// retireHolder fences a holder that only this run has used, unless it still holds something.
+// retireHolder fences a holder that only this run has used, unless it still holds something. Otherwise shard 0 does that later.
 func (r *remote) retireHolder(ctx context.Context) {
 	if r.holderOfRun == nil {
 		return

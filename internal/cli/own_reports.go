@@ -13,8 +13,8 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
-// registerRunning registers a holder, and keeps telling shard 0 that its command runs. It reports the end too.
-func (r *remote) registerRunning(ctx context.Context, req *api.RegisterHostRequest) (_ *client.Host, fenced bool, _ error) {
+// registerRunning registers a holder, and keeps telling shard 0 that its command runs. When the command ends, it reports the last state.
+func (r *remote) registerRunning(ctx context.Context, req *api.RegisterHostRequest, last api.CommandState) (_ *client.Host, fenced bool, _ error) {
 	req.Command = api.CommandState_COMMAND_STATE_RUNNING
 	host, fenced, err := r.RegisterWith(ctx, req)
 	if err != nil || fenced {
@@ -28,7 +28,7 @@ func (r *remote) registerRunning(ctx context.Context, req *api.RegisterHostReque
 		stop()
 		reports.Wait()
 		ended := proto.CloneOf(req)
-		ended.Command = api.CommandState_COMMAND_STATE_ENDED
+		ended.Command = last
 		ctx, cancel := context.WithTimeout(ctx, registerTimeout)
 		defer cancel()
 		_, _ = r.Raw().RegisterHost(ctx, ended) // At worst, status names the holder until its holds are released.

@@ -1,6 +1,7 @@
 package hosts
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -21,8 +22,9 @@ import (
 )
 
 // Commands looks after the holders of the command line, which send no heartbeats. It reports those whose command
-// has fallen silent and left holds.
+// has fallen silent and left holds. It retires those whose last command has ended.
 type Commands struct {
+	retire   Retirer
 	arbiter  arbiter.Arbiter
 	peers    api.PeerServiceClient
 	clock    clock.Clock
@@ -34,10 +36,13 @@ type Commands struct {
 	silent  map[uint32]string        // describes the holders to report
 }
 
+// A Retirer is shard.Shard.RetireHolder.
+type Retirer func(ctx context.Context, holder ids.Holder, seemsEmpty bool) error
+
 // NewCommands returns the Commands of one epoch of shard 0.
-func NewCommands(a arbiter.Arbiter, peers api.PeerServiceClient, c clock.Clock, hosts config.Hosts) *Commands {
+func NewCommands(a arbiter.Arbiter, peers api.PeerServiceClient, retire Retirer, c clock.Clock, hosts config.Hosts) *Commands {
 	return &Commands{
-		arbiter: a, peers: peers, clock: c, interval: hosts.SuspectAfter / missedBeats, began: c.Monotonic(),
+		arbiter: a, peers: peers, retire: retire, clock: c, interval: hosts.SuspectAfter / missedBeats, began: c.Monotonic(),
 		touched: map[uint32]time.Duration{}, silent: map[uint32]string{},
 	}
 }
@@ -88,10 +93,17 @@ func (c *Commands) Task() task.Task {
 func (c *Commands) look(ctx context.Context, number uint32) error {
 	view := c.arbiter.Committed()
 	state := view.State()
-	if !view.Has(schema.CommandKey(number)) || state.MayLackHolds() {
+	var row schema.Command
+	if !view.Get(schema.CommandKey(number), &row) {
 		return view.Err()
 	}
 	holder := view.SignedHolder([]byte(state.Secret), number)
+	if row.Last && !holder.Fenced {
+		return c.lookAtEnded(ctx, holder.ID, state)
+	}
+	if state.MayLackHolds() {
+		return view.Err()
+	}
 	holds, err := c.anyHolds(ctx, holder.ID, state.Shards)
 	switch {
 	case err != nil:
@@ -108,6 +120,15 @@ func (c *Commands) look(ctx context.Context, number uint32) error {
 	return c.arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
 		registry.NoteCommand(tx, number, api.CommandState_COMMAND_STATE_ENDED)
 	})
+}
+
+// lookAtEnded calls the Retirer whatever the listing says, because an earlier leader may have left the holder closed.
+func (c *Commands) lookAtEnded(ctx context.Context, holder ids.Holder, state schema.State) error {
+	holds, unlisted := c.anyHolds(ctx, holder, state.Shards)
+	seemsEmpty := unlisted == nil && holds == nil && !state.MayLackHolds()
+	err := c.retire(ctx, holder, seemsEmpty)
+	c.note(holder.Number, "")
+	return cmp.Or(unlisted, err)
 }
 
 // anyHolds returns the first shard's listing that has a hold or is in doubt, or else nil.

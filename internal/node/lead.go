@@ -212,7 +212,7 @@ func (n *node) writeFinalRecords(ctx context.Context, shards []ids.Shard) error 
 func (n *node) watchHosts(ctx context.Context, group *errgroup.Group, local *server.Local) {
 	hostList := n.config.Hosts
 	local.Detector = hosts.New(local.Arbiter, &n.clock, hostList, n.log)
-	local.Commands = hosts.NewCommands(local.Arbiter, local.Peers, &n.clock, hostList)
+	local.Commands = hosts.NewCommands(local.Arbiter, local.Peers, local.RetireHolder, &n.clock, hostList)
 	group.Go(func() error {
 		forget := task.Task{Name: "forget withdrawn proofs", Step: local.ForgetWithdrawals}
 		task.Run(ctx, n.log, append(local.Detector.Tasks(), local.Commands.Task(), forget))

@@ -81,3 +81,7 @@ func (c calls) spreadHolder(ctx context.Context, id string) {
 		c.spreadHolders.Store(holder.Number)
 	}
 }
+
+func (c calls) CloseHolder(ctx context.Context, req *api.CloseHolderRequest) (*api.CloseHolderResponse, error) {
+	return via((*Local).CloseHolder, (*peer).CloseHolder).on(ctx, c, req.Shard, req)
+}
