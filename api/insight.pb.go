@@ -34,6 +34,7 @@ type NodeStatus struct {
 	Duty              string                 `protobuf:"bytes,7,opt,name=duty,proto3" json:"duty,omitempty"` // draining or removed; empty while it is in service
 	Problems          []*Problem             `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
 	MasterKeys        []string               `protobuf:"bytes,40,rep,name=master_keys,json=masterKeys,proto3" json:"master_keys,omitempty"`                         // the fingerprints of those in its file, or "none"
+	LacksStore        bool                   `protobuf:"varint,47,opt,name=lacks_store,json=lacksStore,proto3" json:"lacks_store,omitempty"`                        // it cannot use one of the buckets, or has yet to check it
 	RowFormat         uint32                 `protobuf:"varint,16,opt,name=row_format,json=rowFormat,proto3" json:"row_format,omitempty"`                           // in which it writes the shards that it leads; 0 up to format 11
 	AcceptsHolderTags bool                   `protobuf:"varint,15,opt,name=accepts_holder_tags,json=acceptsHolderTags,proto3" json:"accepts_holder_tags,omitempty"` // always set; a node of protocol 1 gives holders no tags until all nodes have said this
 	unknownFields     protoimpl.UnknownFields
@@ -131,6 +132,13 @@ func (x *NodeStatus) GetMasterKeys() []string {
 		return x.MasterKeys
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetLacksStore() bool {
+	if x != nil {
+		return x.LacksStore
+	}
+	return false
 }
 
 func (x *NodeStatus) GetRowFormat() uint32 {
@@ -928,7 +936,7 @@ var File_insight_proto protoreflect.FileDescriptor
 
 const file_insight_proto_rawDesc = "" +
 	"\n" +
-	"\rinsight.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\rsandbox.proto\"\x84\x03\n" +
+	"\rinsight.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\rsandbox.proto\"\xa5\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
@@ -940,7 +948,9 @@ const file_insight_proto_rawDesc = "" +
 	"\x04duty\x18\a \x01(\tR\x04duty\x120\n" +
 	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems\x12\x1f\n" +
 	"\vmaster_keys\x18( \x03(\tR\n" +
-	"masterKeys\x12\x1d\n" +
+	"masterKeys\x12\x1f\n" +
+	"\vlacks_store\x18/ \x01(\bR\n" +
+	"lacksStore\x12\x1d\n" +
 	"\n" +
 	"row_format\x18\x10 \x01(\rR\trowFormat\x12.\n" +
 	"\x13accepts_holder_tags\x18\x0f \x01(\bR\x11acceptsHolderTags\"I\n" +

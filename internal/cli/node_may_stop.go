@@ -20,7 +20,8 @@ func mayStopCommand() *cobra.Command {
 		Short: "Check that every shard can go on without a node",
 		Long: `May-stop fails if a shard would lose its majority without the node, as it would
 while another node is down or still catching up. It also fails if the node leads a
-shard whose other nodes all run an earlier version. It changes nothing. Run it before
+shard whose other nodes all run an earlier version, or is the last of a shard
+that can use the buckets. It changes nothing. Run it before
 each step of a rolling restart. The packaged service runs it before it stops.`,
 		Example: `  tidemark node may-stop http://catalog-1:7401 --wait 10m && ssh catalog-1 systemctl restart tidemark`,
 		Args:    cobra.MaximumNArgs(1),
@@ -77,7 +78,7 @@ func shardsThatNeed(status *api.GetStatusResponse, url string) (needy []uint32, 
 	if at < 0 {
 		return nil, fmt.Errorf("%w: no node is called %q; give its URL as tidemark topology shows it", api.NotFound, url)
 	}
-	needy = slices.Concat(majoritiesThatNeed(status, status.Nodes[at]), shardsLedOnlyBy(status, status.Nodes[at]))
+	needy = slices.Concat(majoritiesThatNeed(status, status.Nodes[at]), shardsLedOnlyBy(status, status.Nodes[at]), shardsStoredOnlyBy(status, status.Nodes[at]))
 	slices.Sort(needy)
 	return slices.Compact(needy), nil
 }
@@ -136,6 +137,29 @@ func shardsLedOnlyBy(status *api.GetStatusResponse, stopping *api.NodeStatus) (n
 		}
 		if len(formats) > 0 && slices.Max(formats) < stopping.RowFormat {
 			needy = append(needy, uint32(i))
+		}
+	}
+	return needy
+}
+
+// shardsStoredOnlyBy returns the shards in which a node can use the buckets, and none of its possible successors can.
+func shardsStoredOnlyBy(status *api.GetStatusResponse, stopping *api.NodeStatus) (needy []uint32) {
+	for id := range uint32(len(status.Shards)) {
+		isReady := func(r *api.ReplicaStatus) bool { return r.Ready && r.Shard == id }
+		var candidates int
+		var able []*api.NodeStatus
+		for _, node := range status.Nodes {
+			hasRows := status.Copies == 0 || slices.ContainsFunc(node.Replicas, isReady)
+			if node.Error != "" || !hasRows {
+				continue
+			}
+			candidates++
+			if !node.LacksStore {
+				able = append(able, node)
+			}
+		}
+		if candidates > 1 && slices.Equal(able, []*api.NodeStatus{stopping}) {
+			needy = append(needy, id)
 		}
 	}
 	return needy

@@ -49,3 +49,15 @@ func TestWithoutAListOfVotersEachSilentNodeMayBeOne(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLastNodeThatCanUseTheBucketMayNotStop(t *testing.T) {
+	for lacking, mayStop := range map[[3]bool]bool{{false, true, true}: false, {false, false, true}: true, {true, true, true}: true} {
+		status := &api.GetStatusResponse{Copies: 3, Shards: []*api.ShardStatus{{Leader: "b"}}}
+		for i, url := range []string{"a", "b", "c"} {
+			status.Nodes = append(status.Nodes, &api.NodeStatus{Url: url, LacksStore: lacking[i], Replicas: []*api.ReplicaStatus{{Ready: true}}})
+		}
+		if needy, err := shardsThatNeed(status, "a"); err != nil || (len(needy) == 0) != mayStop {
+			t.Errorf("if %v lack the store, the shards %v need the first node (%v)", lacking, needy, err)
+		}
+	}
+}

@@ -223,6 +223,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | A panic in one of several calls that run side by side ends the node. | Fixed | `TestAPanicInOneOfSeveralCallsComesToTheirCaller` in `internal/base/task` | None. | [Journal](../../journal/bugs/a-panic-beside-a-call-ended-the-node.md) |
 | Hang | A shard that cannot write its head stops some saves of all the others. | Fixed | `TestAShardThatCannotWriteItsHeadStopsNoOtherShardsSaves` in `test` | While writes of heads take over 2 s, new layers are spread less evenly. | [Journal](../../journal/bugs/forwards-to-a-stalled-shard.md) |
 | Hang | A node accepts a rebuild that leaves its disk no room for checkpoints. | Fixed | `TestARebuildWaitsForRoomForItsNextCheckpoint` in `internal/engine/raft` | On a tight disk a rebuild waits for room, and its shard has one replica fewer meanwhile. | [Journal](../../journal/bugs/a-rebuild-left-no-room-for-checkpoints.md) |
+| Hang | `node may-stop` lets the last node go that can use the bucket, and every shard stops. | Fixed | `TestTheLastNodeThatCanUseTheBucketMayNotStop` in `internal/cli` | None. | [Journal](../../journal/bugs/may-stop-let-the-last-node-with-a-bucket-go.md) |
 | Hang | Under a long load on a full bucket, the log uses up the ballast, and deletions wait. | Fixed | `TestTheLastBallastIsKeptForDeletions` in `test`, `TestTheLogLeavesBallastForADeletion` in `internal/store`, `TestALogInAFullBucketStaysNearTheSizeOfItsRows` in `internal/shipper` | Once a full bucket has only a quarter of its ballast, new pins and names wait for room, and so do restores. Such a bucket also gets more bases. | [Journal](../../journal/bugs/the-log-used-up-the-ballast.md) |
 | Hang | A leader that can read the bucket but not write it keeps its shards, which confirm nothing. | Fixed | `TestALeaderThatCanOnlyReadTheBucketHandsOver` in `test` | If no node can write, a shard may move once to each node that has not yet noticed. | [Journal](../../journal/bugs/a-leader-that-could-not-write-stayed.md) |
 | Hang | Nothing is confirmed while each request to the store takes over 2.5 s. | Fixed | `TestAStoreThatTakesSecondsForEachRequestStillConfirms` in `test`, `TestAStoreThatIsSlowerThanTheLeaseIsNotDown` in `test` | A round with several buckets can take longer to fail: 5 s for each. | [Journal](../../journal/bugs/a-slow-store-confirmed-nothing.md) |

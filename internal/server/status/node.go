@@ -20,6 +20,7 @@ func (o *Observer) Describe() *api.NodeStatus {
 		Url: o.URL, Version: version.String(), RowFormat: schema.FormatVersion, AcceptsHolderTags: true, MasterKeys: keyring.MastersIn(o.MasterFile),
 		Grants: grants(o.Latency), Replicas: replicas(o.view(), o.URL),
 	}
+	status.LacksStore = o.LacksStore != nil && o.LacksStore()
 	for _, p := range o.Health.Problems() {
 		status.Problems = append(status.Problems, &api.Problem{Kind: p.Kind, What: p.What, Advice: p.Advice})
 	}
