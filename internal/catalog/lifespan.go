@@ -41,6 +41,9 @@ func LifespanOf(v *schema.View, s schema.Snapshot) Lifespan {
 	if isDeleted || box.Head == s.ID { // A sandbox comes back with all its checkpoints.
 		life.Kept = true
 	}
+	if !life.Kept { // Sparing the head is enough only while that can be restored.
+		life.Kept = v.MayNeedRollback(box)
+	}
 	if undeletedSince := s.Undeleted > box.TrashedSince; isDeleted && undeletedSince {
 		return life
 	}

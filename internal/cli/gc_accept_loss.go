@@ -108,6 +108,13 @@ func awaitDrops(ctx context.Context, cmd *cobra.Command, r *remote) error {
 		fmt.Fprintf(cmd.ErrOrStderr(), "shard %d is settled, and dropped %s, %s, %s and %s\n", shard,
 			english.Plural(int(s.Layers), "layer", ""), english.Plural(int(s.Snapshots), "snapshot", ""),
 			english.Plural(int(s.Holds), "hold", ""), english.Plural(int(s.Names), "name", ""))
+		status, err := r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: uint32(shard)})
+		if err != nil {
+			return fmt.Errorf("asking shard %d what is left to do, which tidemark status shows too: %w", shard, err)
+		}
+		for _, problem := range status.Problems {
+			fmt.Fprintf(cmd.ErrOrStderr(), "shard %d: %s; %s\n", shard, problem.What, problem.Advice)
+		}
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/proto"
@@ -192,6 +193,7 @@ func (c *Collector) StatusAndState(ctx context.Context) (*api.GetCollectorRespon
 	const countLimit = 100_000
 	view := c.Arbiter.Committed()
 	backlog := inspect.ReadBacklog(view.View, countLimit)
+	lost := lostSandboxes(view.View)
 	if view.Err() != nil {
 		return nil, schema.State{}, view.Err()
 	}
@@ -212,7 +214,7 @@ func (c *Collector) StatusAndState(ctx context.Context) (*api.GetCollectorRespon
 				UnaccountedObjects: s.Losses.Unaccounted, UnaccountedBytes: s.Losses.UnaccountedBytes,
 			},
 		}
-		status.Problems = problems(status.Losses)
+		status.Problems = append(problems(status.Losses), lost...)
 		if s.Pauses.At != 0 {
 			status.PauseAgeMs = max(tx.Env.Now-s.Pauses.At, 1)
 		}
@@ -246,4 +248,24 @@ func problems(l *api.Losses) (found []*api.Problem) {
 		})
 	}
 	return found
+}
+
+// lostSandboxes returns a problem that names the first sandboxes whose head or base was given up, if there are any.
+func lostSandboxes(v *schema.View) []*api.Problem {
+	const mostNames = 20
+	var names []string
+	for _, box := range v.LostSandboxes(mostNames + 1) {
+		names = append(names, box.Name.String())
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	if len(names) > mostNames {
+		names[mostNames] = "and more"
+	}
+	return []*api.Problem{{
+		Kind:   "lost_sandboxes",
+		What:   "sandboxes cannot be opened, because their head or base was given up: " + strings.Join(names, ", "),
+		Advice: "take a checkpoint of each that a volume has open; roll the others back to one that tidemark sandbox log shows, or delete them",
+	}}
 }

@@ -60,7 +60,11 @@ func (m *mender) followLoss(tx *catalog.Tx, serial uint64, lost ids.Layer) {
 	}
 	m.Scratch.Put(mark, nil)
 	for snapshot := range tx.AllReferrers(serial, schema.ByHead) {
-		m.report("snapshot %v is not whole: it lacks %v", ids.Snapshot{Shard: tx.Shard, Serial: snapshot}, lost)
+		id := ids.Snapshot{Shard: tx.Shard, Serial: snapshot}
+		m.report("snapshot %v is not whole: it lacks %v", id, lost)
+		if s, _ := tx.Snapshot(id); tx.IsSandboxHead(s) {
+			m.reportSandbox(tx, s.Checkpoint.Sandbox, lost)
+		}
 	}
 	for snapshot := range tx.AllReferrers(serial, schema.ByTrash) {
 		m.report("snapshot %v in the trash is not whole: it lacks %v", ids.Snapshot{Shard: tx.Shard, Serial: snapshot}, lost)
@@ -69,12 +73,16 @@ func (m *mender) followLoss(tx *catalog.Tx, serial uint64, lost ids.Layer) {
 		m.followLoss(tx, child, lost)
 	}
 	for sandbox := range tx.AllReferrers(serial, schema.BySandbox) {
-		box, _ := tx.Sandbox(sandbox)
-		m.report("sandbox %q is not whole: it lacks %v", box.Name, lost)
+		m.reportSandbox(tx, sandbox, lost)
 	}
 	for held := range tx.AllReferrers(serial, schema.ByHold) {
 		if hold, ofLink := linkHold(tx, held); ofLink { // relink has left only those whose shards exist
 			m.markLink(m.shards[hold.Token.Shard()], hold.Layer, lost)
 		}
 	}
+}
+
+func (m *mender) reportSandbox(tx *catalog.Tx, serial uint64, lost ids.Layer) {
+	box, _ := tx.Sandbox(serial)
+	m.report("sandbox %q is not whole: it lacks %v", box.Name, lost)
 }

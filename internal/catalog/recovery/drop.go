@@ -53,6 +53,8 @@ func DropDescendants(tx *catalog.Tx, limit int) (dropped []ids.Snapshot) {
 				dropped = append(dropped, dropSnapshot(tx, r.By))
 			case schema.ByTrash:
 				tx.DropTrashed(r.By)
+			case schema.BySandbox:
+				tx.MarkSandboxLost(r.By)
 			case schema.ByChild:
 				if child, found := tx.LayerOrLink(r.By); found {
 					drop(tx, child)
@@ -74,7 +76,11 @@ func DropDescendants(tx *catalog.Tx, limit int) (dropped []ids.Snapshot) {
 
 func dropSnapshot(tx *catalog.Tx, serial uint64) ids.Snapshot {
 	id := ids.Snapshot{Shard: tx.Shard, Serial: serial}
-	if s, _ := tx.Snapshot(id); s.Intent != 0 {
+	s, _ := tx.Snapshot(id)
+	if tx.IsSandboxHead(s) {
+		tx.MarkSandboxLost(s.Checkpoint.Sandbox)
+	}
+	if s.Intent != 0 {
 		tx.PutKey(schema.Table(schema.TableLostNamed).Serial(serial))
 	}
 	tx.DropSnapshot(id)

@@ -47,6 +47,9 @@ func headOf(v *schema.View, box schema.Sandbox) (Source, error) {
 		return head, schema.SandboxEmpty
 	}
 	if box.Sequence == 0 {
+		if !v.HasReference(box.Reference()) { // Only the acceptance of a loss ends it.
+			return head, fmt.Errorf("the base of %v was lost, so delete it: %w", box.Name, schema.LayerCondemned)
+		}
 		head.Row = ids.Layer{Shard: box.ID.Shard, Serial: box.Base.Row}
 		return head, nil
 	}

@@ -120,7 +120,7 @@ func update(tx *catalog.Tx, box *schema.Sandbox, change func()) {
 	before := *box
 	change()
 	staysLive := before.Stage == schema.SandboxLive && box.Stage == schema.SandboxLive
-	if !staysLive || box.Expires != before.Expires {
+	if !staysLive || box.Expires != before.Expires || box.Lost != before.Lost {
 		unindex(tx, &before)
 		index(tx, box)
 	}

@@ -188,6 +188,7 @@ func (c Checkpoint) Advance(tx *catalog.Tx, holder ids.Holder, id ids.Snapshot) 
 func advance(tx *catalog.Tx, box *schema.Sandbox, head ids.Snapshot) {
 	box.Sequence++
 	box.Head = head
+	box.Lost = false
 	tx.DropBase(box)
 }
 

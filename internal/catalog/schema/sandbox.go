@@ -5,7 +5,7 @@ import "github.com/tidemark/tidemark/internal/ids"
 // The tables of sandboxes. Package sandbox has their rules.
 const (
 	TableSandbox     = '0' // serial → Sandbox
-	TableSandboxName = '1' // whether it is deleted, namespace, 0, own name, 0, serial of the sandbox; also see yieldingSandboxesKey
+	TableSandboxName = '1' // whether it is deleted, namespace, 0, own name, 0, serial of the sandbox; also see yieldingSandboxesKey and lostSandboxesKey
 	TableCheckpoint  = '2' // serial of a sandbox, sequence → serial of a snapshot that is not deleted
 	TableSandboxDue  = '3' // time at which it expires or leaves the trash, serial of the sandbox
 	TableAnchor      = '4' // → Anchors; name of a sandbox, 0 → Placement
@@ -44,6 +44,8 @@ type Sandbox struct {
 	Head ids.Snapshot
 	// Base is zero once there is a checkpoint, and in an empty sandbox.
 	Base Base
+	// Lost says that its head or base was given up, and lists it for the operator. Earlier formats did not set it, so no rule relies on it.
+	Lost bool
 
 	Created, Expires int64 // Unix milliseconds; an expiry of 0 is never
 	ExpiryVersion    int64 // how often the expiry has been set since the creation
@@ -104,14 +106,17 @@ func (s *Sandbox) fields(c *codec) {
 	number(c, &s.TrashedUntil)
 	newer(c, s.ID.Serial, &s.Stamp)
 	hasProvenance := s.Base.From != Provenance{}
-	if c.optional(s.Undeleted != 0 || hasProvenance) {
+	if c.optional(s.Undeleted != 0 || hasProvenance || s.Lost) {
 		number(c, &s.Undeleted)
 		number(c, &s.UndeletedSequence)
 	}
-	if c.optional(hasProvenance) {
+	if c.optional(hasProvenance || s.Lost) {
 		number(c, &s.Base.From.Sandbox.Shard)
 		number(c, &s.Base.From.Sandbox.Serial)
 		c.text(&s.Base.From.Name)
+	}
+	if c.optional(s.Lost) {
+		c.flags(&s.Lost)
 	}
 }
 
@@ -193,6 +198,9 @@ func (s *Sandbox) IndexKeys() []Key {
 	keys := []Key{s.NameKey()}
 	if s.Due() != 0 {
 		keys = append(keys, SandboxDueKey(s.Due(), s.ID.Serial))
+	}
+	if s.Lost && s.Stage == SandboxLive {
+		keys = append(keys, lostSandboxesKey().Serial(s.ID.Serial))
 	}
 	if s.Stage == SandboxTrashed && s.TrashedFirm < s.TrashedUntil {
 		for _, namespace := range []string{s.Name.Namespace, ""} {
