@@ -47,15 +47,17 @@ Read docs/how-to/salvage.md first.`,
 	var o salvage.Options
 	flags := cmd.Flags()
 	to := flags.String("to", "", "go back to this `time`, as in 2027-01-04T11:00:00Z, or as backup list prints it")
-	flags.StringArrayVar(&o.Disks, "disk", nil, "also read this `dir` of an old node; repeat it to name more")
+	flags.StringArrayVar(&o.Disks, "disk", nil, "also read this `dir` of an old node, or with --to only its revocations and root keys; repeat it to name more")
 	flags.StringVar(&o.Database, "database", "", "also read the old cluster's PostgreSQL database at this `URL`")
 	flags.StringVar(&o.Work, "work", "", "keep a copy of the catalog in this `dir` meanwhile (default the node's dir)")
 	giveUp := flags.UintSlice("give-up-shard", nil, "let this shard start empty if nothing of it can be read; repeat it to name more")
+	flags.BoolVar(&o.GiveUpOlder, "give-up-older", false, "go on from the disks although that loses older snapshots which the bucket has, with newer ones which it lacks")
 	// This saves the check, which takes up to 12 s, and gets past its refusal. It is off because a file that names the
 	// wrong bucket would end a cluster that serves. Use it only if the old cluster cannot be turned off.
 	// See journal/bugs/a-rehearsed-restore-ended-a-serving-cluster.md.
 	flags.BoolVar(&o.EvenIfRunning, "even-if-running", false, "do not check that the old cluster is off; its nodes will exit")
-	cmd.MarkFlagsMutuallyExclusive("to", "disk", "database")
+	cmd.MarkFlagsMutuallyExclusive("to", "database")
+	cmd.MarkFlagsMutuallyExclusive("disk", "database")
 	asker := &remote{}
 	asker.addYesFlag(cmd)
 	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, _ []string) (err error) {
@@ -102,6 +104,7 @@ func (r *remote) salvage(cmd *cobra.Command, o salvage.Options) error {
 		nodeDirs = append(nodeDirs, disk.NodeDir)
 		o.Revoked = append(o.Revoked, auth.RevokedIn(disk.NodeDir)...)
 	}
+	o.RevokedHere = auth.RevokedIn(o.Node.Dir)
 	ring, err := keyring.ReadWithCopies(ctx, o.Store, o.Node.MasterKey, nodeDirs)
 	if err != nil {
 		return fmt.Errorf("opening the keyring: %w; see docs/how-to/encryption.md", err)

@@ -24,6 +24,8 @@ type shard struct {
 	seen []store.Record
 	// newest is nil unless it is later than chosen. It may have only the rows that outlast a salvage.
 	chosen, newest *Version
+	// superseded is nil, or the log in place of which a disk was chosen.
+	superseded *Version
 	// ends is as in mend.Shard.
 	ends []engine.Reader
 	// oldBases are those of its last head. The new head names them too, so they stay for as long as they would have.
@@ -93,7 +95,7 @@ func (p *Plan) findLatest(ctx context.Context, s *shard, wanted func(key []byte)
 // choose reads the rows with which a shard is to start.
 func (p *Plan) choose(ctx context.Context, s *shard) (err error) {
 	p.Progress(fmt.Sprintf("reading shard %d", s.id))
-	s.chosen, s.newest, s.ends, s.account = nil, nil, nil, nil
+	s.chosen, s.newest, s.superseded, s.ends, s.account = nil, nil, nil, nil, nil
 	s.sayDamage(p.diskDamage[s.id])
 	if p.To.IsZero() {
 		err = p.chooseLatest(ctx, s)
@@ -145,7 +147,7 @@ func (p *Plan) chooseLatest(ctx context.Context, s *shard) error {
 		s.chosen, s.newest = disk.Version, logged
 		s.say(" goes on from %s, as of %s, and LOSES all that was done since that was given up", disk.origin.where, lastWrite(s.chosen))
 	case logged == nil, supersedesLog(disk.Version, logged):
-		s.chosen = disk.Version
+		s.chosen, s.superseded = disk.Version, logged
 		s.say(" goes on from %s, as of %s, and LOSES whatever that lacks", disk.origin.where, lastWrite(s.chosen))
 	case !ofOneCluster(disk.Version, logged):
 		s.chosen, s.newest = disk.Version, logged

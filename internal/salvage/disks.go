@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/base/dirs"
@@ -148,14 +149,43 @@ func (p *Plan) checkOwnDisk() error {
 	return nil
 }
 
-// visitReplicas is raft.ReadReplicas on a copy of a disk.
-func (p *Plan) visitReplicas(disk Disk, visit raft.VisitReplica) (failures map[ids.Shard]error, _ error) {
-	text, err := os.ReadFile(filepath.Join(disk.NodeDir, "repository"))
+// checkOwnRevocations refuses to undo a revocation that the node's own directory has, and the bucket lacks.
+// The directory is not simply used, since a revoked root key needs its successor, which may conflict with the bucket's.
+func (p *Plan) checkOwnRevocations(ctx context.Context) error {
+	if len(p.RevokedHere) == 0 || p.checkNodeDir(p.Node.Dir) != nil {
+		return nil
+	}
+	var stored []string
+	err := patiently(ctx, func(ctx context.Context) (err error) {
+		stored, err = p.Store.Credentials().Revoked(ctx)
+		return err
+	})
 	if err != nil {
-		return nil, fmt.Errorf("%w: name the dir of an old node: %w", ErrOptions, err)
+		return err
+	}
+	kept := slices.Concat(stored, p.Revoked)
+	slices.Sort(kept)
+	for _, id := range p.RevokedHere {
+		if _, found := slices.BinarySearch(kept, id); !found {
+			return fmt.Errorf("the bucket is a copy or has been rolled back, since it lacks the revocation of %s that %s has; give --disk for each old node", id, p.Node.Dir)
+		}
+	}
+	return nil
+}
+
+// checkNodeDir returns nil if a directory is that of a node of this repository.
+func (p *Plan) checkNodeDir(dir string) error {
+	text, err := os.ReadFile(filepath.Join(dir, "repository"))
+	if err != nil {
+		return fmt.Errorf("%w: name the dir of an old node: %w", ErrOptions, err)
 	}
 	cluster, _, _ := strings.Cut(string(text), " ")
-	if err := p.checkCluster(ids.Repository(cluster)); err != nil {
+	return p.checkCluster(ids.Repository(cluster))
+}
+
+// visitReplicas is raft.ReadReplicas on a copy of a disk.
+func (p *Plan) visitReplicas(disk Disk, visit raft.VisitReplica) (failures map[ids.Shard]error, _ error) {
+	if err := p.checkNodeDir(disk.NodeDir); err != nil {
 		return nil, err
 	}
 	lock, err := dirs.LockSoon(disk.NodeDir, "a node")

@@ -44,13 +44,17 @@ type Options struct {
 
 	// To is zero, or the time to go back to. If a backup of an earlier version has that ID, it is used.
 	To time.Time
-	// Disks are directories of the old nodes, and Database is the URL of their PostgreSQL.
+	// Disks are directories of the old nodes, and Database is the URL of their PostgreSQL. With To, their rows are not used.
 	Disks    []string
 	Database string
 	// Revoked has credentials that the bucket may have forgotten.
 	Revoked []string
+	// RevokedHere has those that the node's own directory has noted, which may be of another repository.
+	RevokedHere []string
 	// GiveUp has the shards that may start empty if nothing is left of them.
 	GiveUp []ids.Shard
+	// GiveUpOlder skips checkOlderSnapshots.
+	GiveUpOlder bool
 	// EvenIfRunning skips the check that the old cluster is off.
 	EvenIfRunning bool
 
@@ -142,7 +146,13 @@ func (p *Plan) read(ctx context.Context) (err error) {
 	if err := onEach(ctx, p.shards[1:], p.choose); err != nil {
 		return err
 	}
-	return p.checkOwnDisk()
+	if err := p.checkOlderSnapshots(ctx); err != nil {
+		return err
+	}
+	if err := p.checkOwnDisk(); err != nil {
+		return err
+	}
+	return p.checkOwnRevocations(ctx)
 }
 
 // findOtherShards takes any sign of a shard for enough. Nobody would ever report or delete the objects of one that was left out.
@@ -182,6 +192,9 @@ func (p *Plan) Account() (lines []string) {
 	}
 	if first := p.shards[0]; !first.latest().Whole {
 		lines = append(lines, "Shard 0 may lack its last writes, so deletion may not wait for the newest hosts. Check `tidemark holders` against your own list.")
+	}
+	if len(p.Disks) == 0 {
+		lines = append(lines, "If the bucket is a copy, credentials that were revoked since it was made WORK AGAIN. Add --disk for each old node to keep them revoked.")
 	}
 	return lines
 }

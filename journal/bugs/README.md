@@ -36,6 +36,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | After a file was removed on a full state disk, a reboot made all of its volume's synced writes unusable. | Fixed | `TestACutThatTheLogHasNoRoomForLosesNoFlushedWrite` in `internal/agent/overlay` | Another sync and a flush, only on a full disk. | [Journal](../../journal/bugs/a-removal-on-a-full-disk-cost-all-synced-writes.md) |
 | Lost data | A node that was resumed from its memory lost an open volume's layers. | Fixed in part | `TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit` in `internal/engine/raft` | A node whose monotonic clock stands still for a second, as in a paused VM, passes the start gate again. If a majority does, deletion waits for a roll call. | [Journal](../../journal/bugs/a-node-was-resumed-from-its-memory.md) |
 | Lost data | A sandbox's volume with a lost head is still closed while the catalog is silent. | Fixed | `TestASandboxsLostHeadKeepsItsVolumeThroughAnOutage` and `TestARebootKeepsASandboxsVolumeAfterItsLossIsAccepted` in `internal/agent` | While the catalog or the bucket is down, a sandbox's volume that has saved writes closes only with `--discard`. | [Journal](../../journal/bugs/known-damage-was-not-asked-about.md) |
+| Lost data | `salvage --disk` on a backup deleted a sandbox's last whole checkpoint from it. | Fixed | `TestASalvageOfDisksGivesUpNoLastSnapshotThatABackupHas` in `test` | Such a salvage needs `--to` or `--give-up-older`. The check asks the store about snapshots that differ. | [Journal](../../journal/bugs/a-salvage-of-disks-deleted-what-a-backup-had.md) |
+| Lost data | Rules deleted the last whole checkpoints of a sandbox whose head was lost, and no tool named it. | Fixed | `TestASandboxWithALostHeadIsNamedAndKeepsItsCheckpoints` in `test` | A flag and an index in format 12. Two more reads for each earlier checkpoint that is listed or deleted. | [Journal](../../journal/bugs/a-rule-emptied-a-sandbox-with-a-lost-head.md) |
 | Lost data | A host that a salvage has lost, and that stays away for longer, is not waited for. | Fixed | `TestDeletionWaitsForALostHostThatStaysAway` in `test` | One PUT for each ticket. | [Journal](../../journal/bugs/deletion-did-not-wait-for-a-host-that-a-salvage-had-lost.md) |
 | Lost data | After `recover` from a live copy of the bucket, a snapshot's last objects are deleted. | Fixed | `TestACopyThatLacksALayerKeepsTheOrphansOfEveryShard` in `test` | After `recover`, deletion waits for a scan of every shard. | [Journal](../../journal/bugs/a-recovered-copy-deleted-its-last-objects.md) |
 | Lost data | A copy with other files replaces its original for good. | Fixed | `TestASnapshotThatAFalseCopyReplacesStaysInTheTrash` in `test` | The original keeps its room for 30 minutes. | [Journal](../../journal/bugs/a-false-copy-replaced-its-original.md) |
@@ -195,6 +197,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | A released hold gets fresh URLs while its shard is down, and a new hold after any `gc accept-loss` or a salvage. | Fixed in part | `TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess`, `TestAReleasedHoldGetsNoURLsWhileItsShardIsDown` and `TestASalvageGivesAReleasedHoldNoMoreAccess` in `test` | Each renewal checks its proof, and reads the bucket if its shard is down. An admin's release of a granted hold writes an object. | [Journal](../../journal/bugs/a-released-hold-still-reads.md) |
 | Hole | A tenant that calls its uploads merges stores twice its quota. | Open | `TestAFalseMergeGetsNoMoreThanTheQuota` in `test` |  | [Journal](../../journal/bugs/a-deleted-layer-can-be-uploaded-again.md) |
 | Hole | Three flooding tenants fill a shard's limit on calls, which refuses everybody's. | Fixed in part | `TestFloodingTenantsLeaveRoomInAShard` in `internal/shard` | Several busy tenants each get fewer calls at once. | [Journal](../../journal/bugs/three-tenants-filled-a-shards-limit-on-calls.md) |
+| Hole | Restoring a backup undid later revocations in silence. | Fixed | `TestRestoringABackupKeepsTheRevocationsOnTheDisks` in `test` | None. | [Journal](../../journal/bugs/restoring-a-backup-undid-revocations.md) |
 | Hole | After `keys rotate` and `keys add-root`, the old keys still read new names and labels from the bucket. | Fixed | `TestTheLogIsWrittenUnderTheNewestRootKey`, `TestAChangeOfKeyIsFollowedByABase` and `TestARootKeyThatANodeHasYetToHearOfIsNotLost` in `internal/shipper` | If every copy of the newest root key is lost, so is the log's past, and only the nodes' disks have the catalog. | [Journal](../../journal/bugs/the-log-stays-under-the-first-root-key.md) |
 | Hole | One tenant can fill the nodes' memory with snapshots, and stop everybody's saves. | Fixed | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test`; `TestFullMemoryRefusesOnlyLargeNamespaces` in `internal/catalog/policy` | Every large namespace is refused snapshots from 85% of the memory on, and not from 95%. Small ones save until 95%. | [Journal](../../journal/bugs/one-tenant-filled-the-rows.md) |
 | Hole | `api-key revoke` confirms a mistyped ID that nobody has. | Fixed | `TestTheRevocationOfAKeyThatNobodyHasIsRefused` in `test` |  | [Journal](../../journal/bugs/a-mistyped-revocation-was-confirmed.md) |
@@ -209,6 +212,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | Failed captures kept their room, so that no VM was saved, even with `--no-vm`. | Fixed | `TestTwoVMsWhoseCapturesHaveFailedAreSavedInTurn`, `TestDisksAreSavedWithoutAVMWhoseCaptureHasFilledTheDisk` in `internal/agent` | On a full disk, `--no-vm` first waits for the volume's earlier checkpoints. | [Journal](../../journal/bugs/failed-captures-keep-their-room.md) |
 | Hang | A fault that begins just as Firecracker is paused, and lasts over 30 s, leaves it unable to be saved. | Fixed in part | `TestAFirecrackerIsSavedAlthoughAProcessorStallsThroughItsPause`, `TestAFirecrackerCanBeSavedAfterAFaultThatMetItsPause` in `internal/agent` | Such a pause lasts until the store is back. | [Journal](../../journal/bugs/an-outage-ruined-a-firecrackers-pauses.md) |
 | Hang | Callers that flood one shard and never back off stop the other shards of their nodes. | Open | `TestAFloodOfBarePinsOnOneShardLeavesTheOtherServing` in `test` | None. | [Journal](../../journal/bugs/a-flood-of-one-shard-reaches-the-others.md) |
+| Hang | A fork of a sandbox whose base was given up waited until its timeout. | Fixed | `TestAForkOfASandboxWithALostBaseIsRefused` in `test` | One more read to open or fork a sandbox that has no checkpoint. | [Journal](../../journal/bugs/a-fork-of-a-lost-base-never-ended.md) |
 | Hang | A merge can need room for all of a volume's data, so checkpoints stop at depth 60 on a smaller state disk. | Fixed | `TestCheckpointsGoOnWhenAVolumeOutgrowsTheStateDisk` in `internal/agent` | A layer for which the disk has no room is compressed up to four times. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
 | Hang | The cache can take the room that a checkpoint needs. | Fixed | `TestTheCacheLeavesRoomForACheckpoint` in `internal/agent` | Writes and checkpoints evict the cache. | [Journal](../../journal/bugs/the-state-disk-had-no-single-budget.md) |
 | Hang | An agent confirms checkpoints of very many files whose indexes it cannot open again. | Fixed | `TestAnAgentCanOpenWhatItHasSaved` in `internal/agent` | One open may take a quarter of `--max-memory`. | [Journal](../../journal/bugs/an-agent-could-not-open-the-indexes-that-it-had-saved.md) |

@@ -47,7 +47,7 @@ func headOf(v *schema.View, box schema.Sandbox) (Source, error) {
 		return head, schema.SandboxEmpty
 	}
 	if box.Sequence == 0 {
-		if !v.HasReference(box.Reference()) { // Only the acceptance of a loss ends it.
+		if v.HasLostBase(box) {
 			return head, fmt.Errorf("the base of %v was lost, so delete it: %w", box.Name, schema.LayerCondemned)
 		}
 		head.Row = ids.Layer{Shard: box.ID.Shard, Serial: box.Base.Row}

@@ -38,3 +38,8 @@ func (v *View) MayNeedRollback(box Sandbox) bool {
 	_, missing := v.findIn(head.Head, true)
 	return missing
 }
+
+// HasLostBase reports whether a sandbox's base has been given up. Nothing else ends its reference and leaves the base in its row.
+func (v *View) HasLostBase(box Sandbox) bool {
+	return box.Base.Row != 0 && !v.HasReference(box.Reference())
+}

@@ -1,0 +1,20 @@
+# Restoring a backup undid later revocations in silence
+
+- **Status:** fixed
+- **Tests:** `TestRestoringABackupKeepsTheRevocationsOnTheDisks` in `test`
+- **Cost:** None.
+- **Found by:** A tester (a model).
+
+## How it showed
+
+It was a lead from reading the guide. A key that was revoked after a backup had no record after `salvage --to`.
+
+## What caused it
+
+Revocations are objects in the bucket. Only `--disk` put back those that it had lost, and could not be given with `--to`.
+
+## How it was fixed
+
+The two flags go together: the rows come from the log, and the revocations and root keys from the disks. A salvage refuses if its own directory has a revocation that would be lost. It does not use that directory unasked, since its root keys may conflict with a keyring that the operator has put back.
+
+With no disk, nothing knows of the revocations. The plan then says that a copy undoes them.
