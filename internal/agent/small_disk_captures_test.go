@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // startBusyFirecracker starts one whose guest has changed all of its memory.
@@ -151,15 +150,12 @@ func TestATrackedQEMUThatOutgrowsTheStateDiskIsSaved(t *testing.T) {
 }
 
 func TestAnUntrackedQEMUThatOutgrowsTheStateDiskIsSaved(t *testing.T) {
-	bug := knownbug.Open(t, "capture-needs-room")
 	h := newWorld(t, 1).startHostOnSmallDisk(6 * mib)
 	h.open("vm", h.w.pushQEMUFiles())
 	q := h.startLockedQEMU("vm")
-	if err := h.beginCommand("checkpoint", "vm").await(); err != nil {
-		bug.Errorf("the checkpoint got %v", err)
-		return
+	for range 2 {
+		q.wantCheckpoint(h, "vm")
 	}
-	q.wantCheckpoint(h, "vm")
 }
 
 // failCaptureInOutage returns a VM whose capture has filled the state disk and failed, and the disk of its volume "vm".

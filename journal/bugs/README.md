@@ -207,7 +207,6 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | A template's false block sum put its bytes into a file that a descendant had written. | Fixed | `TestAnAncestorsFalseSumChangesNoWrittenBlock` in `layer` | A merge decompresses and hashes the chunks that it copies whole. Not measured. | [Journal](../../journal/bugs/a-false-sum-replaced-written-bytes.md) |
 | Hole | `certs revoke` confirms a mistyped ID that nobody has. | Fixed | `TestTheRevocationOfACertificateThatNobodyHasIsRefused` in `test` | It needs `issued.txt` or `--unlisted` to exit with 0. | [Journal](../../journal/bugs/a-mistyped-revocation-was-confirmed.md) |
 | Hole | A starting node called peers that it knew to be revoked. | Fixed | `TestAStartingNodeCallsNoPeerThatItKnowsToBeRevoked` in `internal/node` | None. | [Journal](../../journal/bugs/a-starting-node-called-revoked-peers.md) |
-| Hang | A QEMU that cannot be tracked needs room on the state disk for all its changed memory. | Open | `TestAnUntrackedQEMUThatOutgrowsTheStateDiskIsSaved` in `internal/agent` |  | [Journal](../../journal/bugs/a-capture-needs-room-for-all-changed-memory.md) |
 | Hang | A VM whose changed memory was larger than the free room of the state disk could not be saved. | Fixed | `TestAVMWithMoreMemoryThanTheStateDiskIsSaved` in `internal/agent` | Only on a full disk: the memory is uploaded twice, and an untracked VM stays paused for the first upload. | [Journal](../../journal/bugs/a-capture-needs-room-for-all-changed-memory.md) |
 | Hang | Failed captures kept their room, so that no VM was saved, even with `--no-vm`. | Fixed | `TestTwoVMsWhoseCapturesHaveFailedAreSavedInTurn`, `TestDisksAreSavedWithoutAVMWhoseCaptureHasFilledTheDisk` in `internal/agent` | On a full disk, `--no-vm` first waits for the volume's earlier checkpoints. | [Journal](../../journal/bugs/failed-captures-keep-their-room.md) |
 | Hang | A fault that begins just as Firecracker is paused, and lasts over 30 s, leaves it unable to be saved. | Fixed in part | `TestAFirecrackerIsSavedAlthoughAProcessorStallsThroughItsPause`, `TestAFirecrackerCanBeSavedAfterAFaultThatMetItsPause` in `internal/agent` | Such a pause lasts until the store is back. | [Journal](../../journal/bugs/an-outage-ruined-a-firecrackers-pauses.md) |

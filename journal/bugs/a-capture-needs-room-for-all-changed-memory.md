@@ -1,6 +1,6 @@
 # A capture needed room for all changed memory
 
-- **Status:** fixed, but open for a QEMU that cannot be tracked
+- **Status:** fixed
 - **Found by:** A tester (a model) of the state disk's budget.
 - **Tests:** `internal/agent/small_disk_captures_test.go`, `internal/agent/volume/offload_test.go`
 
@@ -30,13 +30,10 @@ None of those was built. These needed care:
 - A read that has found a block in the overlay must end before that block is freed. The overlay waits for earlier readers twice: before it changes the marks, and before it frees the data.
 - A new volume's memory is in no layer yet, so its first delta inherits nothing. It must come to inherit all.
 - Offloaded memory is still unsaved. The record counts it, so that `close` refuses.
+- An untracked QEMU's pages first went to a buffer on the same disk, which no offload empties. With no room for two copies, they now go straight into the checkpoint, during the pause.
 - A limit long enough for gigabytes would have kept a VM paused through an outage that had begun before. So the store must first take an empty layer.
 
 ## Cost
 
 Nothing while there is room. Otherwise the memory is uploaded twice, read back from the store, and counted twice against the quota for a while. An untracked VM stays paused during the offloads.
 In an outage of the store it is paused for 15 s before its checkpoint fails, and for longer if the outage begins meanwhile.
-
-## What is left
-
-An untracked QEMU's pages first go to a buffer on the same disk, which no offload empties.

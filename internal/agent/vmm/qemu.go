@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -66,8 +67,11 @@ func CaptureQEMU(ctx context.Context, v *volume.Volume, o QEMUOptions) (*volume.
 	if err != nil {
 		return nil, Stats{}, err
 	}
-	pause, err := c.atOneMoment(func() error { return c.take(ctx) })
-	c.pages.unmap()
+	pause, err := c.atOneMoment(func() error { return c.take(ctx, before) })
+	if err == nil && c.pages != nil {
+		c.pages.unmap()
+		err = c.addDirtyPages(before, c.pages)
+	}
 	if err == nil {
 		err = c.addToCheckpoint(ctx, before)
 	}
@@ -90,7 +94,7 @@ type capture struct {
 	description Description
 	mapping     *mapping
 	devices     *devices
-	pages       *buffer
+	pages       *buffer // nil if the disk has no room for one
 
 	// These are set while it is stopped.
 	dirty      pageSet
@@ -109,6 +113,9 @@ func (c *capture) prepare(ctx context.Context) error {
 		return err
 	}
 	const growth = 4 << 20 // what a busy guest may add before it stops
+	if c.volume.Room().Available() < 2*(estimate.bytes()+growth) {
+		return nil
+	}
 	c.volume.Room().Take(estimate.bytes() + growth)
 	c.pages, err = newBuffer(c.options.WorkDir, c.mapping.size, estimate.bytes()+growth, c.options.Allowance)
 	return err
@@ -147,26 +154,28 @@ func (c *capture) connect(ctx context.Context) (err error) {
 	return c.options.Begin()
 }
 
-// take runs while the VM is stopped, and waits for neither the store nor the catalog.
-func (c *capture) take(ctx context.Context) (err error) {
+// take runs while the VM is stopped. With a buffer it waits for neither the store nor the catalog.
+// Without one it adds the pages to the checkpoint itself, which may have to make room for them.
+func (c *capture) take(ctx context.Context, before pageSet) (err error) {
 	c.dirty, err = c.mapping.ownPages()
-	if err != nil {
-		return err
+	if err == nil && c.pages != nil {
+		err = c.pages.fill(c.mapping, c.dirty.extents())
 	}
-	err = c.pages.fill(c.mapping, c.dirty.extents())
 	if err != nil {
 		return err
 	}
 	// The disks must be frozen during the pause, because the guest writes to them within
 	// milliseconds of resuming.
 	c.checkpoint, err = c.options.Freeze(ctx)
-	return err
+	if err != nil || c.pages != nil {
+		return err
+	}
+	return c.addDirtyPages(before, processReader{c.mapping.pid, c.mapping.start})
 }
 
-// addToCheckpoint adds the captured state to the checkpoint. It adds every dirty page, even one
-// that equals the mapped file or was captured before, because only the volume knows what the new
-// layer's parent contains.
-func (c *capture) addToCheckpoint(ctx context.Context, before pageSet) error {
+// addDirtyPages adds every dirty page to the checkpoint, even one that equals the mapped file or was captured
+// before, because only the volume knows what the new layer's parent contains.
+func (c *capture) addDirtyPages(before pageSet, pages io.ReaderAt) error {
 	image := c.volume.Mapped()
 	// We write the list first, so that it covers all the added pages even if the agent dies partway
 	// through.
@@ -174,12 +183,14 @@ func (c *capture) addToCheckpoint(ctx context.Context, before pageSet) error {
 	if err != nil {
 		return err
 	}
-	err = c.checkpoint.Add(image.Name(), c.pages.extents, c.pages)
-	if err != nil {
-		return err
-	}
+	return c.checkpoint.Add(image.Name(), c.dirty.extents(), pages)
+}
+
+// addToCheckpoint adds the rest of the captured state to a checkpoint that has the dirty pages.
+func (c *capture) addToCheckpoint(ctx context.Context, before pageSet) error {
+	image := c.volume.Mapped()
 	reverted := revertedPages(before, c.dirty, image.Size())
-	err = c.checkpoint.Add(image.Name(), reverted.extents(), imageReader{ctx, image})
+	err := c.checkpoint.Add(image.Name(), reverted.extents(), imageReader{ctx, image})
 	if err != nil {
 		return err
 	}
