@@ -41,6 +41,7 @@ type Volume struct {
 	Terms             *Terms                 `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`                                                                           // the terms under which it is checkpointed, if it has a grant
 	Sandbox           *OpenedSandbox         `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                                                       // the one that it writes, if any, as it was after its last checkpoint
 	CheckpointEveryMs int64                  `protobuf:"varint,360,opt,name=checkpoint_every_ms,json=checkpointEveryMs,proto3" json:"checkpoint_every_ms,omitempty"`                      // see ScheduleCheckpoints; 0 if it has no schedule
+	Recovered         bool                   `protobuf:"varint,361,opt,name=recovered,proto3" json:"recovered,omitempty"`                                                                 // it has what a reboot has left of its work, and can only be saved and closed
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -171,6 +172,13 @@ func (x *Volume) GetCheckpointEveryMs() int64 {
 		return x.CheckpointEveryMs
 	}
 	return 0
+}
+
+func (x *Volume) GetRecovered() bool {
+	if x != nil {
+		return x.Recovered
+	}
+	return false
 }
 
 // Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
@@ -2112,7 +2120,7 @@ var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\vtidemark.v1\x1a\vimage.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\x8a\x04\n" +
+	"\vagent.proto\x12\vtidemark.v1\x1a\vimage.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\xa9\x04\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -2129,7 +2137,8 @@ const file_agent_proto_rawDesc = "" +
 	"\x05error\x18\v \x01(\tR\x05error\x12(\n" +
 	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x124\n" +
 	"\asandbox\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\asandbox\x12/\n" +
-	"\x13checkpoint_every_ms\x18\xe8\x02 \x01(\x03R\x11checkpointEveryMs\x1a8\n" +
+	"\x13checkpoint_every_ms\x18\xe8\x02 \x01(\x03R\x11checkpointEveryMs\x12\x1d\n" +
+	"\trecovered\x18\xe9\x02 \x01(\bR\trecovered\x1a8\n" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

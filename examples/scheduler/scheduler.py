@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from itertools import cycle
 
-from tidemark import Agent, Cluster, Image, Sandbox, TidemarkError, Volume, errors
+from tidemark import Agent, Cluster, Image, NoVm, Sandbox, TidemarkError, Volume, errors
 
 # A host that is silent for this many seconds loses its sandboxes. A wrong guess costs only what it has not saved.
 PATIENCE = float(os.environ.get("TIDEMARK_PATIENCE", "30"))
@@ -62,7 +62,7 @@ class Scheduler:
     def _open(self, box: Sandbox, host: str, *, take_over: int = 0) -> str:
         volume = self._volume(box, host)
         if volume and not writes(volume, box):
-            volume.close(discard=True)  # A host has come back with a volume that was deposed meanwhile.
+            self._retire(volume, box, host)  # A host has come back with a volume that was deposed meanwhile.
             volume = None
         if not volume:
             grant = self.cluster.sign_grant(host, sandbox=box, take_over=take_over)
@@ -92,15 +92,34 @@ class Scheduler:
     def sweep(self, host: str) -> None:
         """Closes a host's deposed volumes, whose holds keep layers, and renews the others' grants. Run it every hour."""
         self._check_hosts(host)
+        failures = []
         for volume in self.agents[host].list_volumes():
             if volume.info.sandbox:
                 box = None
                 with contextlib.suppress(errors.NotFoundError):
                     box = self.sandboxes.get(volume.info.sandbox.id)
-                if box and writes(volume, box):
-                    volume.extend(self.cluster.sign_grant(host, namespace=box.namespace))
-                else:
-                    volume.close(discard=True)
+                try:
+                    if box and writes(volume, box):
+                        volume.extend(self.cluster.sign_grant(host, namespace=box.namespace))
+                    else:
+                        self._retire(volume, box, host)
+                except TidemarkError as error:  # The other volumes still need their grants.
+                    failures.append(f"{volume.name}: {error}")
+        if failures:
+            sys.exit("\n".join(failures))
+
+    def _retire(self, volume: Volume, box: Sandbox | None, host: str) -> None:
+        """Closes a deposed volume. What a reboot has left of a sandbox that still exists becomes NAME.recovered-GENERATION."""
+        has_only_copy = volume.info.recovered and volume.info.sandbox and volume.info.sandbox.deposed
+        if has_only_copy and box and not box.deleted:
+            rescued = self.sandboxes.create(f"{box.name}.recovered-{generation_of(volume)}", None)
+            if volume.info.snapshot:
+                # A host that was fenced while it was down needs this for its holds. The checkpoint says if it has none.
+                with contextlib.suppress(TidemarkError):
+                    volume.extend(self.cluster.sign_grant(host, snapshot=volume.info.snapshot, namespace=box.namespace))
+            volume.extend(self.cluster.sign_grant(host, sandbox=rescued))
+            volume.checkpoint(vmm=NoVm(), save_as=rescued.name)
+        volume.close(discard=True)
 
     def drain(self, host: str, *targets: str) -> None:
         """Cordons a host, and moves its sandboxes to the targets with all their work.
@@ -185,7 +204,7 @@ def generation_of(volume: Volume) -> int:
 
 
 def writes(volume: Volume, box: Sandbox) -> bool:
-    return bool(box.writer) and generation_of(volume) == box.generation
+    return bool(box.writer) and generation_of(volume) == box.generation and not volume.info.recovered
 
 
 def main() -> None:

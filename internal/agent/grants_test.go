@@ -16,9 +16,10 @@ import (
 
 // A scheduler signs grants for one host, in the namespace "ml".
 type scheduler struct {
-	w      *world
-	signer *client.Signer
-	host   host
+	w          *world
+	signer     *client.Signer
+	host       host
+	credential string // the host's
 }
 
 func newScheduler(t *testing.T) scheduler { return newSchedulerIn(startWorld(t, 1, withGrants)) }
@@ -29,7 +30,7 @@ func newSchedulerIn(w *world) scheduler {
 	w.check(err)
 	credential := filepath.Join(w.TempDir(), "host.pem")
 	w.run("certs", "issue", "host", "web-17", "--dir", w.cluster.Authority(), "--out", credential)
-	return scheduler{w: w, signer: signer, host: w.startHost("--host", "web-17", "--credential", credential)}
+	return scheduler{w: w, signer: signer, credential: credential, host: w.startHost("--host", "web-17", "--credential", credential)}
 }
 
 func (s scheduler) grant(snapshot, sandbox string) string {

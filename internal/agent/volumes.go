@@ -329,6 +329,7 @@ func (a *agent) describe(v *volume.Volume) *api.Volume {
 		VisibleBytes: status.VisibleBytes,
 		Terms:        status.Terms,
 		Sandbox:      describeSandbox(status),
+		Recovered:    v.IsRecovered(),
 	}
 	described.CheckpointEveryMs = a.scheduleOf(v).GetEveryMs()
 	for _, file := range v.Files() {

@@ -275,6 +275,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | Each volume's first 64 MiB can take all the room that is kept for captures. | Fixed | `TestManySmallWritersLeaveRoomToCaptureAVM` in `internal/agent` | Such writes get `ENOSPC` sooner, and take a `statfs` for each 4 MiB. | [Journal](../../journal/bugs/small-writers-took-the-room-for-captures.md) |
 | Leak | Each checkpoint with a wrong `--firecracker-dir` left another copy of the VM's memory there. | Fixed | `TestCheckpointsWithAWrongDirectoryDoNotFillIt` in `internal/agent` | None | [Journal](../../journal/bugs/a-wrong-directory-filled-with-copies-of-memory.md) |
 | Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Fixed | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test`, `TestAHoldThatIsTakenAfterTheListingSparesItsHolder` in `internal/shard` | 400 new containers an hour, and not 500. A new table, and a new call between shards. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
+| Leak | After a reboot, a volume with synced writes was listed with no sandbox, so no scheduler closed it. | Fixed | `TestASweepAfterARebootSavesOnlyTheSandboxesThatExist` in `internal/agent` | The example keeps rescued work as a new sandbox. | [Journal](../../journal/bugs/a-recovered-volume-was-never-swept.md) |
 | Leak | Nothing reports the holds of a command that died with its state directory. | Fixed | `TestTheHoldsOfACommandThatDiedWithItsDirectoryAreReported` in `test` | One more call when a command ends. | [Journal](../../journal/bugs/a-dead-containers-holds-stay-unreported.md) |
 | Leak | If one key makes its whole DELETE request fail, the other layers of that batch stay too. | Fixed | `TestAKeyThatFailsItsWholeDeleteRequestKeepsNoOtherLayer` in `test`, `TestTheSweepWorksOffABacklogBesideABadKey` in `internal/collector` | 14 more requests to find one bad key among 128. | [Journal](../../journal/bugs/a-bad-key-kept-its-batch.md) |
 | Leak | A stray object whose HEAD keeps failing stops its shard's scan and `fsck`, and `status` is silent. | Fixed | `TestAStrayObjectThatCannotBeReadDoesNotStopTheScan` in `test`, `TestTheScanWorksOffABacklogBesideABadObject` in `internal/collector` | A stale listing together with a failed HEAD can make `fsck` count a stray object that is gone. | [Journal](../../journal/bugs/a-stray-object-stopped-the-scan.md) |

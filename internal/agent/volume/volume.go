@@ -218,6 +218,9 @@ func (v *Volume) Status() Status {
 	status.Terms = v.record.Terms
 	status.Sandbox = v.record.Sandbox
 	status.Standing = v.standing()
+	if status.Sandbox == nil && v.IsRecovered() {
+		status.Sandbox, status.Standing = v.rebooted.Sandbox, Deposed
+	}
 	base := v.base
 	omitted := v.omitted
 	v.mu.Unlock()

@@ -2010,6 +2010,8 @@ export interface Volume {
   sandbox?: OpenedSandbox;
   /** see ScheduleCheckpoints; 0 if it has no schedule */
   checkpointEveryMs: number;
+  /** it has what a reboot has left of its work, and can only be saved and closed */
+  recovered: boolean;
 }
 
 /** Fetches a snapshot into the host's cache, and answers when that is done. The working set comes first, and then

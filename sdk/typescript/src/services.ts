@@ -1357,6 +1357,7 @@ const schema: Schema = {
     terms: { type: "Terms", shape: "optional" },
     sandbox: { type: "OpenedSandbox", shape: "optional" },
     checkpointEveryMs: { type: "number" },
+    recovered: { type: "boolean" },
   },
   WarmSnapshotRequest: {
     snapshot: { type: "string" },

@@ -2165,6 +2165,8 @@ class Volume:
     """the one that it writes, if any, as it was after its last checkpoint"""
     checkpoint_every_ms: int = 0
     """see ScheduleCheckpoints; 0 if it has no schedule"""
+    recovered: bool = False
+    """it has what a reboot has left of its work, and can only be saved and closed"""
 
 
 @dataclass(frozen=True, kw_only=True)
