@@ -305,3 +305,4 @@ Models that did not write these changes read them.
 
 `TestAnUndeletionKeepsItsAgeUnderANewLeader` was expected to fail. It wanted an age that a new leader cannot know, and on which no SDK now relies.
 `TestADeletionJustAfterAnUndeletionOutlastsItsLeader` takes its place, and demands that the deletion succeed, in three SDKs and on real processes. Nobody else has checked that yet.
+| The simulation lets a hold that nobody was told of end with no record, if its token is below the horizon and its chain has lost a layer on another shard. | `TestRecoveries -seed 4552` failed at 73b2118f, where `refuseAfterAll` rightly wrote no record. Not reviewed yet. |

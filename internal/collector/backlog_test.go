@@ -27,6 +27,18 @@ type storeWithBadObject struct {
 func (*storeWithBadObject) Backdate(ctx context.Context, _ ids.Shard) context.Context { return ctx }
 func (*storeWithBadObject) Responds(context.Context, ids.Layer) error                 { return nil }
 
+func (s *storeWithBadObject) ListEach(_ context.Context, from []store.Cursor) []store.Listing {
+	pages := make([]store.Listing, len(from))
+	for i, cursor := range from {
+		for _, serial := range s.serials {
+			if id := (ids.Layer{Serial: serial}); id.HashPrefix() == cursor.HashPrefix && serial > cursor.After.Serial {
+				pages[i].Listed = append(pages[i].Listed, store.Listed{ID: id, Size: 10})
+			}
+		}
+	}
+	return pages
+}
+
 func (s *storeWithBadObject) Delete(_ context.Context, doomed []catalog.Doomed) ([]catalog.Doomed, error) {
 	if slices.ContainsFunc(doomed, func(d catalog.Doomed) bool { return d.Layer().Serial == s.bad }) {
 		return nil, errBadObject
@@ -116,5 +128,24 @@ func TestTheScrubWorksOffABacklogBesideABadObject(t *testing.T) {
 	}
 	if left := bucket.left(serials); len(left) != 1 || len(s.Problems()) != 1 {
 		t.Errorf("%d layers were never read, and the problems are %v", len(left), s.Problems())
+	}
+}
+
+// storeThatDeletes has deleted each object by the time that its HEAD fails.
+type storeThatDeletes struct{ storeWithBadObject }
+
+func (s *storeThatDeletes) Exists(context.Context, store.Listed) (bool, error) {
+	s.serials = nil
+	return false, errBadObject
+}
+
+func TestAnObjectThatWentAfterItsListingIsNotUnaccountedFor(t *testing.T) {
+	c := withGarbage(t, nil)
+	bucket := new(storeThatDeletes)
+	bucket.serials = []uint64{1}
+	c.Store = bucket
+	reconcileOnce(t, c, func() {})
+	if losses := c.Arbiter.Committed().State().Losses; losses.Unaccounted != 0 || bucket.serials != nil {
+		t.Errorf("the bucket has %v, and the losses are %+v", bucket.serials, losses)
 	}
 }

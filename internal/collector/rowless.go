@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -65,14 +66,29 @@ func (b *bucketScan) stillThere(ctx context.Context, listed []store.Listed) (the
 	return there, cmp.Or(errs...)
 }
 
-// mayExist believes the listing if the store answers other requests, and none about this object. That
+// mayExist believes a new listing if the store answers other requests, and none about this object. That
 // deletes nothing more than a HEAD would allow, since only the rows say whether an object is an orphan (I13).
 func (b *bucketScan) mayExist(ctx context.Context, o store.Listed) (bool, error) {
 	asking, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	exists, err := b.Store.Exists(asking, o)
 	if err != nil && b.Store.Responds(ctx, o.ID) == nil {
-		return true, nil
+		return b.isListed(ctx, o.ID)
 	}
 	return exists, err
+}
+
+// isListed reports whether a listing shows any of a layer's objects now.
+func (b *bucketScan) isListed(ctx context.Context, id ids.Layer) (_ bool, failed error) {
+	var from []store.Cursor
+	for n := range ids.SpreadPrefixes {
+		from = append(from, store.Cursor{After: ids.Layer{Shard: id.Shard, Serial: id.Serial - 1}, HashPrefix: id.SpreadPrefix(n)})
+	}
+	for _, page := range b.Store.ListEach(ctx, from) {
+		if len(page.Listed) > 0 && page.Listed[0].ID == id {
+			return true, nil
+		}
+		failed = cmp.Or(failed, page.Err)
+	}
+	return false, failed
 }

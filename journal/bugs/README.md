@@ -295,7 +295,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | A background job that kept failing was silent, or held up other items. | Fixed | `TestAJobThatKeepsFailingIsAProblemUntilItIsMended` in `internal/server`, `TestDeletionsWithNamesAreFinishedBesideOneThatNeverIs` in `internal/tenancy/retention` | None. | [Journal](../../journal/bugs/a-job-that-kept-failing-was-silent.md) |
 | Leak | A snapshot stayed for good if its deletion failed and its successor was abandoned. | Fixed | `TestPassesOverChangesDeleteWhatFullPassesDo` in `internal/tenancy/retention` | A group's abandoned branches wait while the deletion of a displaced snapshot of that group fails. | [Journal](../../journal/bugs/an-abandoned-branch-went-before-what-it-displaced.md) |
 | Leak | A salvage forgot the silent hosts. | Fixed | `TestASilentHostIsStillReportedAfterASalvage` in `test`, `TestTheAgentSparesAHostThatWasNotHeardSinceASalvage` in `internal/hosts` | One flag in a row. A host that does not come back after a salvage is reported until it is fenced by hand. | [Journal](../../journal/bugs/a-salvage-forgot-the-silent-hosts.md) |
-| Leak | An outage of the bucket just after an upgrade can stop deletion until an operator comes. | Fixed | `TestAnOutageKeepsNoBlockBelowTheFloor` in `internal/catalog/recovery`, and `TestUpgrades` in `lab/sim` |  | [Journal](../../journal/bugs/an-outage-kept-a-block-below-the-floor.md) |
+| Leak | An outage of the bucket just after an upgrade can leave objects that only an operator can delete. | Fixed | `TestAnOutageKeepsNoBlockBelowTheFloor` in `internal/catalog/recovery`, and `TestUpgrades` in `lab/sim` |  | [Journal](../../journal/bugs/an-outage-kept-a-block-below-the-floor.md) |
 | Slight | A repeated fork is refused once its original is deleted. | Fixed | `TestAForkIsRepeatedAfterItsOriginalHasGone` in `test` | A new fork's row names its original. | [Journal](../../journal/bugs/a-repeated-creation-needed-its-source.md) |
 | Slight | Under Yama, a QEMU with `-daemonize` could not start unless it was root. | Fixed | `TestAQEMUThatGoesIntoTheBackgroundStaysADescendantWhileItStarts` in `internal/agent` | Such a `volume qemu` passes no signal on while QEMU starts. | [Journal](../../journal/bugs/yama-kept-a-daemonized-qemu-from-starting.md) |
 | Slight | Checkpoints fail once a volume's folder in the state directory is deleted. | Fixed | `TestAVolumeIsSavedAfterItsFolderWasDeleted` in `internal/agent` |  | [Journal](../../journal/bugs/a-deleted-folder-stopped-checkpoints.md) |
@@ -342,6 +342,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | `gc status` failed at a failover, and blamed the bucket. | Fixed | `TestAChangeOfLeaderIsNotShownAsAnUnconfirmedCollector` in `test` | None. | [Journal](../../journal/bugs/gc-status-failed-at-a-failover.md) |
 | Slight | A push exited with 1 when the store froze for a minute. | Fixed | `TestTheCheckOfAnIndexWaitsForAFrozenStore` in `volume/cache` |  | [Journal](../../journal/bugs/a-push-gave-up-on-a-frozen-store.md) |
 | Slight | A second rotation by the guide leaves the retired master key on every node. | Fixed | `TestTheRotationGuideNamesTheLineOfTheOldKey` in `test` |  | [Journal](../../journal/bugs/a-second-rotation-kept-the-retired-key.md) |
+| Slight | `status` can report an object as unaccounted for after it was deleted. | Fixed | `TestAnObjectThatWentAfterItsListingIsNotUnaccountedFor` in `internal/collector` | Eight listings for an object that has no row, and whose HEAD fails. | [Journal](../../journal/bugs/a-deleted-object-was-unaccounted-for.md) |
 
 ## Found since 1d1ce3a
 

@@ -1,4 +1,4 @@
-# An outage just after an upgrade stopped deletion until an operator came
+# An outage just after an upgrade left objects that only an operator could delete
 
 - **Bugs:** an-outage-kept-a-block-below-the-floor
 - **Status:** fixed

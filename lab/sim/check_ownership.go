@@ -233,8 +233,15 @@ func (r *ownershipChecker) holdWritten(c *shardHistory, was, is *schema.View, id
 
 // isRefusedUnheard reports whether no client has been told of a hold, and its token is now refused because its link has lost the parent (L1).
 func (r *ownershipChecker) isRefusedUnheard(is *schema.View, hold schema.Hold) bool {
-	rec, _ := is.Token(is.RecordOf(hold.Token, hold.ID.Holder))
-	if rec.Outcome != schema.OutcomeRefused || rec.Refusal != schema.LayerCondemned {
+	rec, recorded := is.Token(is.RecordOf(hold.Token, hold.ID.Holder))
+	refused := rec.Outcome == schema.OutcomeRefused && rec.Refusal == schema.LayerCondemned
+	if !recorded && hold.Token.UnixMilli() < is.State().Horizon { // The refusal of such a token needs no record.
+		refused = slices.ContainsFunc(r.chain(hold.Layer), func(id ids.Layer) bool {
+			l, found := r.owners[id.Shard].ledger.view(id.Shard).LayerOrLink(id.Serial)
+			return id.Shard != hold.Layer.Shard && (!found || l.State != schema.Sealed)
+		})
+	}
+	if !refused {
 		return false
 	}
 	return !slices.ContainsFunc(r.w.oracle.requests, func(asked *request) bool { return asked.token == hold.Token && asked.made != nil })
