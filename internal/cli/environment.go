@@ -6,10 +6,12 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/tidemark/tidemark/internal/base/textfile"
 	"github.com/tidemark/tidemark/internal/local/clusterfile"
 )
 
@@ -84,7 +86,7 @@ func excludedBy(flag *pflag.Flag, given []string) bool {
 // nodesFromEnvironment returns the URLs in TIDEMARK_NODE, if it is set. It refuses to
 // choose if TIDEMARK_CLUSTER names another cluster, since one of them was left over.
 func nodesFromEnvironment() ([]string, error) {
-	nodes := strings.FieldsFunc(os.Getenv("TIDEMARK_NODE"), func(c rune) bool { return c == ',' || c == ' ' })
+	nodes := strings.FieldsFunc(textVariable("TIDEMARK_NODE"), func(c rune) bool { return c == ',' || unicode.IsSpace(c) })
 	path := os.Getenv("TIDEMARK_CLUSTER")
 	if len(nodes) == 0 || path == "" {
 		return nodes, nil
@@ -94,4 +96,10 @@ func nodesFromEnvironment() ([]string, error) {
 		return nil, errors.New("TIDEMARK_NODE and TIDEMARK_CLUSTER do not name the same cluster; unset one of them")
 	}
 	return nodes, nil
+}
+
+// textVariable returns a variable that may have been filled from a text file, as by $(cat FILE).
+func textVariable(name string) string {
+	text, _ := textfile.Decode([]byte(os.Getenv(name))) // bad bytes are replaced, and cause no error
+	return strings.TrimSpace(string(text))
 }

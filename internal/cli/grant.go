@@ -3,7 +3,6 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,7 +46,7 @@ window, and only once. docs/how-to/grants.md has the rules.`,
 	valid := flags.Duration("valid", 24*time.Hour, "for how long it may publish")
 	cobra.CheckErr(cmd.MarkFlagRequired("host"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		signer, err := client.NewSigner(os.Getenv(apiKeyVariable))
+		signer, err := client.NewSigner(textVariable(apiKeyVariable))
 		if err != nil {
 			return fmt.Errorf("%s: %w", apiKeyVariable, err)
 		}

@@ -141,7 +141,7 @@ func (r *remote) connect() (err error) {
 		Authority:  cmp.Or(r.authorityFile, os.Getenv("TIDEMARK_AUTHORITY")),
 	}
 	if r.credentialFile == "" { // the flag takes precedence over the environment
-		config.APIKey = strings.TrimSpace(os.Getenv(apiKeyVariable))
+		config.APIKey = textVariable(apiKeyVariable)
 	}
 	return r.connectAs(config)
 }

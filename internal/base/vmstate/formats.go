@@ -6,6 +6,8 @@ import (
 	"io"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/tidemark/tidemark/internal/base/textfile"
 )
 
 type kind int
@@ -72,7 +74,8 @@ func formatOf(start []byte) format {
 
 // isText allows the control characters that a console's log has.
 func isText(start []byte) bool {
-	return !bytes.ContainsFunc(start, func(r rune) bool { return r < '\a' || '\x10' <= r && r < '\x1b' })
+	text, err := textfile.Decode(start)
+	return err == nil && !bytes.ContainsFunc(text, func(r rune) bool { return r < '\a' || '\x10' <= r && r < '\x1b' })
 }
 
 func isBlank(start []byte) bool { return len(bytes.TrimLeft(start, "\x00")) == 0 }

@@ -17,6 +17,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/base/textfile"
 )
 
 // The files in an authority's directory.
@@ -104,7 +106,7 @@ func Issue(dir string, o Order, path string) (*Identity, error) {
 
 // IsListed reports whether an IssuedFile has a credential.
 func IsListed(file, id string) (bool, error) {
-	text, err := os.ReadFile(file)
+	text, err := textfile.Read(file)
 	return strings.Contains("\n"+string(text), "\n"+id+"\t"), err
 }
 
