@@ -731,6 +731,7 @@ type Snapshot struct {
 	DeletedUnixMs        int64    `protobuf:"varint,64,opt,name=deleted_unix_ms,json=deletedUnixMs,proto3" json:"deleted_unix_ms,omitempty"`                  // if it is in the trash: when it was deleted
 	FormerNames          []string `protobuf:"bytes,65,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`                           // if it is in the trash: the names that were removed with it
 	Undeletions          uint64   `protobuf:"varint,66,opt,name=undeletions,proto3" json:"undeletions,omitempty"`                                             // how often it has come back from the trash
+	ReplacedBy           string   `protobuf:"bytes,67,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`                              // with `deleted`: the copy that has taken its place, as in a squash, while the catalog remembers that
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -973,6 +974,13 @@ func (x *Snapshot) GetUndeletions() uint64 {
 		return x.Undeletions
 	}
 	return 0
+}
+
+func (x *Snapshot) GetReplacedBy() string {
+	if x != nil {
+		return x.ReplacedBy
+	}
+	return ""
 }
 
 // One step of one writer. A push is a writer of one step.
@@ -5461,7 +5469,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x127\n" +
 	"\n" +
 	"settlement\x18F \x01(\v2\x17.tidemark.v1.SettlementR\n" +
-	"settlement\"\xfc\b\n" +
+	"settlement\"\x9d\t\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -5492,7 +5500,9 @@ const file_repository_proto_rawDesc = "" +
 	"\x15trashed_until_unix_ms\x18? \x01(\x03R\x12trashedUntilUnixMs\x12&\n" +
 	"\x0fdeleted_unix_ms\x18@ \x01(\x03R\rdeletedUnixMs\x12!\n" +
 	"\fformer_names\x18A \x03(\tR\vformerNames\x12 \n" +
-	"\vundeletions\x18B \x01(\x04R\vundeletions\x1a9\n" +
+	"\vundeletions\x18B \x01(\x04R\vundeletions\x12\x1f\n" +
+	"\vreplaced_by\x18C \x01(\tR\n" +
+	"replacedBy\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b.\x105\"2\n" +

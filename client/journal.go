@@ -106,6 +106,20 @@ func JournalOwners(path string) ([]string, error) {
 	return owners, nil
 }
 
+// JournalPublishes returns the requests to publish that a journal has, by owner. Like JournalOwners, it takes no lock.
+func JournalPublishes(path string) map[string]*api.PublishRequest {
+	lines, _ := kvfile.Read(path) // a journal that cannot be read counts as empty
+	requests := map[string]*api.PublishRequest{}
+	for _, line := range requestsIn(lines) {
+		var e entry
+		request := &api.PublishRequest{}
+		if json.Unmarshal(line, &e) == nil && e.Publish != nil && proto.Unmarshal(e.Publish, request) == nil {
+			requests[e.Owner] = request
+		}
+	}
+	return requests
+}
+
 // JournalHasTickets reports whether a journal has a ticket that is not handed back. Like JournalOwners, it takes no lock.
 func JournalHasTickets(path string) bool {
 	lines, _ := kvfile.Read(path) // a journal that cannot be read counts as empty

@@ -287,6 +287,9 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	go a.fs.ReleaseForgotten(ctx)
 	a.adoptSchedules()
 	a.removeLeftovers()
+	for _, v := range a.manager.Volumes() {
+		go a.dropOnceConfirmed(ctx, v)
+	}
 	close(a.ready)
 	return nil
 }

@@ -17,6 +17,12 @@ import (
 // network card has the given address, or there is no card if that is empty.
 func (h host) boot(address string) {
 	h.w.Helper()
+	h.prepareBoot(address)
+	h.start()
+}
+
+func (h host) prepareBoot(address string) {
+	h.w.Helper()
 	id := filepath.Join(h.w.TempDir(), "boot_id")
 	h.w.check(os.WriteFile(id, fmt.Appendf(nil, "%x\n", noise(16)), 0o600))
 	commands := "mount --bind " + id + " /proc/sys/kernel/random/boot_id; mount -t tmpfs none /sys/class"
@@ -24,7 +30,6 @@ func (h host) boot(address string) {
 		commands += "; mkdir -p /sys/class/net/eth0/device; echo " + address + " > /sys/class/net/eth0/address"
 	}
 	h.isolate(commands)
-	h.start()
 }
 
 // insidePath is Path for an agent that has a mount namespace of its own.

@@ -2,10 +2,12 @@ package agent
 
 import (
 	"context"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/vmstate"
 )
 
@@ -43,4 +45,25 @@ func (a *agent) captureRecovered(ctx context.Context, v *volume.Volume, req *api
 		return captured{}, err
 	}
 	return captured{checkpoint: checkpoint, omit: memory}, nil
+}
+
+// dropOnceConfirmed closes a volume of an earlier boot as soon as the catalog says that it is wholly saved.
+func (a *agent) dropOnceConfirmed(ctx context.Context, v *volume.Volume) {
+	const firstPause, longestPause = 100 * time.Millisecond, 10 * time.Second
+	for pause := firstPause; v.AwaitsConfirmation() && clock.Sleep(ctx, pause); pause = min(2*pause, longestPause) {
+		if !v.IsConfirmedAfterReboot(ctx) {
+			continue
+		}
+		unlock, err := a.lockName(ctx, v.Name())
+		if err != nil {
+			continue
+		}
+		if v.AwaitsConfirmation() && a.describeUse(v) == "" { // its owner may have begun to save it
+			a.Log.Info("dropping a saved volume of an earlier boot", "volume", v.Name())
+			if err := a.removeVolume(ctx, v); err != nil {
+				a.Log.Warn("a saved volume cannot be dropped, so close it", "volume", v.Name(), "error", err)
+			}
+		}
+		unlock()
+	}
 }

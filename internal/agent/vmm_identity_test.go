@@ -206,6 +206,19 @@ func TestAScheduleSavesAnAttachedFirecrackerThatItDoesNotName(t *testing.T) {
 	w.wantMemoryOfItsState(last())
 }
 
+func TestRepeatingAnAttachCompletesTheNoteOfAnEarlierVersion(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startTrackingHost()
+	f := h.runStandIn(false)
+	f.order(order{Write: [2]int{3, 4}})
+	h.dropFields("firecracker/*.attached", "Process", "Socket", "Directory")
+	_, err := f.attach("vm", "")
+	w.check(err)
+	opened := h.listed("vm").Snapshot
+	h.volume("schedule", "vm", "--every", "1s")
+	w.eventually("it has been saved", func() bool { return h.listed("vm").Snapshot != opened })
+}
+
 // wantFinishedIO takes a checkpoint, which must not be of a moment at which some I/O was unfinished.
 func (f standInProcess) wantFinishedIO(command string) {
 	w := f.h.w

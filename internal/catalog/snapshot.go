@@ -98,6 +98,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 	s.Origin = today.Origin
 	s.Marks = today.Marks
 	s.CopiedWriter = today.CopiedWriter
+	s.ReplacedBy = today.ReplacedBy
 	return s, nil
 }
 

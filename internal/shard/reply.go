@@ -137,6 +137,9 @@ func snapshotReply(s schema.Snapshot) *api.Snapshot {
 	reply.Marks = marksReply(policy.MarksOf(s))
 	reply.UploadBeganUnixMs = s.Origin.Uploaded
 	reply.PublishedBy = stored[api.Actor](s.PublishedBy)
+	if s.Deleted && s.ReplacedBy.Serial != 0 {
+		reply.ReplacedBy = s.ReplacedBy.String()
+	}
 	if s.Checkpoint.Sandbox != 0 {
 		reply.Sandbox = ids.Sandbox{Shard: s.ID.Shard, Serial: s.Checkpoint.Sandbox}.String()
 		reply.Sequence = s.Checkpoint.Sequence

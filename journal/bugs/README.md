@@ -135,6 +135,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | With the stores in the wrong order, `doctor` passes and `backup list` shows nothing. | Fixed | `TestToolsRefuseStoresInTheWrongOrder` in `test` | `backup list` needs every bucket to answer. | [Journal](../../journal/bugs/tools-accepted-stores-in-the-wrong-order.md) |
 | Wrong answer | A late `volume extend` with an older grant replaces a newer one, so saving stops early. | Fixed | `TestALateRenewalDoesNotShortenTheGrant` in `internal/agent` | A grant that was signed before the volume's present one is refused. | [Journal](../../journal/bugs/a-late-renewal-shortened-the-grant.md) |
 | Wrong answer | After a lost reply, the SDKs' `prune` leaves out snapshots that it has deleted. | Fixed | `TestAPruneHidesNoDeletionAfterALostReply` in `test/sdk` | Two calls for each page. | [Journal](../../journal/bugs/a-prune-hid-its-deletions-after-a-lost-reply.md) |
+| Wrong answer | After a reboot, a volume's files could be older than an acknowledged checkpoint. | Fixed | `TestRecoveredFilesAreNoOlderThanAnAcknowledgedCheckpoint` in `internal/agent/volume` | On a volume that has ever been synced, a checkpoint with a token also syncs the disks' other writes. That was not measured. | [Journal](../../journal/bugs/recovered-files-were-older-than-a-receipt.md) |
 | Wrong answer | After a reboot, suspend named a snapshot older than the last checkpoint. | Fixed | `TestARebootKeepsOnlyTheAnswersThatAreStillRight` in `internal/agent` | One more sync of the volume's record for each suspension. | [Journal](../../journal/bugs/suspend-named-an-old-snapshot-after-a-reboot.md) |
 | Wrong answer | Suspend named a checkpoint that was not the last. | Fixed | `TestASuspensionNamesOnlyTheLastCheckpoint` in `internal/agent` | Such a suspension fails, and must be repeated. | [Journal](../../journal/bugs/suspend-named-a-checkpoint-that-was-not-the-last.md) |
 | Wrong answer | A close ignored a checkpoint that was under way, so a removed file came back. | Fixed | `TestACloseWaitsForTheOutcomeOfACheckpoint` in `internal/agent/volume` | Such a close waits for up to 20 s, and then fails with `unavailable`. | [Journal](../../journal/bugs/a-close-ignored-a-checkpoint-under-way.md) |
@@ -280,6 +281,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | If one key makes its whole DELETE request fail, the other layers of that batch stay too. | Fixed | `TestAKeyThatFailsItsWholeDeleteRequestKeepsNoOtherLayer` in `test`, `TestTheSweepWorksOffABacklogBesideABadKey` in `internal/collector` | 14 more requests to find one bad key among 128. | [Journal](../../journal/bugs/a-bad-key-kept-its-batch.md) |
 | Leak | A stray object whose HEAD keeps failing stops its shard's scan and `fsck`, and `status` is silent. | Fixed | `TestAStrayObjectThatCannotBeReadDoesNotStopTheScan` in `test`, `TestTheScanWorksOffABacklogBesideABadObject` in `internal/collector` | A stale listing together with a failed HEAD can make `fsck` count a stray object that is gone. | [Journal](../../journal/bugs/a-stray-object-stopped-the-scan.md) |
 | Leak | A rule that keeps some 45,000 snapshots with equal labels misses older ones that are due, and does not say so. | Fixed | `TestARuleCleansAFamilyThatIsLargerThanItsMemory` and `TestWindowsFindWhatUnlimitedMemoryDoesOrSayThatTheyHaveNot` in `internal/tenancy/retention` | A pass over such a namespace lists it twice, and once more for each 45,000 snapshots of the group. Beyond about three million it misses some, and says so. | [Journal](../../journal/bugs/a-large-family-was-never-cleaned.md) |
+| Leak | A saved volume stayed for good if a shard was away while its host booted. | Fixed | `TestASavedVolumeIsDroppedOnceTheCatalogAnswersAfterAReboot` in `internal/agent` | The catalog is asked every ten seconds about each volume whose checkpoint is unconfirmed or gone. | [Journal](../../journal/bugs/a-saved-volume-stayed-after-a-silent-boot.md) |
+| Leak | Under grants, a checkpoint by the previous version could not be confirmed after a reboot or a fence. | Fixed | `TestARebootDropsASavedVolumeThatHasNoReceiptWhereHostsNeedGrants` in `internal/agent` | A server that finds such a volume reads its journal once more. | [Journal](../../journal/bugs/an-older-checkpoint-could-not-be-confirmed.md) |
 | Leak | A node with `memory_full` still takes new sandboxes. | Fixed | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test` | Sandboxes, names and an empty namespace's rule can get `catalog_full`. | [Journal](../../journal/bugs/one-tenant-filled-the-rows.md) |
 | Leak | Keep-last deletes nothing once one snapshot displaces more than 1,000. | Fixed | `TestKeepLastDeletesOverAThousandThatOneSnapshotDisplaces` in `test`, `TestARuleWorksOffABacklogBesideADamagedSnapshot` in `internal/tenancy/retention` | None. | [Journal](../../journal/bugs/keep-last-stopped-at-a-thousand.md) |
 | Leak | A `--save-as` that times out and is discarded leaves the host as the sandbox's writer. | Fixed | `TestADiscardedSaveAsLeavesNoWriter` in `internal/agent` | The discarded checkpoint appears. | [Journal](../../journal/bugs/a-discarded-save-as-left-a-writer.md) |
@@ -310,6 +313,10 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | On PostgreSQL, a base begins again if the store stalls for over 30 s. | Fixed | `TestAViewMayIdleThroughAStallOfTheStore` in `internal/engine/postgres` | A node that freezes during a base holds up vacuum for up to 15 minutes. | [Journal](../../journal/bugs/a-stall-restarted-a-base.md) |
 | Slight | `import` calls a named pipe a bad archive if its writer comes later. | Fixed | `TestANamedPipeWaitsForItsWriter` in `internal/image` |  | [Journal](../../journal/bugs/a-pipe-with-a-late-writer-was-called-a-bad-archive.md) |
 | Slight | A renewal waits behind a slow checkpoint, which can then get `grant_lapsed`. | Fixed | `TestARenewalDoesNotWaitForAnUpload` in `internal/agent` | None. | [Journal](../../journal/bugs/a-renewal-waited-for-an-upload.md) |
+| Slight | Repeating an attach did not mend the previous version's note of a Firecracker. | Fixed | `TestRepeatingAnAttachCompletesTheNoteOfAnEarlierVersion` in `internal/agent` | None. | [Journal](../../journal/bugs/an-older-attachment-did-not-count.md) |
+| Slight | Some more texts in UTF-16, or with a byte order mark or CR, were refused. | Fixed | `TestATextInUTF16IsNoSavedVM` in `internal/base/vmstate`, `TestTheIssuedFileMayBeInUTF16` in `internal/security/certs`, `TestVariablesMayComeFromFilesThatWindowsHasSaved` in `internal/cli` | None. | [Journal](../../journal/bugs/more-texts-from-windows-were-refused.md) |
+| Slight | A power cut soon after an open left a nameless, damaged volume. | Fixed | `TestAPowerCutSoonAfterAnOpenLeavesNoDamagedVolume` in `internal/agent/volume` | An open syncs one small file. That was not measured. | [Journal](../../journal/bugs/a-power-cut-after-an-open-left-a-damaged-volume.md) |
+| Slight | A close was refused after a squash of the volume's checkpoint. | Fixed | `TestAVolumeClosesIfTheSquashOfItsCheckpointExists` in `internal/agent` | `Snapshot` has the field `replaced_by`. Confirming a deleted checkpoint takes up to three more calls. | [Journal](../../journal/bugs/a-close-was-refused-after-a-squash.md) |
 | Slight | A salvage can bring back a sandbox's writer that has no volume. | Fixed | `TestAnAgentGivesUpAPlaceThatASalvageBroughtBack` in `internal/agent` | After a salvage, one call for each close of that boot. | [Journal](../../journal/bugs/a-salvage-left-a-writer-with-no-volume.md) |
 | Slight | `salvage import` replaces a snapshot's own label `imported-from` in silence. | Fixed | `TestAnImportReplacesNoLabelInSilence` in `internal/salvage/format4` |  | [Journal](../../journal/bugs/an-import-overwrote-a-label.md) |
 | Slight | A recovered `Draft` whose layers a recovery has lost gets `layer_not_sealed`, not `ErrLayersLost`. | Fixed | `TestARecoveredDraftSaysThatItsLayersWereLost` in `internal/agent` |  | [Journal](../../journal/bugs/a-recovered-draft-misreported-its-loss.md) |

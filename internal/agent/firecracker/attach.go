@@ -173,17 +173,21 @@ func (c Capturer) attach(ctx context.Context, v *volume.Volume, pid int, info in
 	if err != nil {
 		return nil, err
 	}
+	process, err := vmm.Identify(pid)
+	if err != nil {
+		return nil, err
+	}
 	if a := c.attachmentOf(v, identity); a != nil {
-		return a, nil
+		if a.Socket != "" {
+			return a, nil
+		}
+		a.Process, a.Socket, a.Directory = process, o.Socket, o.Directory // an earlier version did not note these
+		return a, c.note(v, a)
 	}
 	if info.State != notStarted {
 		return nil, api.Errorf(api.InvalidArgument, "the Firecracker at %s has a VM already; attach a new one, before it boots or loads", o.Socket)
 	}
-	a := &attachment{Identity: identity, Socket: o.Socket, Directory: o.Directory, Loads: v.File(stateFile) != nil}
-	a.Process, err = vmm.Identify(pid)
-	if err != nil {
-		return nil, err
-	}
+	a := &attachment{Identity: identity, Process: process, Socket: o.Socket, Directory: o.Directory, Loads: v.File(stateFile) != nil}
 	if a.Loads {
 		if err := o.CheckFit(info.Version); err != nil {
 			return nil, err

@@ -115,6 +115,28 @@ func (r *Receipt) Confirm(ctx context.Context, host *client.Host) (*api.Snapshot
 	return snapshot, nil
 }
 
+// ConfirmFiles is Confirm, but a copy that has replaced the snapshot, as in a squash, will do.
+func (r *Receipt) ConfirmFiles(ctx context.Context, host *client.Host) (*api.Snapshot, error) {
+	snapshot, gone := r.Confirm(ctx, host)
+	if !errors.Is(gone, api.SnapshotDeleted) || r.Publish == nil || r.Snapshot == nil || r.Snapshot.Sandbox != "" {
+		return snapshot, gone
+	}
+	// Only the retry of the request names the copy. A catalog that has lost the snapshot in a salvage might take it for a new one.
+	if _, _, err := host.Snapshot(ctx, r.Snapshot.Id); !errors.Is(err, api.SnapshotDeleted) {
+		return nil, gone
+	}
+	resp, err := host.Client().Raw().Publish(ctx, r.Publish)
+	if err != nil || resp.Snapshot.GetReplacedBy() == "" {
+		return nil, gone
+	}
+	copied := Receipt{Snapshot: &api.Snapshot{Id: resp.Snapshot.ReplacedBy}}
+	snapshot, err = copied.Confirm(ctx, host)
+	if err != nil {
+		return nil, gone
+	}
+	return snapshot, nil
+}
+
 // WillExpire reports whether time alone will delete a volume's last snapshot. A sandbox's head never expires.
 func WillExpire(last *api.Snapshot) bool {
 	return last.GetExpiresUnixMs() != 0 && last.GetSandbox() == ""

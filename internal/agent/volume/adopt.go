@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 	"syscall"
 
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 )
 
@@ -21,11 +24,14 @@ type adoption struct {
 	unknown []chan struct{}
 	// hasServed says that a volume was opened in this boot, so an earlier Manager has sorted out those of the last.
 	hasServed bool
+	// publishes is client.JournalPublishes for the Manager's journal.
+	publishes func() map[string]*api.PublishRequest
 }
 
 // adopt loads all images and volumes, and has their holds recovered in the background.
 func (m *Manager) adopt(journal string) error {
 	a := adoption{m: m, chains: map[string]*chain{}}
+	a.publishes = sync.OnceValue(func() map[string]*api.PublishRequest { return client.JournalPublishes(journal) })
 	volumes, err := m.listVolumes()
 	if err != nil {
 		return err
@@ -164,6 +170,7 @@ func (a *adoption) remove(kind string, id uint64) error {
 func (a *adoption) volume(ctx context.Context, id uint64) error {
 	m := a.m
 	record, err := m.disk.readVolume(id)
+	a.migrateWork(&record)
 	switch {
 	case unreadable(err):
 		return err
@@ -185,13 +192,14 @@ func (a *adoption) volume(ctx context.Context, id uint64) error {
 		record = record.recovered(m.options.BootID)
 		record.Rebooted.Unconfirmed = record.Base.Generation
 		record.Rebooted.LostWrites = overlay.HasChanges(m.disk.path(volumesDir, id), record.Base.Generation)
+		record.Rebooted.LostStores = m.mayLackStores(id)
 		if err := m.disk.rewriteVolume(id, record); err != nil {
 			m.log.Warn("a restart of the agent may drop this volume, so save it first", "volume", record.Name, "error", err)
 		}
 		return a.intact(id, record)
 	case overlay.HasChanges(m.disk.path(volumesDir, id), record.Base.Generation):
 		a.broken(id, record, ErrRebooted)
-	case m.options.MayLackStores != nil && m.options.MayLackStores(id):
+	case m.mayLackStores(id):
 		a.broken(id, record, errStoresLost)
 	default:
 		m.keepReceipts(id, record, record.Next == nil)
@@ -199,6 +207,10 @@ func (a *adoption) volume(ctx context.Context, id uint64) error {
 		return a.remove(volumesDir, id)
 	}
 	return nil
+}
+
+func (m *Manager) mayLackStores(id uint64) bool {
+	return m.options.MayLackStores != nil && m.options.MayLackStores(id)
 }
 
 func (a *adoption) intact(id uint64, record volumeRecord) error {

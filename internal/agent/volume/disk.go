@@ -307,7 +307,7 @@ func (d *disk) write(kind string, id uint64, record any) error {
 	return d.writeWith(replaceFile, kind, id, record)
 }
 
-// rewriteVolume replaces a volume's record so that a power cut leaves the old one or the new one.
+// rewriteVolume makes or replaces a volume's record so that a power cut leaves what was there, or the whole new record.
 func (d *disk) rewriteVolume(id uint64, record volumeRecord) error {
 	return d.writeWith(replaceWhole, volumesDir, id, record)
 }

@@ -24,6 +24,18 @@ func (r *volumeRecord) migrate() {
 	}
 }
 
+// migrateWork gives that receipt its request, from the journal. Where hosts need grants, a host without holds can ask in no other way.
+func (a *adoption) migrateWork(r *volumeRecord) {
+	if r.Work == nil || r.Work.Publish != nil {
+		return
+	}
+	if request := a.publishes()[r.Base.Chain.Owner]; request != nil && request.Head == headOf(r.Base.Chain.Layers) {
+		work := *r.Work
+		work.SetPublish(request)
+		r.Work = &work
+	}
+}
+
 // migrateClosed takes this boot's ID off the names in closedDir. The entries of
 // other boots were never synced, and are left for the sweep. So is one that cannot be renamed.
 func (m *Manager) migrateClosed() {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 )
 
@@ -47,6 +48,23 @@ func TestPowerCutLeavesTheLastCheckpointsName(t *testing.T) {
 		}
 		rebooted.kill()
 	}
+}
+
+func TestAPowerCutSoonAfterAnOpenLeavesNoDamagedVolume(t *testing.T) {
+	r := startRepository(t, 1, 1)
+	image := loopdisk.Create(t, "1G")
+	dir := mountImage(t, image)
+	create(t, newHostIn(t, r, dir), "sandbox", nil)
+	must(t, dirs.WriteFile(dir+"/other", nil)) // ext4 then commits all names, but no other file's bytes
+
+	rebooted := &host{t: t, repository: r, dir: mountImage(t, loopdisk.Copy(t, image))}
+	rebooted.options.BootID = "second"
+	rebooted.register()
+	rebooted.start()
+	for _, v := range rebooted.Volumes() {
+		t.Errorf("volume %s is left, and says: %v", v.Name(), v.Status().Err)
+	}
+	rebooted.kill()
 }
 
 // Nobody closes a volume twice, so one that came back would keep its name and raise an alarm for ever.

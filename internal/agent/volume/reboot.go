@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/receipt"
 )
 
 // A volume that had synced writes when its machine stopped is recovered: it has those writes, and new holds on
@@ -26,18 +27,23 @@ type rebootRecord struct {
 	Unconfirmed uint64 `json:"unconfirmed,omitempty"`
 	// LostWrites says that it had writes after the generation Unconfirmed, and that none of those is left.
 	LostWrites bool `json:"lost_writes,omitempty"`
+	// LostStores is the same for stores that a mapping may have had.
+	LostStores bool `json:"lost_stores,omitempty"`
 	// Extension is the hold of its latest grant, if no checkpoint had used that. Its new holds inherit those terms.
 	Extension *chainRecord `json:"extension,omitempty"`
 }
 
 // mayHoldOnlyCopy reports whether a volume of an earlier boot has saved work whose checkpoint the catalog does not confirm.
-func (m *Manager) mayHoldOnlyCopy(ctx context.Context, r volumeRecord) bool {
+func (m *Manager) mayHoldOnlyCopy(ctx context.Context, r volumeRecord, cited ...string) bool {
 	if r.Base.Generation == 0 {
 		return false
 	}
-	err := confirmWork(ctx, r.Work, r.lastReceipt(), m.confirm)
-	if r.Sandbox != nil && errors.Is(err, api.SnapshotDeleted) {
-		return !m.confirmsSealed(ctx, headOf(r.Base.Chain.Layers)) // if it is, the sandbox has only moved on
+	err := confirmWork(ctx, r.Work, r.lastReceipt(), func(ctx context.Context, r *receipt.Receipt) (*api.Snapshot, error) {
+		return r.ConfirmFiles(ctx, m.holds.host.Load().Citing(cited...))
+	})
+	isOfSandbox := r.Sandbox != nil || r.isUnconfirmed() && r.Rebooted.Sandbox != nil
+	if isOfSandbox && errors.Is(err, api.SnapshotDeleted) {
+		return !m.confirmsSealed(ctx, headOf(r.Base.Chain.Layers), cited...) // if it is, the sandbox has only moved on
 	}
 	return err != nil
 }
@@ -103,7 +109,7 @@ func (v *Volume) rebootProblem() error {
 		return nil
 	}
 	v.mu.Lock()
-	isUnconfirmed := lost.Unconfirmed != 0 && lost.Unconfirmed == v.record.Base.Generation
+	isUnconfirmed := v.record.isUnconfirmed()
 	v.mu.Unlock()
 	left := "of the writes since the volume's last checkpoint, only those that were synced are left"
 	if isUnconfirmed {
@@ -165,7 +171,10 @@ func (v *Volume) checkRecovered(o PublishOptions) error {
 	isForLostPlace := lost.Sandbox != nil && v.record.Sandbox == nil && o.SaveAs == ""
 	mayHaveSnapshot := lost.Next != nil && o.Token != "" && o.Token == lost.Next.Token
 	hasStaleMemory := v.record.Memory != "" && o.Omit != v.record.Memory
-	if isForLostPlace || mayHaveSnapshot || hasStaleMemory {
+	if mayHaveSnapshot {
+		return fmt.Errorf("the outcome of the token %q is unknown, so use a new token: %w", o.Token, v.rebootProblem())
+	}
+	if isForLostPlace || hasStaleMemory {
 		return v.rebootProblem()
 	}
 	return nil

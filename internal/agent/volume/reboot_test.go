@@ -27,3 +27,28 @@ func aRebootShowsNoEarlierSnapshot(t *testing.T, h *host) {
 		t.Errorf("the last checkpoint is %s, and the volume shows %q and says: %v", last.Id, status.Snapshot, status.Err)
 	}
 }
+
+// The machine stops between the token's receipt and the record.
+func TestRecoveredFilesAreNoOlderThanAnAcknowledgedCheckpoint(t *testing.T) {
+	t.Parallel()
+	r := startRepository(t, 1, 1)
+	h := newHost(t, r)
+	v := create(t, h, "sandbox", map[string]int64{"disk": 2 * block})
+	content := noise(2 * block)
+	write(t, v, "disk", content[:block], 0)
+	must(t, v.Sync())
+	write(t, v, "disk", content[block:], block)
+	options := volume.PublishOptions{Token: "once"}
+	dieInCheckpoint(t, h, v, options, "write a record", 2)
+	h.kill()
+	h.options.BootID = "second"
+	h.register()
+	h.start()
+
+	v = h.Volume("sandbox")
+	acknowledged, err := v.Published(h.ctx(), options)
+	if acknowledged == nil {
+		t.Fatal("the repeat has no snapshot:", err)
+	}
+	expectSnapshot(t, r, publish(t, h, v), files{"disk": content})
+}

@@ -91,6 +91,11 @@ func (v *Volume) Confirm(ctx context.Context, r *receipt.Receipt) (*api.Snapshot
 	return v.citing(ctx, func(host *client.Host) (*api.Snapshot, error) { return r.Confirm(ctx, host) })
 }
 
+// confirmFiles is Receipt.ConfirmFiles for one of the volume's snapshots.
+func (v *Volume) confirmFiles(ctx context.Context, r *receipt.Receipt) (*api.Snapshot, error) {
+	return v.citing(ctx, func(host *client.Host) (*api.Snapshot, error) { return r.ConfirmFiles(ctx, host) })
+}
+
 // findSnapshot asks the catalog for a snapshot by its ID or name.
 func (v *Volume) findSnapshot(ctx context.Context, snapshot string) (*api.Snapshot, error) {
 	return v.citing(ctx, func(host *client.Host) (*api.Snapshot, error) {
@@ -152,6 +157,9 @@ func (v *Volume) writeReceipt(snapshot *api.Snapshot) error {
 	if err := v.m.disk.fault("write a receipt"); err != nil {
 		return err
 	}
+	// After a reboot the receipt acknowledges the checkpoint, even if the record does not have it yet. The files
+	// that are then recovered must not be older. An error must not keep a published checkpoint from its caller.
+	_ = v.overlay.FlushAgain()
 	if v.receiptsWritten%keptReceipts == 0 {
 		v.receipts().DropOld(keptReceipts)
 		// If a reboot took the open's receipt, its repeat would make a volume that lacks this one. There may be none.

@@ -108,7 +108,7 @@ func (v *Volume) confirmForClose(ctx context.Context, suspendedIn string) error 
 	if err := v.checkSandboxIsWhole(ctx); err != nil {
 		return err
 	}
-	return confirmWork(ctx, v.workToConfirm(), last, v.Confirm)
+	return confirmWork(ctx, v.workToConfirm(), last, v.confirmFiles)
 }
 
 // confirmWork returns nil if there is no work, or the catalog says that a snapshot has it.

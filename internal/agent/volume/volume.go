@@ -155,7 +155,7 @@ func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
 	if err := v.m.unlinkClosed(v.name); err != nil {
 		return err
 	}
-	return v.m.disk.write(volumesDir, v.id, v.record)
+	return v.m.disk.rewriteVolume(v.id, v.record)
 }
 
 // prefetchSums fetches the blocks' sums, which checkpoints need to tell which blocks have really

@@ -1869,6 +1869,8 @@ export interface Snapshot {
   formerNames: string[];
   /** how often it has come back from the trash */
   undeletions: bigint;
+  /** with `deleted`: the copy that has taken its place, as in a squash, while the catalog remembers that */
+  replacedBy: string;
 }
 
 /** Pauses a volume's VM, takes its last checkpoint, kills its VMM once that is durable, and closes the volume.

@@ -1286,6 +1286,7 @@ const schema: Schema = {
     deletedUnixMs: { type: "number" },
     formerNames: { type: "string", shape: "list" },
     undeletions: { type: "bigint" },
+    replacedBy: { type: "string" },
   },
   SuspendVolumeRequest: {
     checkpoint: { type: "CheckpointVolumeRequest", shape: "optional" },

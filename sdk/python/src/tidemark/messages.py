@@ -2013,6 +2013,8 @@ class Snapshot:
     """if it is in the trash: the names that were removed with it"""
     undeletions: int = 0
     """how often it has come back from the trash"""
+    replaced_by: str = ""
+    """with `deleted`: the copy that has taken its place, as in a squash, while the catalog remembers that"""
 
 
 @dataclass(frozen=True, kw_only=True)
