@@ -295,6 +295,13 @@ Models that did not write these changes read them.
 | The rule `never_early` allows the deletion of tickets' stubs. | **Looser.** It would miss that of a live ticket's. |
 | The rule `true_refusals` lets a full node refuse a new name. | It was too loose, and was narrowed as its reader proposed. |
 
+## After changes to keys and to commands' holders
+
+| Change | Verdict |
+|---|---|
+| `TestANodeWithOtherRootKeysStoresNoKey`, `TestNoRootKeyIsAddedToAKeyringThatHasGoneBack` and `TestASalvageKeepsARootKeyThatOnlyTheDisksHave` give `keys add-root` the flag `--nodes-stopped`. | As strict, says a model that did not write the change. The flag only restores what the command did when no node answered. No assertion has changed, and the second still demands its own refusal's words. |
+| `TestShortLivedContainersDoNotUseUpTheQuotaOfHoldersForGood` waits for shard 0's fence, with `suspect_after` at 2 s. | It has the same bounds, but no longer demands the fence by the command's end, [which lost holds](bugs/a-command-fenced-its-holder-by-a-listing.md). Not reviewed yet. |
+
 ## After the long suites
 
 | Change | Verdict |

@@ -1,10 +1,12 @@
 package test
 
 import (
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,15 +61,16 @@ func TestCommandsWorkAfterTheirHolderIsFenced(t *testing.T) {
 
 func TestShortLivedContainersDoNotUseUpTheQuotaOfHoldersForGood(t *testing.T) {
 	t.Parallel()
-	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1, Configure: quickSuspicion})
 	w.pushFrom(w.TempDir())
 	machine, _, _ := strings.Cut(w.holdersOfCommands()[0].Host, "/")
 	w.setQuota(client.HostScope(machine), &api.Quota{Holders: new(int64(6))})
 	for range 5 {
 		w.pushFrom(w.TempDir())
 	}
+	eventually(w, "a holder for one run is fenced", func() bool { return len(w.holdersOfCommands()) < 6 }) // On a busy machine, a run may give its last report up.
 	holders := w.holdersOfCommands()
-	w.expect(len(holders) >= 3 && len(holders) < 6, holders) // On a busy machine, a run may give its fence up.
+	w.expect(len(holders) >= 3, holders)
 }
 
 func TestStatusWarnsBeforeAHostsCredentialEnds(t *testing.T) {
@@ -139,4 +142,39 @@ func TestCommandsThatHandOverAHoldLeaveRoomForTheAgent(t *testing.T) {
 		t.Errorf("the emptied holders for one run keep their room")
 	}
 	w.expect(len(w.holds(w.sdk.Host(holders[0].Id))) == 1, "a hold that was handed over to have ended")
+}
+
+func TestACommandThatEndsSparesANewHoldOfItsHolder(t *testing.T) {
+	t.Parallel()
+	var planned, due atomic.Pointer[func()]
+	w := startIntercepted(t, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		switch filepath.Base(r.URL.Path) {
+		case "Publish":
+			due.CompareAndSwap(nil, planned.Swap(nil))
+		case "FenceHost", "RegisterHost": // The command gives its holder up.
+			if pin := due.Swap(nil); pin != nil {
+				(*pin)()
+			}
+		}
+		node.ServeHTTP(w, r)
+	})
+	snapshot := w.pushText("", "in use")
+	w.pushFrom(w.TempDir())
+	machine, _, _ := strings.Cut(w.holdersOfCommands()[0].Host, "/")
+	w.setQuota(client.HostScope(machine), &api.Quota{Holders: new(int64(6))})
+	for range 2 {
+		w.pushFrom(w.TempDir())
+	}
+	var pinned atomic.Pointer[api.Hold]
+	planned.Store(new(func() {
+		ofOneRun := slices.MaxFunc(w.holdersOfCommands(), func(a, b *api.Holder) int { return len(a.BootId) - len(b.BootId) })
+		pin := &api.PinRequest{Token: token(), Holder: ofOneRun.Id, Target: &api.PinRequest_Snapshot{Snapshot: snapshot.Id}}
+		pinned.Store(ask(w, w.sdk.Raw().Pin, pin).Hold)
+	}))
+	w.pushFrom(w.TempDir())
+	eventually(w, "the pin is confirmed", func() bool { return pinned.Load() != nil })
+	if ask(w, w.sdk.Raw().GetHold, &api.GetHoldRequest{Hold: pinned.Load().Id}).Hold.Released {
+		t.Error("the command has ended a hold that was not its own")
+	}
+	w.expect(len(w.holdersOfCommands()) == 4, "a holder to have been fenced with its hold")
 }

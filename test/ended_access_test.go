@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestAClientSendsNoKeyToARevokedNode(t *testing.T) {
@@ -67,6 +68,31 @@ func TestAClientSendsNoKeyToARevokedNode(t *testing.T) {
 	w.wantText(fmt.Sprint(err), "revoked certificate "+revoked.ID)
 }
 
+func TestAClientBelievesNoRevokedNode(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "client-believes-a-revoked-node")
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	file := filepath.Join(t.TempDir(), "node.pem")
+	revoked, err := certs.Issue(w.cluster.Authority(), certs.Order{Role: certs.Node, Name: "127.0.0.1"}, file)
+	w.check(err)
+	w.cli(0, "certs", "revoke", revoked.ID, "--yes")
+	certificate, err := tls.LoadX509KeyPair(file, file)
+	w.check(err)
+	mock := httptest.NewUnstartedServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
+		reply.Header().Set("Content-Type", r.Header.Get("Content-Type")) // with an empty message
+	}))
+	mock.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	mock.StartTLS()
+	defer mock.Close()
+
+	nodes, err := client.Config{Credential: w.cluster.Admin()}.HTTP()
+	w.check(err)
+	ask(w, api.NewRepositoryServiceClient(nodes, w.cluster.Nodes()[0].URL).GetTopology, &api.GetTopologyRequest{}) // It could have been told here.
+	if _, err := api.NewRepositoryServiceClient(nodes, mock.URL).ListHolders(w.ctx, &api.ListHoldersRequest{}); err == nil {
+		bug.Errorf("a client took an answer from a server with a revoked certificate")
+	}
+}
+
 // releasedHold returns a host, and what it was told of a hold that an operator has released since.
 func (w *world) releasedHold() (machine, *api.GetHoldResponse) {
 	owner, host := w.newTenant(), w.newMachine()
@@ -102,16 +128,35 @@ func TestAReleasedHoldGetsNoURLsWhileItsShardIsDown(t *testing.T) {
 	t.Parallel()
 	w := enter(t, startClusterWithGrants(t, 1))
 	host, held := w.releasedHold()
+	if w.renewsWithoutShard(host, held) {
+		t.Errorf("while its shard was down, the released hold got fresh URLs")
+	}
+}
+
+func TestAFencedHoldGetsNoURLsWhileItsShardIsDown(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "fenced-hold-still-reads")
+	w := enter(t, startClusterWithGrants(t, 1))
+	owner, host := w.newTenant(), w.newMachine()
+	hold, _ := w.schedule(owner, host, w.publishAs(owner))
+	held := ask(w, host.sdk.Raw().GetHold, &api.GetHoldRequest{Hold: hold.ID()})
+	w.check(w.sdk.Fence(w.ctx, host.Host.ID(), "it is no longer trusted"))
+	w.check(hold.Release(w.ctx))
+	if w.renewsWithoutShard(host, held) {
+		bug.Errorf("while its shard was down, a fenced holder's hold got fresh URLs")
+	}
+}
+
+// renewsWithoutShard kills all nodes but one, and reports whether that one gives URLs for a hold's proof.
+func (w *world) renewsWithoutShard(host machine, held *api.GetHoldResponse) bool {
 	for _, node := range w.cluster.Nodes()[1:] {
 		node.Kill()
 	}
 	survivor := api.NewRepositoryServiceClient(host.http, w.cluster.Nodes()[0].URL)
-	if comesTrueWithin(10*time.Second, func() bool {
+	return comesTrueWithin(10*time.Second, func() bool {
 		renewed, _ := survivor.GetHold(w.within(10*time.Second), &api.GetHoldRequest{Hold: held.Hold.Id, Proof: held.Renewal.Proof})
 		return len(renewed.GetChain()) > 0
-	}) {
-		t.Errorf("while its shard was down, the released hold got fresh URLs")
-	}
+	})
 }
 
 func TestASalvageGivesAReleasedHoldNoMoreAccess(t *testing.T) {

@@ -93,15 +93,14 @@ func (r *remote) registerForOneRun(ctx context.Context, name string, life ids.Li
 	return r.holderOfRun, err
 }
 
-// retireHolder fences a holder that only this run has used, unless it still holds something. Otherwise shard 0 does that later.
-func (r *remote) retireHolder(ctx context.Context) {
+// retireHolder reports the end of a holder that only this run has used, so that shard 0 fences it once it is empty.
+// A fence from here could end a hold that was taken after any listing.
+func (r *remote) retireHolder(context.Context) {
 	if r.holderOfRun == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-	defer cancel()
-	for range r.holderOfRun.Holds(ctx) {
-		return // It has a hold, or a shard has not said that it has none.
+	for _, report := range r.lastReports {
+		report()
 	}
-	_ = r.Fence(ctx, r.holderOfRun.ID(), "its only command has ended, and held nothing")
+	r.lastReports = nil
 }

@@ -108,6 +108,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A salvage destroyed the end of a log whose root key was lost, so finding the key did not bring it back. | Fixed | `TestASalvageKeepsTheEndOfALogWhoseKeyIsFoundLater` in `test` | One more object for each such shard. | [Journal](../../journal/bugs/a-salvage-destroyed-a-head-that-it-could-not-open.md) |
 | Lost data | A revert was missed against a node that had been cut off. | Fixed | `TestALapseIsFoundAgainstANodeThatWasCutOffDuringAnEarlierOne` and `TestALapseIsFoundAgainstANodeThatOnlyOthersHadReached` in `internal/engine/raft/cluster/gossip` | A roster has an uptime for each live node. One long pause of a VM may count as several lapses. | [Journal](../../journal/bugs/a-revert-was-missed-against-a-cut-off-node.md) |
 | Lost data | The automatic fence of such a holder ended a new hold. | Fixed | None. That fence was undone. | The leak is back. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
+| Lost data | A command's own fence of its holder ended a new hold. | Fixed | `TestACommandThatEndsSparesANewHoldOfItsHolder` in `test` | Such a holder counts for a minute more, and stays if its last report is lost. | [Journal](../../journal/bugs/a-command-fenced-its-holder-by-a-listing.md) |
 | Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Fixed in part | `TestAQEMUThatItsOwnerStopsDuringACaptureStaysStopped`, `TestAFirecrackerThatItsOwnerPausesDuringACaptureStaysPaused`, `TestTheOwnersPauseDuringACaptureIsKept` in `internal/agent` | The owner's requests wait during a capture. Firecracker's API is traced during the pause. | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
 | Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  | [Journal](../../journal/bugs/one-token-serves-two-shards.md) |
 | Wrong answer | A late `SetName` that was not begun, from a fast clock, replaces a name that came back. | Open | `TestALateSwapFromAFastClockLeavesANameThatCameBack` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/a-late-swap-replaces-a-name-that-came-back.md) |

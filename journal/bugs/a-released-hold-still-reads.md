@@ -1,7 +1,7 @@
 # A released hold still reads
 
 - **Status:** fixed after an accepted loss, and for an admin's release while the bucket works
-- **Tests:** `TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess`, `TestAReleasedHoldGetsNoURLsWhileItsShardIsDown` and `TestASalvageGivesAReleasedHoldNoMoreAccess` in `test`; `TestAWithdrawalStaysUntilItIsOld` in `internal/store`
+- **Tests:** `TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess`, `TestAReleasedHoldGetsNoURLsWhileItsShardIsDown` and `TestASalvageGivesAReleasedHoldNoMoreAccess` in `test`; `TestAWithdrawalStaysUntilItIsOld` in `internal/store`; `TestAFencedHoldGetsNoURLsWhileItsShardIsDown` in `test` is expected to fail
 - **Cost:** `GetHoldRequest` has a new field, which nodes set. Each renewal checks its proof. While its shard is down it also costs a GET, for which it waits up to 0.4 s. An admin's release with no ticket reads one more row, and costs a PUT if the hold came from a grant.
 - **Found by:** A model that tested cb26539d.
 

@@ -2,7 +2,7 @@
 
 - **Bugs:** K58
 - **Status:** fixed for the keys of the SDKs and the command line; clients still believe the thief
-- **Tests:** `TestAClientSendsNoKeyToARevokedNode` in `test`, `TestWhatAnSDKTellsAServerEndsWithThatServersCertificate` in `test/sdk`
+- **Tests:** `TestAClientSendsNoKeyToARevokedNode` in `test`, `TestWhatAnSDKTellsAServerEndsWithThatServersCertificate` in `test/sdk`; `TestAClientBelievesNoRevokedNode` in `test` is expected to fail
 - **Cost:** New clients with an API key need upgraded nodes. Each end of a plain request computes one more HMAC. TypeScript resumes no TLS session.
 - **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 

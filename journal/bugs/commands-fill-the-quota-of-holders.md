@@ -45,3 +45,8 @@ Closing for good would need no rounds, but a VM whose hold came just in time cou
 
 It costs each shard one more write to the bucket for each such holder, and one more read of a row when it admits a holder that it does not remember. If shard 0 fails in a round, pins under that holder wait until a minute after it is back.
 The simulation does not run these rounds. The rate of new containers is still limited, and a holder still stays if its command's last report is lost.
+
+## Review of the second fix
+
+A model moved holds between three shards under such holders, on real processes. It froze and killed nodes in the middle of rounds, also during an upgrade from cb26539d. Shard 0 fenced over 300 holders, and ended none of over 4,000 holds.
+But [the command's own fence](a-command-fenced-its-holder-by-a-listing.md) still went by a listing.
