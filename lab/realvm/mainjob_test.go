@@ -65,7 +65,8 @@ func (r rig) mainJob(start starter) {
 		h.AwaitSuccessor(server)
 
 		least := v.writes()
-		v.pauseAndSave()
+		v.setPaused(true)
+		v.checkpointPaused(&api.CheckpointVolumeRequest{Last: true}, func() {})
 		v.close(false)
 		if !r.unattached {
 			h.wantNoFallback()
@@ -79,21 +80,22 @@ func (r rig) mainJob(start starter) {
 	}
 }
 
-// pauseAndSave takes the last checkpoint as docs/how-to/firecracker.md says. A pause just after the guest's reply
+// checkpointPaused saves a paused VM as docs/how-to/firecracker.md says. A pause just after the guest's reply
 // can come within its write of the last byte. The guest then writes no more, so few tries are needed.
-func (v *vm) pauseAndSave() {
+func (v *vm) checkpointPaused(request *api.CheckpointVolumeRequest, afterRefusal func()) string {
 	v.t.Helper()
 	const tries = 5
 	for try := 1; ; try++ {
-		v.setPaused(true)
-		_, err := v.tryCheckpoint(&api.CheckpointVolumeRequest{Last: true})
+		resp, err := v.tryCheckpoint(request)
 		if try == tries || !errors.Is(err, api.InvalidArgument) || !strings.Contains(err.Error(), "middle of an access") {
 			v.check(err)
-			return
+			return resp.Snapshot.Id
 		}
 		v.t.Log("the pause came within an access to a port")
+		afterRefusal()
 		v.setPaused(false)
 		time.Sleep(time.Duration(try) * 10 * time.Millisecond) // for the processor to enter KVM again
+		v.setPaused(true)
 	}
 }
 

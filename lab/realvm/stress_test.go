@@ -139,10 +139,13 @@ func (o *owner) checkpointWith(act string) string {
 	if act == racingRequest {
 		return o.race(dir)
 	}
-	snapshot := o.checkpoint(nil)
+	var snapshot string
 	if act == lastingPause {
+		snapshot = o.checkpointPaused(nil, func() { o.wantState("Paused") })
 		o.wantState("Paused")
 		o.setPaused(false)
+	} else {
+		snapshot = o.checkpoint(nil)
 	}
 	o.wantState("Running")
 	return snapshot

@@ -11,13 +11,20 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
 const maxReplyBytes = 1 << 20
 
 var errRefused = errors.New("refused by Firecracker")
+
+// errFull is no refusal: Firecracker has turned the connection away without reading the request.
+var errFull = errors.New("this Firecracker has too many open connections to take another")
 
 // A process is a Firecracker, reached through its API socket.
 type process struct {
@@ -50,6 +57,9 @@ func (p process) call(ctx context.Context, method, path string, body, result any
 	if err != nil {
 		return fmt.Errorf("calling Firecracker: %w", cmp.Or(ctx.Err(), err))
 	}
+	if status == http.StatusServiceUnavailable {
+		return errFull
+	}
 	if status/100 != 2 {
 		return fmt.Errorf("%s %s was %w: %q", method, path, errRefused, reasonIn(reply))
 	}
@@ -69,7 +79,12 @@ func (p process) exchange(req *http.Request) (status int, reply []byte, err erro
 		defer conn.Close()
 	}
 	defer context.AfterFunc(req.Context(), func() { conn.Close() })()
-	if err := req.Write(conn); err != nil {
+	var request bytes.Buffer
+	if err := req.Write(&request); err != nil {
+		return 0, nil, err
+	}
+	// A Firecracker that is full may have answered and hung up already.
+	if _, err := request.WriteTo(conn); err != nil && !errors.Is(err, unix.EPIPE) {
 		return 0, nil, err
 	}
 	answer := bufio.NewReader(io.LimitReader(conn, maxReplyBytes))
@@ -83,6 +98,17 @@ func (p process) exchange(req *http.Request) (status int, reply []byte, err erro
 	defer resp.Body.Close()
 	reply, err = io.ReadAll(resp.Body)
 	return resp.StatusCode, reply, err
+}
+
+// untilAccepted repeats a call while Firecracker has no room for its connection, for as long as a resume may take.
+func untilAccepted(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, resumeTimeout)
+	defer cancel()
+	for {
+		if err := call(ctx); !errors.Is(err, errFull) || !clock.Sleep(ctx, 20*time.Millisecond) {
+			return err
+		}
+	}
 }
 
 // reasonIn returns the message of a refusal, or all of a reply that has none.

@@ -53,7 +53,11 @@ func (c *Control) Resume(ctx context.Context, pid int, before func()) error {
 	if listener, err := p.pid(ctx); err != nil || listener != pid {
 		return err
 	}
-	if _, err := p.inspect(ctx); err != nil {
+	err := untilAccepted(ctx, func(ctx context.Context) error {
+		_, err := p.inspect(ctx)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	before()

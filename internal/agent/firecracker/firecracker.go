@@ -315,13 +315,12 @@ func (c Capturer) ResumeInterrupted(v *volume.Volume) error {
 
 // resume lets the VM go on, if it still exists.
 func (p process) resume() error {
-	ctx, cancel := context.WithTimeout(context.Background(), resumeTimeout)
-	defer cancel()
-	err := p.setState(ctx, "Resumed")
+	ask := func(ctx context.Context) error { return p.setState(ctx, "Resumed") }
+	err := untilAccepted(context.Background(), ask)
 	if p.conn != nil && err != nil && !errors.Is(err, errRefused) { // a broken connection must not leave the VM paused
 		p.conn.Close()
 		p.conn = nil
-		err = p.setState(ctx, "Resumed")
+		err = untilAccepted(context.Background(), ask)
 	}
 	if err != nil && !isNotListening(err) {
 		return fmt.Errorf("the VM may still be paused: %w", err)
