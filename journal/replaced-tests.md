@@ -313,3 +313,10 @@ Models that did not write these changes read them.
 `TestAnUndeletionKeepsItsAgeUnderANewLeader` was expected to fail. It wanted an age that a new leader cannot know, and on which no SDK now relies.
 `TestADeletionJustAfterAnUndeletionOutlastsItsLeader` takes its place, and demands that the deletion succeed, in three SDKs and on real processes. Nobody else has checked that yet.
 | The simulation lets a hold that nobody was told of end with no record, if its token is below the horizon and its chain has lost a layer on another shard. | `TestRecoveries -seed 4552` failed at 73b2118f, where `refuseAfterAll` rightly wrote no record. Not reviewed yet. |
+
+
+## After a pause within an instruction was refused
+
+`TestFirecrackerUnderStress` demanded that every VM that its owner has paused be saved. It failed once on [the documented refusal](bugs/a-firecracker-was-saved-within-an-instruction.md) of a pause within an access to a port.
+The test was wrong: the agent could pass it only by saving a state that repeats the access, or by running a VM that its owner has paused.
+On that refusal alone, it now checks that the VM is still paused, resumes it and pauses it again. The fifth try must succeed. Its seed, kills and checks of each snapshot are unchanged. Nobody else has checked that yet.

@@ -251,6 +251,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | After a template's copy is squashed, an unfinished `salvage import` stops with `wrong_key`. | Fixed | `TestAnImportOfFormat4GoesOnAfterASquash` in `test` |  | [Journal](../../journal/bugs/a-squash-stopped-an-unfinished-import.md) |
 | Hang | A grant's renewal counts as an open upload, so renewals can stop all of a tenant's saves. | Fixed | `TestRenewalsAreNoOpenUploads` in `internal/agent` | A flag in row format 12. | [Journal](../../journal/bugs/renewals-filled-the-upload-quota.md) |
 | Hang | One slow registry holds up all imports on a host. | Fixed | `TestASlowRegistryHoldsUpNoOtherImport` in `internal/agent` | Imports can take three eighths of `--max-memory`, and twelve cores. | [Journal](../../journal/bugs/a-slow-registry-held-up-every-import.md) |
+| Hang | A Firecracker with ten clients was left paused, and could not be saved again. | Fixed | `TestAFirecrackerWithTooManyClientsIsResumedAndCanStillBeSaved` in `internal/agent/firecracker` | None. | [Journal](../../journal/bugs/a-full-firecracker-was-left-paused.md) |
 | Hang | A checkpoint while a guest waits over 30 s for the store leaves its Firecracker unable to be checkpointed again. | Fixed | `TestAFirecrackerCanBeSavedAfterACheckpointDuringAnOutage` in `internal/agent` | A checkpoint first waits for the VM's pending reads of memory. | [Journal](../../journal/bugs/an-outage-ruined-a-firecrackers-pauses.md) |
 | Hang | Suspend never ended if its VMM died during the upload. | Fixed | `TestASuspensionEndsIfItsVMMDiesDuringTheUpload` in `internal/agent` | None. | [Journal](../../journal/bugs/suspend-never-ended-once-its-vmm-had-died.md) |
 | Hang | A paused collector kept an upgraded cluster's names from being copied. | Fixed | `TestAPausedShardsLinkDelaysNoOtherStepOfAMigration` in `internal/shard` | None. | [Journal](../../journal/bugs/a-pause-stalled-the-migration.md) |

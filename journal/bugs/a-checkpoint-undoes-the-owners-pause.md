@@ -36,7 +36,20 @@ In another run, 81 faults were aimed at the tracing: in turn a kill of the serve
 - The server is killed while it has a Firecracker paused. The owner's request is then served before the next server's resume.
 - A suspension fails. Its pause lasts through the upload, which is too long to keep the owner waiting.
 
-**Cost.** The owner's requests wait during a capture. Firecracker's API thread stops twice for each system call in the pause, and each of QEMU's short stops also saves its devices. The pause's length was not measured.
+**Cost.** The owner's requests wait during a capture. Firecracker's API thread stops twice for each system call in the pause, and each of QEMU's short stops also saves its devices. [The review](#review) has the pause's length.
 
 **Tests.** `TestAQEMUThatItsOwnerStopsDuringACaptureStaysStopped`, `TestAFirecrackerThatItsOwnerPausesDuringACaptureStaysPaused`, `TestAFirecrackersOwnerIsAnsweredIfTheServerIsKilledDuringACapture` and `TestAQEMUThatCannotSeeTheMountIsSavedAndOutlivesAKilledServer` in `internal/agent`.
 `TestTheOwnersPauseDuringACaptureIsKept` shows the first case that is left, and is expected to fail.
+
+## Review
+
+A second model aimed faults at the pause, in about 180 checkpoints of the small guest: it killed, froze and reloaded the server, killed the caller, and stopped and killed the VMM.
+The VMMs were QEMU 7.2 (also with `-runas` and `-sandbox on`) and 10.0.2 under emulation, and Firecracker 1.16.2 (tracked, untracked and jailed). Each VM that was not killed ran on, and each confirmed snapshot resumed with the right memory.
+It found [one bug](a-full-firecracker-was-left-paused.md), with many clients. Waiting clients can also exceed Firecracker's ten connections themselves: with 20 of them, 5 of 7,690 requests were turned away.
+
+These are the median pauses of two runs of 30 tracked checkpoints, after 256 page writes for each processor, on a busy machine. The second build also has the other fixes of that day.
+
+| | Before | After |
+|---|--:|--:|
+| Firecracker 1.16.2 | 4.0 and 4.0 ms | 7.8 and 8.3 ms |
+| QEMU 7.2 | 3.4 and 3.2 ms | 2.5 and 2.5 ms |

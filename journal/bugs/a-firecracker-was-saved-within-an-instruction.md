@@ -14,6 +14,6 @@ Entering KVM for Firecracker through ptrace would serve the owner's pause too. I
 **The owner's pause.** `TestFirecrackerMainJob` in `lab/realvm` then failed one of two runs. It pauses as soon as it has read the guest's reply. In three runs of 400 such pauses on busy cores, 1, 55 and 92 came within the write of the reply's last byte.
 Accepting a write to the console was considered. With cb26539d, which accepts it, none of 4 resumed guests repeated the byte, but that host's KVM was PVM. By the kernel's source, `kvm_fast_pio_out` leaves the instruction unfinished, so other hosts would repeat it, and `kvm_run` does not tell the two apart.
 So the refusal stays, and the test now does what the guide says: it resumes the VM and tries again. `suspend` does that by itself for a VM that runs.
-`TestFirecrackerUnderStress` also pauses just after a reply, and does not try again. It has since failed once with this refusal, and is unchanged.
+`TestFirecrackerUnderStress` also pauses just after a reply, and failed once with this refusal. It now [tries again in the same way](../replaced-tests.md#after-a-pause-within-an-instruction-was-refused).
 
 **Test.** `TestAFirecrackerIsSavedOnlyBetweenInstructions` in `internal/agent`.
