@@ -351,41 +351,51 @@ func (l *Layers) AnswerProbe(ctx context.Context, name string) (ProbeAnswer, err
 	if l.stale.err() != nil {
 		return ProbeAnswer{Stale: true}, nil
 	}
-	key := probe.Prefix + name
 	value := rand.Text()
-	var unusable error
-	for _, g := range guards {
-		if err := g.recognisedAlone(); err != nil { // The node may be writing heads to another bucket, and must object if that differs.
-			unusable = err
-			continue
+	// The node may be writing heads to one bucket while another fails or hangs, and must object if the former differs.
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	errs := make([]error, len(guards))
+	inParallelUpTo(len(guards), len(guards), func(i int) {
+		errs[i] = guards[i].overwriteProbe(ctx, probe.Prefix+name, value)
+		if errors.Is(errs[i], errNoProbe) {
+			stop()
 		}
-		_, version, err := g.Bucket.Read(ctx, key)
-		if errors.Is(err, s3.ErrMissing) {
-			// A 404 proves nothing (I13), but this write fails if there is a probe after all. probe.RemoveOld deletes what it leaves.
-			err = g.writeScratch(ctx, func() error { return g.Bucket.Create(ctx, key, []byte(value)) })
-			if errors.Is(err, s3.ErrExists) {
-				return ProbeAnswer{}, errors.New("the store denies a probe that it has")
-			}
-			return ProbeAnswer{InUse: g.inUse()}, nil
-		}
-		if err != nil {
-			return ProbeAnswer{}, err
-		}
-		err = g.writeScratch(ctx, func() error {
-			_, err := g.Bucket.Replace(ctx, key, []byte(value), version)
-			return err
-		})
-		if err != nil {
-			return ProbeAnswer{}, err
-		}
+	})
+	if i := slices.Index(errs, errNoProbe); i >= 0 {
+		return ProbeAnswer{InUse: guards[i].inUse()}, nil
 	}
-	if unusable != nil {
-		return ProbeAnswer{}, unusable
+	if err := errors.Join(errs...); err != nil {
+		return ProbeAnswer{}, err
 	}
 	if len(guards) == 1 {
 		return ProbeAnswer{Value: value, InUse: guards[0].inUse()}, nil
 	}
 	return ProbeAnswer{Value: value, InUse: l.inUse()}, nil
+}
+
+var errNoProbe = errors.New("the bucket lacks the probe")
+
+func (g *guard) overwriteProbe(ctx context.Context, key, value string) error {
+	if err := g.recognisedAlone(); err != nil {
+		return err
+	}
+	_, version, err := g.Bucket.Read(ctx, key)
+	if errors.Is(err, s3.ErrMissing) {
+		// A 404 proves nothing (I13), but this write fails if there is a probe after all. probe.RemoveOld deletes what it leaves.
+		err = g.writeScratch(ctx, func() error { return g.Bucket.Create(ctx, key, []byte(value)) })
+		if errors.Is(err, s3.ErrExists) {
+			return errors.New("the store denies a probe that it has")
+		}
+		return errNoProbe
+	}
+	if err != nil {
+		return err
+	}
+	return g.writeScratch(ctx, func() error {
+		_, err := g.Bucket.Replace(ctx, key, []byte(value), version)
+		return err
+	})
 }
 
 func (g *guard) awaitsFirstCheck() bool { return errors.Is(g.unchecked.err(), errUnchecked) }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -97,4 +98,42 @@ func TestWhileAFurtherBucketIsDownOnlyTheSharedBucketGetsHeads(t *testing.T) {
 		time.Sleep(3 * pollEvery)
 		c.wantWriting("ab")
 	})
+}
+
+// A fadingBucket answers no Read once it has faded. The Read fails at once, or hangs.
+type fadingBucket struct {
+	*memoryBucket
+	faded *atomic.Bool
+	hangs bool
+}
+
+func (b fadingBucket) Read(ctx context.Context, key string) ([]byte, string, error) {
+	if !b.faded.Load() {
+		return b.memoryBucket.Read(ctx, key)
+	}
+	if b.hangs {
+		<-ctx.Done()
+	}
+	return nil, "", errDown
+}
+
+func TestNodesThatHaveLostTheFirstBucketObjectToACopyOfTheSecond(t *testing.T) {
+	for _, hangs := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second := fadingBucket{newMemoryBucket(), new(atomic.Bool), hangs}, newMemoryBucket()
+			c := &comparingCluster{t: t, names: []string{"a", "b", "c"}, repository: found(t, first, second)}
+			for _, name := range c.names[:2] {
+				c.join(name, startNode(t, c.repository, first, second), false)
+			}
+			firstTwin, secondTwin := newMemoryBucket(), newMemoryBucket()
+			first.with(func() { firstTwin.objects = maps.Clone(first.objects) })
+			second.with(func() { secondTwin.objects = maps.Clone(second.objects) })
+			first.faded.Store(true)
+
+			onCopy := c.join("c", startNode(t, c.repository, firstTwin, secondTwin), false)
+			defer onCopy.Lead(t.Context())()
+			time.Sleep(probeTimeout)
+			wantError(t, "a record of the leader on the copy", onCopy.advance(), errOtherBuckets)
+		})
+	}
 }

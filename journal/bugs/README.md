@@ -64,6 +64,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A refused deletion took effect later. | Fixed | `TestNoTryOfARefusedDeletionTakesEffect` in `internal/shard` | A refusal takes a write. | [Journal](../../journal/bugs/a-refused-deletion-took-effect-later.md) |
 | Lost data | A late page of a namespace's deletion took a later name. | Fixed | `TestALatePageOfANamespacesDeletionTakesNoLaterName` in `test` | A listing of names for each snapshot. | [Journal](../../journal/bugs/a-late-page-of-a-namespaces-deletion-took-a-later-name.md) |
 | Lost data | A repeated `copy` vouched for a damaged one. | Fixed | `TestCopy/DamagedCopy` in `test` | A copy reads its shared layers back. | [Journal](../../journal/bugs/a-repeated-copy-vouched-for-a-damaged-one.md) |
+| Lost data | Nodes that have lost the first bucket do not object to a node on a copy. | Fixed | `TestNodesThatHaveLostTheFirstBucketObjectToACopyOfTheSecond` in `internal/store` | None. | [Journal](../../journal/bugs/an-outage-silenced-objections-to-a-copy.md) |
 | Lost data | A minority of nodes confirmed layers in a copy of the bucket. | Fixed | `TestCommittees/NoMinorityVouchesForItselfByBeingQuicker` in `internal/store` | Above five nodes, seals share a poll of a majority. | [Journal](../../journal/bugs/a-minority-confirmed-layers-in-a-copy.md) |
 | Lost data | A store that stopped checking checksums was believed. | Fixed | `TestAStoreThatStopsCheckingChecksumsSealsNothingWrong` in `test` | Seals share one small PUT. | [Journal](../../journal/bugs/a-store-that-stopped-checking-was-believed.md) |
 | Lost data | A repeated grant got a hold that the Go SDK was releasing. | Fixed | `TestAGrantStaysUsedWhileItsAbandonedHoldIsReleased` in `client` | None. | [Journal](../../journal/bugs/a-repeated-grant-got-a-hold-that-was-being-released.md) |

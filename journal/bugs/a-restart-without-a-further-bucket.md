@@ -29,3 +29,10 @@ Having `node may-stop` spare the last voter that can write was the other option.
 ## What is left
 
 The record of a salvage is in the first bucket. A node of the old cluster that starts without that bucket learns of the salvage only from the heads, as one that has been frozen does.
+
+## Review
+
+A tester (a model) started the old cluster without the first bucket, after a salvage and after a recovery. It answered nothing, and wrote only probes. One that ran through a forced salvage lost none of 120 deletions, and then refused pins.
+One node on a copy wrote no head if its peers had restarted in the outage. Peers that had not [failed to object](an-outage-silenced-objections-to-a-copy.md), which is fixed.
+
+Two nodes on one copy outvoted the third once that restarted. That is the known limit of nodes that vouch for each other. But no record counts as written during the outage, so none betrays a copy that was made in it.
