@@ -34,7 +34,7 @@ type NodeStatus struct {
 	Duty              string                 `protobuf:"bytes,7,opt,name=duty,proto3" json:"duty,omitempty"` // draining or removed; empty while it is in service
 	Problems          []*Problem             `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
 	MasterKeys        []string               `protobuf:"bytes,40,rep,name=master_keys,json=masterKeys,proto3" json:"master_keys,omitempty"`                         // the fingerprints of those in its file, or "none"
-	LacksStore        bool                   `protobuf:"varint,47,opt,name=lacks_store,json=lacksStore,proto3" json:"lacks_store,omitempty"`                        // it cannot use one of the buckets, or has yet to check it
+	LacksStore        bool                   `protobuf:"varint,47,opt,name=lacks_store,json=lacksStore,proto3" json:"lacks_store,omitempty"`                        // it cannot use a bucket or the newest root key, has yet to check them, or is revoked
 	RowFormat         uint32                 `protobuf:"varint,16,opt,name=row_format,json=rowFormat,proto3" json:"row_format,omitempty"`                           // in which it writes the shards that it leads; 0 up to format 11
 	AcceptsHolderTags bool                   `protobuf:"varint,15,opt,name=accepts_holder_tags,json=acceptsHolderTags,proto3" json:"accepts_holder_tags,omitempty"` // always set; a node of protocol 1 gives holders no tags until all nodes have said this
 	unknownFields     protoimpl.UnknownFields

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,4 +88,42 @@ func TestTheRevocationOfACertificateThatNobodyHasIsRefused(t *testing.T) {
 	w.wantError(failure(host.sdk.Raw().GetTopology(w.ctx, &api.GetTopologyRequest{})), api.Unauthenticated)
 	w.cli(0, "certs", "revoke", host.ID, "--yes", "--issued", noList, "--unlisted")
 	w.cli(0, "certs", "revoke", host.ID, "--yes")
+}
+
+func TestTheLastNodeThatCanOpenTheNewestRootKeyMayNotStop(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 3, 1, time.Hour))
+	nodes := w.cluster.Nodes()
+	ownFile := w.cluster.MasterKey() + ".own"
+	w.check(exec.Command("cp", "-a", w.cluster.MasterKey(), ownFile).Run())
+	w.cli(0, "keys", "add", ownFile)
+	nodes[0].Stop()
+	w.reconfigure(nodes[0], func(c *config.Node) { c.MasterKey = ownFile })
+	for _, node := range nodes[1:] {
+		node.Stop()
+	}
+	for _, change := range []string{"rotate", "add-root"} {
+		w.cli(0, "keys", change, "--config", nodes[0].Config, "--nodes-stopped")
+	}
+	for _, node := range nodes {
+		w.start(node)
+	}
+	eventually(w, "all replicas are ready, and two nodes lack the key", func() bool {
+		status, _ := w.sdk.Raw().GetStatus(w.ctx, &api.GetStatusRequest{})
+		var ready, lacking int
+		for _, node := range status.GetNodes() {
+			if slices.ContainsFunc(node.Replicas, (*api.ReplicaStatus).GetReady) {
+				ready++
+			}
+			if slices.ContainsFunc(node.Problems, func(p *api.Problem) bool { return p.Kind == "keyring_mismatch" }) {
+				lacking++
+			}
+		}
+		return ready == 3 && lacking == 2
+	})
+	w.publish("", 1)
+	w.cli(0, "node", "may-stop", nodes[1].URL, "--wait", "1m")
+	if w.exitsWell("node", "may-stop", nodes[0].URL) {
+		t.Errorf("the only node that has the key may stop")
+	}
 }

@@ -21,7 +21,7 @@ func mayStopCommand() *cobra.Command {
 		Long: `May-stop fails if a shard would lose its majority without the node, as it would
 while another node is down or still catching up. It also fails if the node leads a
 shard whose other nodes all run an earlier version, or is the last of a shard
-that can use the buckets. It changes nothing. Run it before
+that can use the buckets and the root keys. It changes nothing. Run it before
 each step of a rolling restart. The packaged service runs it before it stops.`,
 		Example: `  tidemark node may-stop http://catalog-1:7401 --wait 10m && ssh catalog-1 systemctl restart tidemark`,
 		Args:    cobra.MaximumNArgs(1),
@@ -142,7 +142,7 @@ func shardsLedOnlyBy(status *api.GetStatusResponse, stopping *api.NodeStatus) (n
 	return needy
 }
 
-// shardsStoredOnlyBy returns the shards in which a node can use the buckets, and none of its possible successors can.
+// shardsStoredOnlyBy returns the shards in which a node can use the buckets and the root keys, and none of its possible successors can.
 func shardsStoredOnlyBy(status *api.GetStatusResponse, stopping *api.NodeStatus) (needy []uint32) {
 	for id := range uint32(len(status.Shards)) {
 		isReady := func(r *api.ReplicaStatus) bool { return r.Ready && r.Shard == id }

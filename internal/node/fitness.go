@@ -64,6 +64,9 @@ func (n *node) fitToLead() bool {
 	return impairment == cluster.Unimpaired
 }
 
+// lacksStore reports whether this node could not now store and open layers for a shard.
+func (n *node) lacksStore() bool { return n.layers.Checked() != nil || !n.fitToLead() }
+
 // noteEpochError looks at why an epoch has ended. A format that this binary cannot
 // read makes the node unfit until it restarts, since only another binary can help.
 func (n *node) noteEpochError(id ids.Shard, err error) {

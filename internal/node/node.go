@@ -109,6 +109,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n.router.Store = n.layers
 	n.batches = &shard.Batches{VerifySoon: n.layers.VerifySoon, Peers: n.router.Peers()}
 	n.router.Buckets = n.layers
+	n.router.LacksStore = n.lacksStore
 	n.comparison = n.compareBuckets()
 	n.router.Clock = &n.clock
 	n.router.Proofs = proofs

@@ -30,13 +30,6 @@ func (c calls) Witness(ctx context.Context, req *api.WitnessRequest) (*api.Witne
 	return &api.WitnessResponse{Found: found}, nil
 }
 
-func (r *Router) lacksStore() bool {
-	if r.Buckets == nil {
-		return false
-	}
-	return r.Buckets.Checked() != nil || r.Buckets.Unusable() != nil
-}
-
 // BucketPeers returns the nodes with which this one compares its buckets.
 func (r *Router) BucketPeers() store.Peers { return &bucketPeers{router: r} }
 

@@ -30,7 +30,7 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 	entrance := door.New()
 	r.guard = guard
 	r.observer = &status.Observer{Cluster: calls{Router: r}, Engine: r.engine, URL: r.config.URL, Health: problems, Latency: admitter.latency, Ask: r.describe}
-	r.observer.LacksStore = r.lacksStore
+	r.observer.LacksStore = r.LacksStore
 	r.observer.MasterFile = r.config.MasterKey
 	if r.config.Engine == config.EngineRaft {
 		r.observer.Replicas, r.observer.Founders = r.config.Replicas, len(r.config.Founders)

@@ -66,6 +66,8 @@ type Router struct {
 	Proofs *proof.Signer
 	// Buckets answers the probes of other nodes. Set it before Mount too.
 	Buckets *store.Layers
+	// LacksStore is for this node's status. It may be nil. Set it before Mount too.
+	LacksStore func() bool
 	// Clock is the node's, for retention. Set it before Mount too.
 	Clock clock.Clock
 	// Hosts is the node's list of hosts, which other nodes copy while shard 0 is down. Set it before Mount too.

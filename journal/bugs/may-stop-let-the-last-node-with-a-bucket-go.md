@@ -20,4 +20,9 @@ The status has `lacks_store`, and the command spares a shard's last node that ha
 
 ## What is left
 
-`/readyz` still counts such a node as ready, since it can relay. A revoked credential, or a root key that a node cannot open, is not counted. A node of cb26539d always counts as able.
+`/readyz` still counts such a node as ready, since it can relay. A node of cb26539d always counts as able.
+
+## Review
+
+A tester (a model) found that the only node which could open the newest root key might still stop. `lacks_store` now comes from the check that makes a node unfit to lead.
+`TestTheLastNodeThatCanOpenTheNewestRootKeyMayNotStop` in `test` shows it. That check also counts a revoked credential, which was not run.

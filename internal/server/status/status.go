@@ -40,7 +40,7 @@ type Observer struct {
 	URL        string
 	// Replicas and Founders are that setting, and how many nodes founded the cluster. They are 0 with PostgreSQL.
 	Replicas, Founders int
-	// LacksStore reports whether this node cannot use its buckets. It may be nil.
+	// LacksStore reports whether this node cannot use its buckets, root keys or credential. It may be nil.
 	LacksStore func() bool
 	// Health has this node's problems.
 	Health *health.Registry
