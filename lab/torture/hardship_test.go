@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/lab/torture/history"
@@ -30,8 +32,15 @@ import (
 
 // Disks fill to the last byte with no warning: one node's, the store's, and
 // then every node's. No process may exit, and freeing space must be enough.
+// While the store's is full, pins are refused, unless they never wait for it.
 func TestFullDisks(t *testing.T) {
+	t.Run("ByDefault", func(t *testing.T) { fullDisks(t, "") })
+	t.Run("NeverWaitingForTheStore", func(t *testing.T) { fullDisks(t, config.WaitNever) })
+}
+
+func fullDisks(t *testing.T, waitForStore string) {
 	o := small(t)
+	o.WaitForStore = waitForStore
 	o.Rate = 50
 	disks := map[string]string{}
 	o.mount = func(dir string) error {
@@ -52,12 +61,16 @@ func TestFullDisks(t *testing.T) {
 				return a.Stated && !a.Answered()
 			})
 		}
+		withFullStore := served
+		if waitForStore != config.WaitNever {
+			withFullStore = func() error { return awaitRefusalForTheBucket(ctx, s, snapshot.Head) }
+		}
 		for _, step := range []struct {
 			full   []string
 			expect func() error
 		}{
 			{[]string{"node1"}, served},
-			{[]string{"store1"}, served},
+			{[]string{"store1"}, withFullStore},
 			{[]string{"node1", "node2", "node3"}, refused},
 			{[]string{"node2", "node3"}, refused},
 		} {
@@ -79,6 +92,16 @@ func TestFullDisks(t *testing.T) {
 			}
 		}
 		return nil
+	})
+}
+
+// awaitRefusalForTheBucket pins a layer until a node refuses, blames the bucket and says what to do.
+// Each pin is a new one, since a write may get the room of a deleted object before the hog does.
+func awaitRefusalForTheBucket(ctx context.Context, s *workload.Session, layer *workload.Layer) error {
+	return await(ctx, "a node says that it cannot write to the bucket", func() bool {
+		a := s.Attempt(ctx, s.Request(history.Pin, layer))
+		isClear := strings.Contains(a.Detail, "bucket") && strings.Contains(a.Detail, "retry with the same token")
+		return a.Stated && a.Result == history.Unavailable && isClear
 	})
 }
 
