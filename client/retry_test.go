@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -102,6 +103,36 @@ func wantCut(t *testing.T, f *fake, c *client.Client, why string, hangs func(req
 
 // frozenByPin freezes node 0 as the first pin arrives. If a probe met the freeze first, the pin might never be sent there.
 func frozenByPin(f *fake, r request) bool { return r.node == 0 && f.count("Pin") > 0 }
+
+// The probe hangs first, and may keep the one turn that plain calls have. The node never thaws, and is still named as the leader.
+func TestAPinDoesNotWaitBehindAProbeOfAFrozenNode(t *testing.T) {
+	t.Parallel()
+	f, _, _ := start(t)
+	var probed atomic.Bool
+	f.inject(func(r request) bool {
+		if r.node == 0 && r.name == "GetTopology" {
+			probed.Store(true)
+		}
+		if r.node != 0 && !probed.Load() {
+			return r.refuse(api.Unavailable)
+		}
+		return r.node == 0 && r.hang()
+	})
+	c, err := client.New(client.Config{Nodes: []string{f.nodes[0].URL, f.nodes[1].URL}})
+	check(t, err)
+	defer c.Close(patient(t))
+	// Only a call that waits keeps the probes going.
+	_, err = c.Register(patient(t), "host", "boot")
+	check(t, err)
+	all := patient(t)
+	for range 5 {
+		_, err := c.Host("h0-fake").Pin(all, snapshot)
+		check(t, err)
+	}
+	if got := f.where("Pin"); slices.Contains(got[1:], 0) {
+		t.Fatalf("pins went to nodes %v", got)
+	}
+}
 
 // The frozen node is still named as the leader, so only its silence can move the call.
 func TestFrozenNodeIsLeft(t *testing.T) {

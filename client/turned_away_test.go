@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net/http/httptest"
 	"sync"
 	"sync/atomic"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 )
@@ -76,7 +79,7 @@ func TestTheRepeatOfAnAbandonedPinGivesWay(t *testing.T) {
 	f, c, host := start(t)
 	ctx, abandon := context.WithCancel(t.Context())
 	defer abandon()
-	var gaveWay atomic.Bool // Not every later request must, since a slow machine may have made two tries of the first.
+	var repeats atomic.Int64
 	f.inject(func(r request) bool {
 		if r.name != "Pin" {
 			return false
@@ -85,16 +88,27 @@ func TestTheRepeatOfAnAbandonedPinGivesWay(t *testing.T) {
 			abandon()
 			return r.hang()
 		}
-		if r.r.Header.Get(api.RetryHeader) != "" {
-			gaveWay.Store(true)
+		if !r.isUnwantedPin() { // A slow machine may have made two tries before the caller gave up.
+			return r.hang()
 		}
-		return false
+		if r.r.Header.Get(api.RetryHeader) == "" {
+			t.Error("a repeat competes with new pins")
+		}
+		return repeats.Add(1) < 3 && r.refuse(api.Unavailable)
 	})
 	_, err := host.Pin(ctx, snapshot)
 	wantError(t, err, context.Canceled)
 	check(t, c.Close(patient(t)))
 	wantHolds(t, f, 1, 0)
-	if !gaveWay.Load() {
-		t.Error("the repeat competes with new pins")
+	if repeats.Load() < 3 {
+		t.Errorf("the pin was repeated only %d times", repeats.Load())
 	}
+}
+
+// isUnwantedPin reports whether a pin says that its caller has given up. The body can still be read afterwards.
+func (r request) isUnwantedPin() bool {
+	body, err := io.ReadAll(r.r.Body)
+	r.r.Body = io.NopCloser(bytes.NewReader(body))
+	var pin api.PinRequest
+	return err == nil && proto.Unmarshal(body, &pin) == nil && pin.Unwanted
 }
