@@ -12,10 +12,11 @@ import (
 const (
 	nameReadFromCopies path = "a name was read from its copies"
 	copyLeftBehind     path = "a withdrawal reached only one copy of a name"
+	firstCopyStays     path = "a withdrawal missed the first copy of a name"
 )
 
 // NameCopies schedules are ordinary ones in which names move often, and are read from their copies.
-var NameCopies = Family{(*world).nameCopies, []path{nameReadFromCopies, copyLeftBehind}}
+var NameCopies = Family{(*world).nameCopies, []path{nameReadFromCopies, copyLeftBehind, firstCopyStays}}
 
 func (w *world) nameCopies() {
 	w.mix.Shards = 3
@@ -62,6 +63,11 @@ func (p peers) CopyNames(ctx context.Context, req *api.CopyNamesRequest) (*api.C
 		return nil, errNoReply
 	}
 	if req.Shard == 1 && p.n.w.chance(2*p.n.w.faults.Lose) { // The calls are made in turn, so the first would seldom be the one that is left behind.
+		return nil, errNoReply
+	}
+	isWithdrawal := len(req.Names) > 0 && req.Names[0].Snapshot == ""
+	if req.Shard == 1 && isWithdrawal && p.n.w.chance(0.3) { // Even in a schedule that loses no other message.
+		p.n.w.reach(firstCopyStays)
 		return nil, errNoReply
 	}
 	return relay(p, ids.Shard(req.Shard), (*shard.Shard).CopyNames, req, saying("CopyNames %d of version %d", len(req.Names), req.Version))
