@@ -320,3 +320,22 @@ Models that did not write these changes read them.
 `TestFirecrackerUnderStress` demanded that every VM that its owner has paused be saved. It failed once on [the documented refusal](bugs/a-firecracker-was-saved-within-an-instruction.md) of a pause within an access to a port.
 The test was wrong: the agent could pass it only by saving a state that repeats the access, or by running a VM that its owner has paused.
 On that refusal alone, it now checks that the VM is still paused, resumes it and pauses it again. The fifth try must succeed. Its seed, kills and checks of each snapshot are unchanged. Nobody else has checked that yet.
+
+
+## Tests that had become weaker
+
+A model that had not weakened these tests judged them. Its changes have had no second reader.
+
+| Test | Verdict |
+|---|---|
+| `TestFullDisks` | **The test was wrong.** It wanted pins with no ticket served while the store was full, and promise 104 now says that only of `wait_for_store = "never"`. It runs unchanged under that setting. By default, that one step demands a refusal that blames the bucket and says to retry, and then a recovery with no operator. It does not time the refusal. |
+| `TestFrozenNodeIsLeft` | The order that it lost is `TestAPinDoesNotWaitBehindAProbeOfAFrozenNode`, with a new client. Five pins have 30 s in all, so a shorter delay goes unseen. |
+| The flood of publishes | `TestAFullShardOfPublishesRefusesNoPin` fills a real shard again, through 16 trunks. `TestAFullShardOfPublishesMakesProgressOnOneCore` does so with three nodes on one core. Both are in `make hardship`, with no race detector. **Still weaker:** `TestTheft`, `NamesUnderFire` and the tests of moving leaders do not run starved. |
+| `TestLostOpensOfSandboxes` | Strict again already. Its excuse for a stray hold went with the bug. |
+| `TestJoinReplaceAndAddShards` | It still waits until the voters are shipped. By reading, `TestACrashBeforeAPromotionIsShippedNeedsNoOperator`, `TestACrashBeforeARemovalIsShippedNeedsNoOperator` and `TestTheLeaderDiesAsARemovalCommits` force what it met by chance. None of those adds a shard. |
+| `TestTheBucketAlwaysHasEveryAcknowledgedDecision` | No node may report a hole at the founding, and with Raft each lineage needs a term of its own. **Still weaker with PostgreSQL,** whose positions have no terms: the first version of the check failed there for that reason. |
+| `TestAFullCommitReachesEveryReplica` | One lead must now outlast five of the largest commits, and commit again. It may try again, since a busy machine has elections of its own. So a commit that only sometimes costs the lead goes unseen. |
+| `AMergeThatWasTakenAwayStopsNoCheckpoint` | `AMergeReleasesTheHoldThatItTookAgain` forces the order that was inferred, and demands that the agent release the second hold. |
+| `TestTheRepeatOfAnAbandonedPinGivesWay` | Strict again. Each repeat must give way, and there are at least three. A repeat is told from a late first try by its field `unwanted`. |
+| The simulation, against `oneCopyWillDo` | Caught again. A withdrawal now often misses the first copy, even where no other message is lost, and the test fails if none does. |
+| The simulation, against `putBackUnprepared`, `verdictBeforeShipped` and `secondPlaceStays` | **Still weaker,** as far as we know. They were not tried again. |

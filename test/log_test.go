@@ -24,6 +24,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 	"github.com/tidemark/tidemark/internal/engine/bucketlog/logtest"
 	"github.com/tidemark/tidemark/internal/engine/memory"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
@@ -242,8 +243,21 @@ func TestTheBucketAlwaysHasEveryAcknowledgedDecision(t *testing.T) {
 				eventually(w, "the shard is founded", func() bool {
 					head, _, err := archive.ReadHead(w.ctx)
 					usedUp[archive.Shard] = head.Lineage - 1
-					return err == nil && len(head.Bases) > 0
+					if err != nil || len(head.Bases) == 0 {
+						return false
+					}
+					// Only a founder that loses the lead may use a lineage up. PostgreSQL has no terms to count those by.
+					terms := head.Start.Term - cluster.FirstTerm(cluster.Group(head.Start.Term))
+					if engine == config.EngineRaft && head.Lineage > terms {
+						t.Fatalf("shard %d began its lineage %d after only %d terms", archive.Shard, head.Lineage, terms)
+					}
+					return true
 				})
+			}
+			for _, node := range w.cluster.Nodes() {
+				if strings.Contains(w.logOf(node), "the log in the bucket begins anew") {
+					t.Fatalf("%s found a hole in a new shard's log", node.Name)
+				}
 			}
 			churn := w.startChurn()
 			churn.usedUp = usedUp

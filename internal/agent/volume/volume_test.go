@@ -49,6 +49,7 @@ func TestVolumes(t *testing.T) {
 		"AFenceIsAClearError":                         aFenceIsAClearError,
 		"AHoldThatWasTakenAwayIsReplaced":             aHoldThatWasTakenAwayIsReplaced,
 		"AMergeThatWasTakenAwayStopsNoCheckpoint":     aMergeThatWasTakenAwayStopsNoCheckpoint,
+		"AMergeReleasesTheHoldThatItTookAgain":        aMergeReleasesTheHoldThatItTookAgain,
 		"ACopiedDirectoryGetsHoldsOfItsOwn":           aCopiedDirectoryGetsHoldsOfItsOwn,
 		"AHoldOnAnotherLayerIsNotTrusted":             aHoldOnAnotherLayerIsNotTrusted,
 		"AMergeReleasesAllButTheMappedChain":          aMergeReleasesAllButTheMappedChain,

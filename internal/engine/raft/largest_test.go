@@ -9,6 +9,7 @@ import (
 
 var _ engine.Tiered = (*shard)(nil)
 
+// One lead must outlast several such commits in a row. Only a busy machine's own elections are a reason to try again.
 func TestAFullCommitReachesEveryReplica(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
@@ -19,9 +20,18 @@ func TestAFullCommitReachesEveryReplica(t *testing.T) {
 	}
 	batch.Add(engine.Put, []byte("last"), []byte("row"))
 	c.eventually(func() error {
-		return c.try(0, func(lead *testLead, guard engine.Guard) error { return lead.Commit(guard, &batch)() })
+		return c.try(0, func(lead *testLead, guard engine.Guard) error {
+			for i := range 5 {
+				if err := lead.Commit(guard, &batch)(); err != nil {
+					return fmt.Errorf("full commit %d: %w", i, err)
+				}
+				guard.Seq++
+			}
+			return lead.Commit(guard, put("still", "leading"))()
+		})
 	})
 	for _, n := range c.nodes {
 		n.awaitRow("last", "row")
+		n.awaitRow("still", "leading")
 	}
 }
