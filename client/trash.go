@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client/route"
 )
 
 // A Deletion says how to delete a snapshot. The zero value deletes it for good, unless its namespace has a least time in the trash.
@@ -35,16 +37,27 @@ func (c *Client) Delete(ctx context.Context, id string, how Deletion) (trashedUn
 	return trashedUntil, err
 }
 
-// deleteSnapshot sends a deletion, and first reads its count of undeletions if it has none. Every try states
-// that count, so none can undo an undeletion that has followed an earlier try (I17).
+// deleteSnapshot sends a deletion, and fills in its count of undeletions if it has none. That is nearly always 0, so it reads
+// the count only after a refusal. The refusal stands if an earlier try of this very call may be what was undone.
 func (c *Client) deleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	if req.Undeletions == nil {
-		found, err := c.rpc.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: req.Snapshot, OrTrashed: true})
-		if api.ReasonOf(err).Retryable() {
-			return nil, err
-		}
-		req.Undeletions = new(found.GetSnapshot().GetUndeletions()) // After a refusal, the deletion gets its own answer.
+	if req.Undeletions != nil {
+		return c.rpc.DeleteSnapshot(ctx, req)
 	}
+	began := time.Now()
+	req.Undeletions = new(uint64(0))
+	deleted, refusal := c.rpc.DeleteSnapshot(ctx, req)
+	refused, stated := errors.AsType[*route.Error](refusal)
+	if !stated || refused.Reason != api.SnapshotUndeleted {
+		return deleted, refusal
+	}
+	found, err := c.rpc.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: req.Snapshot, OrTrashed: true})
+	if err != nil && !errors.Is(err, api.SnapshotDeleted) {
+		return nil, err
+	}
+	if refused.Repeated && found.GetUndeletedAgoMs() <= time.Since(began).Milliseconds() {
+		return nil, refusal
+	}
+	req.Undeletions = new(found.GetSnapshot().GetUndeletions())
 	return c.rpc.DeleteSnapshot(ctx, req)
 }
 

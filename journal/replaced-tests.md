@@ -306,12 +306,12 @@ Models that did not write these changes read them.
 
 | Change | Verdict |
 |---|---|
-| `FuzzReplies` takes a frame with a cause for a refusal too, and decodes none that says "too large". | The fuzzer failed on the first kind, which is younger than the test. Not reviewed yet. |
+| `FuzzReplies` takes a frame with a cause for a refusal too, and decodes none that says "too large". | The fuzzer failed on the first kind, which is younger than the test. As strict: such a frame is a refusal, and the client never decodes the other kind. |
 
 ## After the SDKs began to read the count of undeletions
 
-`TestAnUndeletionKeepsItsAgeUnderANewLeader` was expected to fail. It wanted an age that a new leader cannot know, and on which no SDK now relies.
-`TestADeletionJustAfterAnUndeletionOutlastsItsLeader` takes its place, and demands that the deletion succeed, in three SDKs and on real processes. Nobody else has checked that yet.
+`TestAnUndeletionKeepsItsAgeUnderANewLeader` was expected to fail. It wanted an age that a new leader cannot know.
+`TestADeletionJustAfterAnUndeletionOutlastsItsLeader` took its place. Its reviewer found it **weaker**: its fault never hit the new read, where [a delay lost a snapshot](bugs/a-new-leader-refused-a-deletion-after-an-undeletion.md#review). That fix is undone, and the old test is back.
 | The simulation lets a hold that nobody was told of end with no record, if its token is below the horizon and its chain has lost a layer on another shard. | `TestRecoveries -seed 4552` failed at 73b2118f, where `refuseAfterAll` rightly wrote no record. Not reviewed yet. |
 
 

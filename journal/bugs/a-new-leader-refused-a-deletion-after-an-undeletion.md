@@ -1,8 +1,8 @@
 # Under a new leader, a deletion was refused for an earlier undeletion
 
-- **Status:** fixed
-- **Tests:** `TestADeletionJustAfterAnUndeletionOutlastsItsLeader` in `test/sdk`
-- **Cost:** One more read for each deletion by an SDK, unless its caller gives `undeletions`. Not measured.
+- **Bugs:** new-leader-forgets-an-undeletions-age
+- **Status:** open
+- **Tests:** `TestAnUndeletionKeepsItsAgeUnderANewLeader` in `internal/tenancy/retention`
 - **Found by:** The model that made [an undeletion age](an-undeletion-did-not-age.md).
 
 ## How it showed
@@ -13,9 +13,15 @@ A snapshot was undeleted, and then deleted at once. The node restarted during th
 
 The SDKs first tried a count of 0. After a retry and a refusal, they inferred from the undeletion's age whether it had undone their own first try. A new leader has no exact measure of that age.
 
-## How it was fixed
+## What was tried
 
-They read the count before the first try, as they do before an undeletion, and no clock has a part. A better age was not tried, since no two clocks can order events that are a millisecond apart.
+They [read the count before the first try](../../lab/alternatives/read-before-deleting/README.md), so that no clock had a part. A better age was not tried, since no two clocks can order events that are a millisecond apart.
 Recording which call an undeletion has undone would spare the read, but needs a token in each deletion and in two rows.
 
-A deletion now counts from its read. So if it reaches no node until after somebody's undeletion, it comes after that, as a slow first try always could.
+## Review
+
+That fix was undone, because it lost data. A Python program purged a snapshot from the trash while it was cut off for 8 s. Halfway through, somebody undeleted the snapshot. The program then read the new count, and destroyed it. cb26539d's SDK got `snapshot_undeleted`, as promise 96 demands. `TestAPurgeThatWasCutOffUndoesNoUndeletion` in `test/sdk` shows that.
+
+The read can be late just as the deletion can. Judging a repeated read by the undeletion's age would bring the same refusal back, one call earlier. A caller avoids it by giving `undeletions`.
+
+A first try that is slow, but is answered with no retry, still counts from its arrival.

@@ -21,4 +21,4 @@ Two other designs were not built. Storing the horizon's time at the undeletion i
 
 ## What is left
 
-The age can still be too short under a new leader, so [the SDKs no longer go by it](a-new-leader-refused-a-deletion-after-an-undeletion.md).
+The age can still be [too short under a new leader](a-new-leader-refused-a-deletion-after-an-undeletion.md). The refusal is safe, and a new deletion succeeds.

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -59,14 +60,13 @@ func TestSDKsUseTheTrash(t *testing.T) {
 	}
 }
 
-// A restart leaves the shard with no way to tell that the undeletion came just before the call, and not during it.
-func TestADeletionJustAfterAnUndeletionOutlastsItsLeader(t *testing.T) {
+func TestAPurgeThatWasCutOffUndoesNoUndeletion(t *testing.T) {
 	for _, language := range []string{"go", "python", "typescript"} {
 		t.Run(language, func(t *testing.T) {
-			var inPlaceOfDeletion atomic.Pointer[func()]
-			front := frontOfDeletions(t, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
-				if fault := inPlaceOfDeletion.Swap(nil); fault != nil {
-					(*fault)()
+			var whileCutOff atomic.Pointer[func()]
+			front := frontOf(t, []string{"GetSnapshot", "DeleteSnapshot"}, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+				if meanwhile := whileCutOff.Swap(nil); meanwhile != nil {
+					(*meanwhile)()
 					w.WriteHeader(http.StatusBadGateway)
 					return
 				}
@@ -78,25 +78,18 @@ func TestADeletionJustAfterAnUndeletionOutlastsItsLeader(t *testing.T) {
 			defer c.Close(t.Context())
 			sdk := install(t, language).start(t, settings{nodes: cluster.File().URLs()})
 			snapshot := publishBeyondFirstShard(t, c)
-			do := func(op string) {
-				t.Helper()
-				_, err := sdk.try(command{Op: op, Snapshot: snapshot, Number: time.Hour.Milliseconds()})
+			for undeletions := range uint64(2) {
+				_, err = c.Delete(t.Context(), snapshot, client.Deletion{TrashFor: time.Hour, Undeletions: &undeletions})
 				check(t, err)
-			}
-			do("trash_snapshot")
-			do("undelete_snapshot")
-			inPlaceOfDeletion.Store(new(func() {
-				node := cluster.Nodes()[0]
-				node.Stop()
-				if err := node.Start(); err != nil {
-					t.Error(err)
-				}
-			}))
-			do("trash_snapshot")
-			found, err := c.Raw().GetSnapshot(t.Context(), &api.GetSnapshotRequest{Snapshot: snapshot, OrTrashed: true})
-			check(t, err)
-			if restarted := inPlaceOfDeletion.Load() == nil; !restarted || !found.Snapshot.Deleted {
-				t.Errorf("the node has restarted: %v; the snapshot is %v", restarted, found.Snapshot)
+				whileCutOff.Store(new(func() {
+					if _, err := c.Undelete(t.Context(), snapshot); err != nil {
+						t.Error(err)
+					}
+				}))
+				_, err = sdk.try(command{Op: "purge_snapshot", Snapshot: snapshot})
+				wantError(t, err, "snapshot_undeleted")
+				_, _, err = c.Snapshot(t.Context(), snapshot)
+				check(t, err)
 			}
 		})
 	}
@@ -104,7 +97,7 @@ func TestADeletionJustAfterAnUndeletionOutlastsItsLeader(t *testing.T) {
 
 // losingDeletions returns a front for the nodes. While a function is set, it runs that after the next deletion, whose reply it then loses.
 func losingDeletions(t *testing.T, next *atomic.Pointer[func()]) func(name, listen string) (string, error) {
-	return frontOfDeletions(t, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+	return frontOf(t, []string{"DeleteSnapshot"}, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		meanwhile := next.Load()
 		if meanwhile == nil {
 			node.ServeHTTP(w, r)
@@ -120,8 +113,8 @@ func losingDeletions(t *testing.T, next *atomic.Pointer[func()]) func(name, list
 	})
 }
 
-// frontOfDeletions returns a front for the nodes that leaves each deletion to serve.
-func frontOfDeletions(t *testing.T, serve func(http.ResponseWriter, *http.Request, http.Handler)) func(name, listen string) (string, error) {
+// frontOf returns a front for the nodes that leaves some calls to serve.
+func frontOf(t *testing.T, calls []string, serve func(http.ResponseWriter, *http.Request, http.Handler)) func(name, listen string) (string, error) {
 	return func(name, listen string) (string, error) {
 		if !strings.HasPrefix(name, "node") {
 			return "http://" + listen, nil
@@ -131,7 +124,7 @@ func frontOfDeletions(t *testing.T, serve func(http.ResponseWriter, *http.Reques
 			switch {
 			case r.URL.Path == "/trunk": // Each call is then a request of its own.
 				http.NotFound(w, r)
-			case strings.HasSuffix(r.URL.Path, "/DeleteSnapshot"):
+			case slices.Contains(calls, path.Base(r.URL.Path)):
 				serve(w, r, node)
 			default:
 				node.ServeHTTP(w, r)

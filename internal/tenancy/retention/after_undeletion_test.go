@@ -37,6 +37,23 @@ func TestAnUndeletionsAgeIsNeverTooLong(t *testing.T) {
 	wantAtLeast(999)
 }
 
+// The store's clock says nothing here, as if it were behind the nodes'.
+func TestAnUndeletionKeepsItsAgeUnderANewLeader(t *testing.T) {
+	bug := knownbug.Open(t, "new-leader-forgets-an-undeletions-age")
+	c, ctx := newTestCluster(t, 1), t.Context()
+	n := c.nodes[0]
+	id := must(c.publish(n, "", 0, &api.PublishRequest{})).Id
+	c.now += time.Minute.Milliseconds() // with no leader
+	n.begin()
+	must(n.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id, TrashForMs: time.Hour.Milliseconds()}))
+	must(n.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: id}))
+	c.pass(time.Second)
+	n.begin()
+	if must(n.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id, OrTrashed: true})).UndeletedAgoMs == 0 {
+		bug.Errorf("a second after an undeletion, its age is 0")
+	}
+}
+
 // At the moment of its arrival, this request has the same bytes as the fresh one that TestANameThatCameBackCanBeSwappedAtOnce sends.
 func TestALateSwapFromAFastClockLeavesANameThatCameBack(t *testing.T) {
 	bug := knownbug.Open(t, "late-swap-of-a-restored-name")

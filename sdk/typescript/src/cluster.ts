@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Init, milliseconds, present } from "./codec.js";
 import { NodeEndpoint } from "./endpoint.js";
-import { ConfigurationError, hasReason, TidemarkError } from "./errors.js";
+import { ConfigurationError, hasReason } from "./errors.js";
 import { type GrantOptions, signGrant, splitKey } from "./grants.js";
 import { Hosts } from "./hosts.js";
 import { named, pageSize, pages } from "./listing.js";
@@ -148,23 +148,24 @@ export class Cluster {
 
   /** It is refused while the snapshot has a name other than `names`. Volumes that were opened from it run on. */
   async deleteSnapshot(id: string, options: DeleteOptions = {}): Promise<messages.DeleteSnapshotResponse> {
+    const began = performance.now();
     const request: Init<messages.DeleteSnapshotRequest> = {
       snapshot: id,
       trashForMs: milliseconds(options.trashForMs) || undefined,
       trashMode: options.purge ? "TRASH_MODE_PURGE" : undefined,
       names: options.names?.slice(),
-      undeletions: options.undeletions ?? (await this.#undeletionsOf(id, options)),
+      undeletions: options.undeletions ?? 0n,
     };
-    return this.#deleteCiting(request, options);
-  }
-
-  /** Every try of a deletion states this count, so none can undo an undeletion that has followed an earlier try. */
-  async #undeletionsOf(id: string, options: CallOptions): Promise<bigint> {
     try {
-      return present((await this.repository.getSnapshot({ snapshot: id, orTrashed: true }, options)).snapshot).undeletions;
-    } catch (error) {
-      if (!(error instanceof TidemarkError) || hasReason(error, "unavailable", "overloaded")) throw error;
-      return 0n; // The deletion gets its own answer.
+      return await this.#deleteCiting(request, options);
+    } catch (refusal) {
+      if (options.undeletions !== undefined || !hasReason(refusal, "snapshot_undeleted")) throw refusal;
+      const found = await this.repository.getSnapshot({ snapshot: id, orTrashed: true }, options).catch((error: unknown): undefined => {
+        if (!hasReason(error, "snapshot_deleted")) throw error;
+      });
+      // An earlier try of this very call may be what was undone.
+      if (found && refusal.repeated && found.undeletedAgoMs <= performance.now() - began) throw refusal;
+      return this.#deleteCiting({ ...request, undeletions: found?.snapshot?.undeletions ?? 0n }, options);
     }
   }
 

@@ -22,7 +22,7 @@ from ._listing import PAGE_SIZE, named, pages
 from ._sandboxes import Sandboxes
 from ._tokens import new_token, time_of_token
 from ._transport import Transport
-from .errors import NotFoundError, OverloadedError, SnapshotDeletedError, TokenExpiredError, UnavailableError
+from .errors import NotFoundError, SnapshotDeletedError, SnapshotUndeletedError, TokenExpiredError
 
 _TRY_TIMEOUT = 2.0
 _MAX_IN_FLIGHT = 64
@@ -133,24 +133,27 @@ class Cluster:
         """
         if isinstance(names, str):
             raise TypeError("names is a list")
+        began = time.monotonic()
         request = messages.DeleteSnapshotRequest(
             snapshot=snapshot_id,
             trash_for_ms=milliseconds(trash_for),
             trash_mode="TRASH_MODE_PURGE" if purge else "TRASH_MODE_UNSPECIFIED",
             names=list(names),
-            undeletions=self._undeletions_of(snapshot_id) if undeletions is None else undeletions,
+            undeletions=undeletions or 0,
         )
-        return self._delete_citing(request)
-
-    def _undeletions_of(self, snapshot_id: str) -> int:
-        """Every try of a deletion states this count, so none can undo an undeletion that has followed an earlier try."""
         try:
-            found = self.repository.get_snapshot(messages.GetSnapshotRequest(snapshot=snapshot_id, or_trashed=True))
-        except (UnavailableError, OverloadedError):
-            raise
-        except TidemarkError:
-            return 0  # The deletion gets its own answer.
-        return present(found.snapshot).undeletions
+            return self._delete_citing(request)
+        except SnapshotUndeletedError as refusal:
+            if undeletions is not None:
+                raise
+            try:
+                found = self.repository.get_snapshot(messages.GetSnapshotRequest(snapshot=snapshot_id, or_trashed=True))
+            except SnapshotDeletedError:
+                return self._delete_citing(request)
+            # An earlier try of this very call may be what was undone.
+            if refusal.repeated and found.undeleted_ago_ms <= (time.monotonic() - began) * 1000:
+                raise
+        return self._delete_citing(replace(request, undeletions=present(found.snapshot).undeletions))
 
     def _delete_citing(self, request: messages.DeleteSnapshotRequest) -> messages.DeleteSnapshotResponse:
         """Sends a deletion so that no late try can take effect once the call has been refused."""
