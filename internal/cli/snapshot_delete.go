@@ -48,6 +48,7 @@ refused, unless --named.
 			plan = "This deletes for good, with the layers that nothing else needs:"
 		}
 		var doomed []deletion
+		ordered := time.Now()
 		for _, arg := range args {
 			planOne := planDeletion
 			if takesSandboxes(cmd) && isSandbox(arg) {
@@ -56,6 +57,9 @@ refused, unless --named.
 			d, line, err := planOne(ctx, r, arg)
 			if err != nil {
 				return err
+			}
+			if !dryRun && d.undeletions > 0 && d.undeletedBy.Sub(ordered) > replyAllowance {
+				return fmt.Errorf("%w: %s may have been undeleted since this command began; run it again if you still mean it", api.SnapshotUndeleted, d.id)
 			}
 			if i := slices.IndexFunc(d.names, func(n string) bool { return !slices.Contains(args, n) }); i >= 0 && !named {
 				return fmt.Errorf("%w: %s is called %s; give that name too, or pass --named", api.SnapshotNamed, d.id, d.names[i])
@@ -86,6 +90,9 @@ refused, unless --named.
 	return cmd
 }
 
+// replyAllowance covers the way of a reply, which makes an undeletion from just before a command seem later than it.
+const replyAllowance = time.Second
+
 // A deletion is a snapshot, and the names that the user agreed to lose with it.
 type deletion struct {
 	id    string
@@ -96,6 +103,8 @@ type deletion struct {
 	unknown bool
 	// undeletions is the snapshot's count when the user was asked.
 	undeletions uint64
+	// undeletedBy is the latest time that the last of those can have had.
+	undeletedBy time.Time
 	// sandbox is set if the ID is a sandbox's, and is as the user was shown it.
 	sandbox *api.Sandbox
 }
@@ -130,7 +139,10 @@ func (d deletion) remove(ctx context.Context, r *remote, how client.Deletion) er
 func (r *remote) evenIfTrashed(ctx context.Context, arg string) (*api.GetSnapshotResponse, error) {
 	if client.IsName(arg) {
 		s, chain, err := r.Snapshot(ctx, arg)
-		return &api.GetSnapshotResponse{Snapshot: s, Chain: chain}, err
+		if err != nil || s.Undeletions == 0 {
+			return &api.GetSnapshotResponse{Snapshot: s, Chain: chain}, err
+		}
+		arg = s.Id // Only the next read has the undeletion's age.
 	}
 	return r.Raw().GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: arg, OrTrashed: true})
 }
@@ -147,6 +159,7 @@ func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string,
 	case err != nil:
 		return deletion{}, "", err
 	}
+	undeletedBy := time.Now().Add(-time.Duration(found.UndeletedAgoMs) * time.Millisecond)
 	s := found.Snapshot
 	for _, l := range found.Chain {
 		s.Size = s.Size + l.Spec.GetSize()
@@ -157,7 +170,7 @@ func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string,
 	if client.IsName(arg) && !slices.Contains(names, arg) { // It has just moved, which the deletion must notice.
 		names = append(names, arg)
 	}
-	return deletion{id: s.Id, names: names, namespace: s.Namespace, undeletions: s.Undeletions}, describeSnapshot(s, names), err
+	return deletion{id: s.Id, names: names, namespace: s.Namespace, undeletions: s.Undeletions, undeletedBy: undeletedBy}, describeSnapshot(s, names), err
 }
 
 func describeSnapshot(s *api.Snapshot, names []string) string {

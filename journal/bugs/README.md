@@ -71,6 +71,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | Another reader made `attach` forget its VM. | Fixed | `TestAttach` in `test` | SIGTERM keeps a hold that was taken over. | [Journal](../../journal/bugs/another-reader-made-attach-forget-its-vm.md) |
 | Lost data | `in_favour_of` trusted a checkpoint whose sandbox was about to go. | Fixed | `TestNothingGoesInFavourOfACheckpointWhoseSandboxGoesFirst`, `TestSnapshotsLastAsLongAsAModelSays` in `internal/tenancy/retention` | A listing reads one more row for each checkpoint, and a snapshot has four more fields in the API. | [Journal](../../journal/bugs/in-favour-of-trusted-a-doomed-checkpoint.md) |
 | Lost data | A sandbox's creation succeeded, and kept an earlier and shorter life. | Fixed | `TestARepeatedCreationMakesTheSandboxLastAsAsked`, `TestSnapshotsLastAsLongAsAModelSays` in `internal/tenancy/retention` | A repeat under a new token moves the expiry, and raises `expiry_version`. | [Journal](../../journal/bugs/a-creation-kept-a-shorter-life.md) |
+| Lost data | An `rm` that was cut off deleted a snapshot that had been undeleted meanwhile. | Fixed | `TestAnRmThatWasCutOffUndoesNoUndeletion` in `test` | After a change of leader, `rm` may refuse a snapshot that has just been undeleted. | [Journal](../../journal/bugs/a-delayed-rm-undid-an-undeletion.md) |
 | Lost data | An undeleted checkpoint left its sandbox, and made a rule delete an unrelated push. | Fixed | `TestAnUndeletedCheckpointDisplacesNothingOutsideItsSandbox`, `TestANamedCheckpointThatOutlivesItsSandboxDisplacesNothing`, `TestSnapshotsLastAsLongAsAModelSays` in `internal/tenancy/retention` | Keep-last deletes a former checkpoint only in favour of its descendants. | [Journal](../../journal/bugs/an-undeleted-checkpoint-displaced-a-push.md) |
 | Lost data | A rule deleted the checkpoints of a sandbox that was in the trash. | Fixed | `TestASandboxComesBackWithAllItsCheckpoints`, `TestSnapshotsLastAsLongAsAModelSays` in `internal/tenancy/retention` | Those checkpoints stay longer. The row of an undeleted sandbox has two more fields. | [Journal](../../journal/bugs/a-rule-emptied-a-trashed-sandbox.md) |
 | Lost data | A squash that was cut off for a token window deleted its copy as well as the original. | Fixed | `TestTheLateRepeatOfASquashKeepsItsCopy` in `internal/tenancy/retention` | If somebody else deleted the original a token window earlier, the copy stays, as it does with no trash. | [Journal](../../journal/bugs/a-squash-deleted-its-own-copy.md) |
