@@ -118,7 +118,10 @@ class Scheduler:
                 with contextlib.suppress(TidemarkError):
                     volume.extend(self.cluster.sign_grant(host, snapshot=volume.info.snapshot, namespace=box.namespace))
             volume.extend(self.cluster.sign_grant(host, sandbox=rescued))
-            volume.checkpoint(vmm=NoVm(), save_as=rescued.name)
+            if "memory" in volume.info.files:
+                volume.checkpoint(vmm=NoVm(), save_as=rescued.name)
+            else:  # NoVm would drop a file called state, which is plain data here.
+                volume.checkpoint(as_is=True, save_as=rescued.name)
         volume.close(discard=True)
 
     def drain(self, host: str, *targets: str) -> None:

@@ -15,7 +15,7 @@ func TestASweepAfterARebootSavesOnlyTheSandboxesThatExist(t *testing.T) {
 	w, h := s.w, s.host
 	key := strings.Fields(w.run("api-key", "create", "example", "--write", "ml", "--read", "default", "--sign-grants"))
 	for name, isDeleted := range map[string]bool{"ml/kept": false, "ml/deleted": true} {
-		content := files{"disk": noise(4 * page)}
+		content := files{"disk": noise(4 * page), "state": noise(page)} // with no memory, that is plain data
 		w.run("sandbox", "create", name, w.push(content))
 		h.KillAll()
 		h.boot(recoveredCard)

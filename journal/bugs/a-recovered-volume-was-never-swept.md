@@ -22,3 +22,8 @@ So if the sandbox still exists, both commands first save them as a new one. If t
 |---|---|
 | Leave the volume open while its sandbox exists | The sandbox could not run on that host again, since the volume has its name. |
 | List the sandbox only once it is deleted | A listing would need the catalog, and nothing would say whose work it is. |
+
+## Review
+
+A tester (a model) found that the rescue always left the VM out. That dropped a data file called `state` from a sandbox with no VM, and the volume was then discarded with its synced writes.
+The example now saves a volume that has no `memory` as it is. The test's sandbox has such a file.
