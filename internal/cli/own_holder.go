@@ -86,21 +86,10 @@ func directoryTag(dir string) (string, error) {
 }
 
 // registerForOneRun is for a machine whose lasting holders take half of its quota, as when
-// each command runs in a new container. The run gives this holder's room back, with retireHolder.
-func (r *remote) registerForOneRun(ctx context.Context, name string, life ids.Life) (_ *client.Host, err error) {
-	life.Directory += "-" + rand.Text()
-	r.holderOfRun, _, err = r.registerRunning(ctx, &api.RegisterHostRequest{Host: name, BootId: life.String()}, api.CommandState_COMMAND_STATE_LAST_ENDED)
-	return r.holderOfRun, err
-}
-
-// retireHolder reports the end of a holder that only this run has used, so that shard 0 fences it once it is empty.
+// each command runs in a new container. Shard 0 fences this holder once the run has reported its end and it is empty.
 // A fence from here could end a hold that was taken after any listing.
-func (r *remote) retireHolder(context.Context) {
-	if r.holderOfRun == nil {
-		return
-	}
-	for _, report := range r.lastReports {
-		report()
-	}
-	r.lastReports = nil
+func (r *remote) registerForOneRun(ctx context.Context, name string, life ids.Life) (*client.Host, error) {
+	life.Directory += "-" + rand.Text()
+	host, _, err := r.registerRunning(ctx, &api.RegisterHostRequest{Host: name, BootId: life.String()}, api.CommandState_COMMAND_STATE_LAST_ENDED)
+	return host, err
 }

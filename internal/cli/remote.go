@@ -43,7 +43,6 @@ type remote struct {
 	grant          string
 	cited          []string
 	journal        *client.Journal // set by ownHost
-	holderOfRun    *client.Host    // set if no other run uses this one's holder
 	lastReports    []func()        // from registerRunning
 	takesTickets   bool            // set by a command that stays to answer roll calls
 	yes            bool
@@ -78,7 +77,6 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 
 // disconnect closes the client even after Ctrl-C, so that an interrupted request leaves no hold.
 func (r *remote) disconnect(ctx context.Context) error {
-	r.retireHolder(ctx)
 	for _, report := range r.lastReports {
 		report()
 	}
