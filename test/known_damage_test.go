@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (w *world) awaitMissing(snapshot string) {
@@ -97,4 +98,19 @@ func TestACopyReportsTheDamageOfItsSource(t *testing.T) {
 	_, err := files.Copy(w.ctx, w.host, w.host, original, files.CopyOptions{Namespace: "copies"})
 	w.wantError(err, client.ErrCorrupt)
 	w.awaitMissing(original)
+}
+
+func TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage(t *testing.T) {
+	bug := knownbug.Open(t, "confirmed-on-a-suspect-layer")
+	w := alteredStore(t, config.Collector{}, func(*http.Response) {})
+	parent := w.cli(0, "push", "--no-encryption", "disk="+w.file(noise(1<<20)))
+	damaged := w.chain(parent)[0]
+	draft := w.add(damaged.Id, randomLayers(1)...)
+	w.flipBitBeforeEnd(damaged, 1<<19)
+	w.cli(5, "restore", parent, w.TempDir())
+	child, err := draft.Publish(w.within(3*time.Second), "", nil)
+	if err == nil {
+		bug.Fatalf("%s is confirmed, and cannot be read", child.Id)
+	}
+	w.wantError(err, api.Unavailable)
 }

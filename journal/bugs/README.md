@@ -31,6 +31,7 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
+| Lost data | A snapshot is confirmed on a damaged layer in the seconds after a reader has reported it. | Open | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` in `test` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
 | Lost data | The host's `sync` and `sync -f` do not sync a volume. | Open | `TestASyncOfTheWholeMountKeepsItsWrites` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
 | Lost data | After a file was removed on a full state disk, a reboot made all of its volume's synced writes unusable. | Fixed | `TestACutThatTheLogHasNoRoomForLosesNoFlushedWrite` in `internal/agent/overlay` | Another sync and a flush, only on a full disk. | [Journal](../../journal/bugs/a-removal-on-a-full-disk-cost-all-synced-writes.md) |
@@ -278,6 +279,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | A node that missed `keys add-root`, and could not read the bucket's keyring, kept shards that it could not serve. | Fixed | `TestANodeThatCannotLearnTheLogsKeyHandsItsShardsOver` in `test` |  | [Journal](../../journal/bugs/a-leader-without-the-logs-key-kept-its-shard.md) |
 | Hang | A capture that does not fit fills the state disk, so no volume of the host can be saved. | Fixed | `TestACaptureThatDoesNotFitLeavesOtherVolumesAWayToBeSaved` in `internal/agent` | A capture fails up to 8 MiB and 0.4% of the unsaved bytes sooner. | [Journal](../../journal/bugs/a-failed-capture-took-the-last-block.md) |
 | Hang | Each volume's first 64 MiB can take all the room that is kept for captures. | Fixed | `TestManySmallWritersLeaveRoomToCaptureAVM` in `internal/agent` | Such writes get `ENOSPC` sooner, and take a `statfs` for each 4 MiB. | [Journal](../../journal/bugs/small-writers-took-the-room-for-captures.md) |
+| Hang | In Python and TypeScript, a `prune` of a large namespace always times out. | Fixed | `TestAPruneOutlastsTheListingOfALargeNamespace` in `test/sdk` | With no timeout set, such a call to a cluster that is down fails after 90 s, and not 30. | [Journal](../../journal/bugs/the-sdks-gave-up-on-a-long-prune.md) |
+| Leak | A leader whose clock is far ahead leaves a link's small row until that date. | Open | `TestASealUnderAFastClockDatesNoTokenFarAhead` in `internal/shard` |  | [Journal](../../journal/bugs/a-fast-clock-dated-a-links-token-far-ahead.md) |
 | Leak | Each checkpoint with a wrong `--firecracker-dir` left another copy of the VM's memory there. | Fixed | `TestCheckpointsWithAWrongDirectoryDoNotFillIt` in `internal/agent` | None | [Journal](../../journal/bugs/a-wrong-directory-filled-with-copies-of-memory.md) |
 | Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Fixed | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test`, `TestAHoldThatIsTakenAfterTheListingSparesItsHolder` in `internal/shard` | 400 new containers an hour, and not 500. A new table, and a new call between shards. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
 | Leak | After a reboot, a volume with synced writes was listed with no sandbox, so no scheduler closed it. | Fixed | `TestASweepAfterARebootSavesOnlyTheSandboxesThatExist` in `internal/agent` | The example keeps rescued work as a new sandbox. | [Journal](../../journal/bugs/a-recovered-volume-was-never-swept.md) |

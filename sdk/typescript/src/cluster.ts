@@ -24,7 +24,7 @@ export interface ClusterOptions {
   authority?: string;
   /** The path of a file from `tidemark certs issue`. The default is in TIDEMARK_CREDENTIAL. */
   credential?: string;
-  /** How long a call keeps trying. The default is 30 s. */
+  /** How long a call keeps trying. The default is 30 s, and 90 s for a call that reads a whole namespace. */
   timeoutMs?: number;
   /**
    * With this, bare pins, adds and releases do not wait for the bucket, and so go on while it is down. It is off
@@ -95,7 +95,7 @@ export class Cluster {
 
   /** It does not wait for the cluster. */
   constructor(options: ClusterOptions = {}) {
-    const { nodes = process.env.TIDEMARK_NODE ?? "", authority = process.env.TIDEMARK_AUTHORITY, timeoutMs = 30_000 } = options;
+    const { nodes = process.env.TIDEMARK_NODE ?? "", authority = process.env.TIDEMARK_AUTHORITY, timeoutMs } = options;
     const urls = typeof nodes === "string" ? nodes.split(/[\s,]+/).filter(Boolean) : nodes;
     if (urls.length === 0) throw new ConfigurationError("give the URL of at least one node, or set TIDEMARK_NODE");
     // Who the caller is comes from the options or from the environment, and never from both.

@@ -22,7 +22,7 @@ export interface TokenOptions extends CallOptions {
 }
 
 export interface Limits {
-  timeoutMs: number;
+  timeoutMs: number | undefined;
   /** How long the first try of a call may take. It doubles whenever it runs out. */
   tryTimeoutMs: number;
   /** A call ends early if no connection can be made for this long. */
@@ -37,6 +37,8 @@ const firstPauseMs = 10;
 const longestPauseMs = 1000;
 // These calls read a whole namespace, so a long silence does not show that their node is stuck. A probe does.
 const longCalls = /\/(PlanRetention|Prune|ListEvents|PlanDeletion|DeleteNamespace)$/;
+// A node may list for 40 s before it begins to answer a long call.
+const defaultTimeoutMs = (procedure: string): number => (longCalls.test(procedure) ? 90_000 : 30_000);
 const probe = "/tidemark.v1.RepositoryService/GetTopology";
 const holdCalls = /\/(Pin|AddLayers|Release)$/;
 // Connect gives these codes to errors that leave the outcome open.
@@ -82,7 +84,7 @@ export class Transport {
   async #deliver(procedure: string, request: object, { timeoutMs, signal }: CallOptions): Promise<string> {
     const body = encode(request);
     let lastReached = performance.now();
-    const deadline = lastReached + (timeoutMs ?? this.#limits.timeoutMs);
+    const deadline = lastReached + (timeoutMs ?? this.#limits.timeoutMs ?? defaultTimeoutMs(procedure));
     let tryTimeoutMs = this.#limits.tryTimeoutMs;
     let pauseMs = firstPauseMs;
     let at = this.#preferred;

@@ -35,7 +35,7 @@ class Cluster:
     """A client of a cluster's nodes. It is safe to use from many threads.
 
     Each call is repeated, on one node after another and under one token, until its
-    answer is final or `timeout` seconds have passed.
+    answer is final or `timeout` seconds have passed. The default is 30, and 90 for a call that reads a whole namespace.
     """
 
     def __init__(
@@ -45,7 +45,7 @@ class Cluster:
         api_key: str | None = None,
         authority: str | os.PathLike[str] | None = None,
         credential: str | os.PathLike[str] | None = None,
-        timeout: float = 30,
+        timeout: float | None = None,
         early_answers: bool = False,
     ) -> None:
         """It does not wait for the cluster.

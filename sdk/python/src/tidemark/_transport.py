@@ -24,6 +24,8 @@ _FIRST_PAUSE = 0.01
 _LONGEST_PAUSE = 1.0
 # These calls read a whole namespace, so a long silence does not show that their node is stuck. A probe does.
 _LONG_CALLS = ("/PlanRetention", "/Prune", "/ListEvents", "/PlanDeletion", "/DeleteNamespace")
+_DEFAULT_TIMEOUT = 30.0
+_DEFAULT_LONG_TIMEOUT = 90.0  # A node may list for 40 s before it begins to answer.
 # Connect gives these codes to errors that leave the outcome open.
 _OPEN_CODES = ("unavailable", "canceled", "deadline_exceeded", "aborted", "internal", "unknown")
 
@@ -40,7 +42,7 @@ class Transport:
     def __init__(
         self,
         endpoints: Sequence[Endpoint],
-        timeout: float,
+        timeout: float | None,
         try_timeout: float = math.inf,
         max_absence: float = math.inf,
         max_in_flight: int = sys.maxsize,
@@ -63,7 +65,7 @@ class Transport:
         if not self._early_answers:
             request = _made_durable(request)
         try:
-            body = self._deliver(procedure, request, self._timeout if timeout is None else timeout)
+            body = self._deliver(procedure, request, self._timeout_of(procedure) if timeout is None else timeout)
         except TidemarkError as error:
             error.token = getattr(request, "token", None) or None
             raise
@@ -78,6 +80,11 @@ class Transport:
         self._budget = RetryBudget()
         for endpoint in self._endpoints:
             endpoint.reset_after_fork()
+
+    def _timeout_of(self, procedure: str) -> float:
+        if self._timeout is not None:
+            return self._timeout
+        return _DEFAULT_LONG_TIMEOUT if procedure.endswith(_LONG_CALLS) else _DEFAULT_TIMEOUT
 
     def _deliver(self, procedure: str, request: object, timeout: float) -> bytes:
         body = _codec.encode(request)
