@@ -23,3 +23,12 @@ Going on to the next bucket after a failure would be simpler, but one that hangs
 ## What is left
 
 A node whose only copy is of the bucket that its peers have lost gets no objection, as with a single bucket.
+
+## Review
+
+A tester (a model) restarted an honest node while either bucket failed, hung or was slow for its peers, also beside nodes of cb26539d. No peer objected.
+
+Peers do object if their store answers `NoSuchKey` to reads and writes alike, as those of cb26539d do. That ended about a second after the fault.
+It stays so, because silence after a failed write would also silence a peer whose real bucket is full.
+
+By reading: if both buckets lack the probe, the quicker one decides whether the objection counts as that of a node at work. That can differ only for a peer that has compared one bucket alone.

@@ -25,4 +25,4 @@ The status has `lacks_store`, and the command spares a shard's last node that ha
 ## Review
 
 A tester (a model) found that the only node which could open the newest root key might still stop. `lacks_store` now comes from the check that makes a node unfit to lead.
-`TestTheLastNodeThatCanOpenTheNewestRootKeyMayNotStop` in `test` shows it. That check also counts a revoked credential, which was not run.
+`TestTheLastNodeThatCanOpenTheNewestRootKeyMayNotStop` in `test` shows it. That check also counts a revoked credential. With one node of three revoked, only that one may stop.
