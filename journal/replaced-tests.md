@@ -312,7 +312,7 @@ Models that did not write these changes read them.
 
 `TestAnUndeletionKeepsItsAgeUnderANewLeader` was expected to fail. It wanted an age that a new leader cannot know.
 `TestADeletionJustAfterAnUndeletionOutlastsItsLeader` took its place. Its reviewer found it **weaker**: its fault never hit the new read, where [a delay lost a snapshot](bugs/a-new-leader-refused-a-deletion-after-an-undeletion.md#review). That fix is undone, and the old test is back.
-| The simulation lets a hold that nobody was told of end with no record, if its token is below the horizon and its chain has lost a layer on another shard. | `TestRecoveries -seed 4552` failed at 73b2118f, where `refuseAfterAll` rightly wrote no record. Not reviewed yet. |
+| The simulation lets a hold that nobody was told of end with no record, if its token is below the horizon and its chain has lost a layer on another shard. | `TestRecoveries -seed 4552` failed at 73b2118f, where `refuseAfterAll` rightly wrote no record. Its reader found it as strict for every hold that a client was told of, or whose chain is whole. It does not check why any other ended. |
 
 
 ## After a pause within an instruction was refused

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
@@ -41,7 +43,16 @@ func TestASalvageOfDisksGivesUpNoLastSnapshotThatABackupHas(t *testing.T) {
 
 func TestRestoringABackupKeepsTheRevocationsOnTheDisks(t *testing.T) {
 	t.Parallel()
-	w := enter(t, startClusterWithGrants(t, 1))
+	enter(t, startClusterWithGrants(t, 1)).restoreBackupFromBeforeRevocation()
+}
+
+func TestRestoringABackupKeepsTheRevocationsOfPostgresNodes(t *testing.T) {
+	t.Parallel()
+	options := local.Options{Nodes: 1, Shards: 1, Secure: true, Engine: config.EnginePostgres}
+	enter(t, localtest.Start(t, options)).restoreBackupFromBeforeRevocation()
+}
+
+func (w *world) restoreBackupFromBeforeRevocation() {
 	node := w.cluster.Nodes()[0]
 	thief := w.newTenant()
 	taken := w.cli(0, "backup", "take")
@@ -58,6 +69,9 @@ func TestRestoringABackupKeepsTheRevocationsOnTheDisks(t *testing.T) {
 	w.check(os.Remove(records()[0]))
 
 	w.wantText(w.salvageAccount("--to", taken, "--yes", "--even-if-running"), thief.id, "--disk", "nothing was changed")
+	if databases := w.cluster.Databases(); len(databases) > 0 {
+		w.wantText(w.salvageAccount("--database", w.cluster.DatabaseURL(databases[0]), "--disk", node.Dir), "Shard 0 ")
+	}
 	localtest.Salvage(w, w.cluster, "--to", taken, "--disk", node.Dir)
 	w.expect(len(records()) == 1, "the revocation to be undone")
 }

@@ -57,7 +57,6 @@ Read docs/how-to/salvage.md first.`,
 	// See journal/bugs/a-rehearsed-restore-ended-a-serving-cluster.md.
 	flags.BoolVar(&o.EvenIfRunning, "even-if-running", false, "do not check that the old cluster is off; its nodes will exit")
 	cmd.MarkFlagsMutuallyExclusive("to", "database")
-	cmd.MarkFlagsMutuallyExclusive("disk", "database")
 	asker := &remote{}
 	asker.addYesFlag(cmd)
 	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, _ []string) (err error) {

@@ -92,6 +92,11 @@ func (p *Plan) readDisk(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
+	// A node of PostgreSQL has revocations and root keys, but no replicas.
+	rowsAreElsewhere := !p.To.IsZero() || p.Database != ""
+	if _, err := os.Lstat(disk.files); rowsAreElsewhere && errors.Is(err, fs.ErrNotExist) {
+		return p.checkNodeDir(disk.NodeDir)
+	}
 	failures, err := p.visitReplicas(disk, func(shard ids.Shard, at engine.Position, rows engine.Reader) error {
 		return p.offer(ctx, shard, at, replicaOrigin{path, disk.givenUp}, func(visit func(key, value []byte) error) (failure error) {
 			err := rows.Scan([]byte(" "), []byte("\x7f"), func(key, value []byte) bool {

@@ -18,3 +18,10 @@ Revocations are objects in the bucket. Only `--disk` put back those that it had 
 The two flags go together: the rows come from the log, and the revocations and root keys from the disks. A salvage refuses if its own directory has a revocation that would be lost. It does not use that directory unasked, since its root keys may conflict with a keyring that the operator has put back.
 
 With no disk, nothing knows of the revocations. The plan then says that a copy undoes them.
+
+## Review
+
+A tester (a model) found two faults on real processes.
+
+- With PostgreSQL the refusal could not be followed. `--disk` did not go with `--database`, and failed on a directory with no replicas. Both now work. `TestRestoringABackupKeepsTheRevocationsOfPostgresNodes` in `test` shows it.
+- After a leak and a rotation, the later root keys were put back under the backup's master key, which is the leaked one. They now go under the file's newest key. `TestARetiredMasterKeyOpensNoRootKeyThatASalvagePutsBack` in `internal/security/keyring` shows it. If no root key was added, the backup's master key stays until the operator rotates again.

@@ -54,7 +54,8 @@ func (r *Ring) learnFrom(file string, bucket Bucket, masters []Key) error {
 	return err
 }
 
-// PutBack writes those of a ring's root keys that the bucket lacks, if any, under the master key that the bucket's copy has.
+// PutBack writes those of a ring's root keys that the bucket lacks, if any, under the file's newest master key.
+// A bucket that has gone back may have one that has been retired since, and whoever stole that must not get later root keys.
 func PutBack(ctx context.Context, bucket Bucket, masterFile string, ring *Ring) error {
 	masters, err := loadMasters(masterFile)
 	if err != nil {
@@ -64,7 +65,7 @@ func PutBack(ctx context.Context, bucket Bucket, masterFile string, ring *Ring) 
 	if err != nil {
 		return err
 	}
-	roots, master, err := stored.open(masters)
+	roots, _, err := stored.open(masters)
 	switch {
 	case err != nil:
 		return err
@@ -73,5 +74,5 @@ func PutBack(ctx context.Context, bucket Bucket, masterFile string, ring *Ring) 
 	case len(roots) >= len(ring.all()):
 		return nil
 	}
-	return bucket.WriteKeyring(ctx, encode(bucket.Repository(), ring.all(), master), version)
+	return bucket.WriteKeyring(ctx, encode(bucket.Repository(), ring.all(), masters[len(masters)-1]), version)
 }

@@ -534,3 +534,24 @@ func TestOnlyFoundingNeedsAMasterKey(t *testing.T) {
 	founder := start(t, newNode(t, bucket, ""))
 	wantSameKeys(t, start(t, strict), founder)
 }
+
+func TestARetiredMasterKeyOpensNoRootKeyThatASalvagePutsBack(t *testing.T) {
+	bucket := &fakeBucket{}
+	retired, present := newKey(), newKey()
+	file := masterFile(t, retired)
+	o := newNode(t, bucket, file)
+	node := start(t, o)
+	backup := bucket.data
+	setMasters(t, file, retired, present)
+	must(t, Rotate(t.Context(), bucket, file))
+	must(t, AddRoot(t.Context(), bucket, file))
+	must(t, node.refresh(t.Context()))
+
+	bucket.data = backup
+	ring, err := ReadWithCopies(t.Context(), bucket, file, []string{filepath.Dir(o.CacheFile)})
+	must(t, err)
+	must(t, PutBack(t.Context(), bucket, file, ring))
+	_, err = Read(t.Context(), bucket, masterFile(t, retired))
+	wantError(t, err, ErrWrongMaster)
+	wantSameKeys(t, start(t, newNode(t, bucket, masterFile(t, present))), node)
+}
