@@ -731,7 +731,7 @@ type Snapshot struct {
 	DeletedUnixMs        int64    `protobuf:"varint,64,opt,name=deleted_unix_ms,json=deletedUnixMs,proto3" json:"deleted_unix_ms,omitempty"`                  // if it is in the trash: when it was deleted
 	FormerNames          []string `protobuf:"bytes,65,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`                           // if it is in the trash: the names that were removed with it
 	Undeletions          uint64   `protobuf:"varint,66,opt,name=undeletions,proto3" json:"undeletions,omitempty"`                                             // how often it has come back from the trash
-	ReplacedBy           string   `protobuf:"bytes,67,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`                              // with `deleted`: the copy that has taken its place, as in a squash, while the catalog remembers that
+	ReplacedBy           string   `protobuf:"bytes,67,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`                              // with `deleted`: the copy that has taken its place with `same_files`, as in a squash, while the catalog remembers that
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/dirs"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (h host) awaitVolumes(count int) {
@@ -100,4 +102,45 @@ func TestAVolumeClosesIfTheSquashOfItsCheckpointExists(t *testing.T) {
 	w.check(w.sdk.DeleteSnapshot(w.ctx, copies["deleted"]))
 	w.wantError("a close", h.closeIfSaved("deleted"), api.UnsavedWrites)
 	w.check(h.closeIfSaved("kept"))
+}
+
+func TestAVolumeStaysIfACopyThatMayDifferHasReplacedItsCheckpoint(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost()
+	h.boot(recoveredCard)
+	template, _, err := w.sdk.Snapshot(w.ctx, w.run(append(w.pushArgs(files{"disk": noise(page)}), "--no-encryption")...))
+	w.check(err)
+	h.open("vm", template.Id)
+	content := files{"disk": noise(page)}
+	w.check(os.WriteFile(h.insidePath("vm", "disk"), content["disk"], 0))
+	saved, _, err := w.sdk.Snapshot(w.ctx, h.volume("checkpoint", "vm"))
+	w.check(err)
+	falseCopy, err := w.sdk.Raw().Publish(w.ctx, &api.PublishRequest{
+		Token: ids.NewToken().String(), Holder: h.Status().Holder,
+		Head: template.Head, CopyOf: saved.Id, Namespace: saved.Namespace, Labels: saved.Labels,
+	})
+	w.check(err)
+	w.check(w.sdk.Replace(w.ctx, saved.Id, falseCopy.Snapshot.Id))
+	w.wantError("a close", h.closeIfSaved("vm"), api.UnsavedWrites)
+	h.KillAll()
+	h.boot(recoveredCard)
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--as-is"), content)
+}
+
+func TestAVolumeClosesAfterTwoSquashesOfItsCheckpoint(t *testing.T) {
+	bug := knownbug.Open(t, "close-after-two-squashes")
+	w := newWorld(t, 1)
+	h := w.startHost()
+	template := w.push(files{"disk": noise(page)})
+	h.open("vm", template)
+	var last string
+	for range 2 {
+		w.check(os.WriteFile(h.Path("vm", "disk"), noise(page), 0))
+		last = h.checkpoint("vm")
+	}
+	w.run("squash", w.run("squash", "--onto", template, last))
+	if err := h.closeIfSaved("vm"); err != nil {
+		w.wantError("a close", err, api.UnsavedWrites)
+		bug.Fatalf("the work is in a snapshot, and the close got %v", err)
+	}
 }

@@ -152,7 +152,7 @@ func TestATokenIsAnsweredWhileItsSnapshotMayComeBack(t *testing.T) {
 				s.run([]string{"wait", age})
 				s.decide(func(tx *catalog.Tx) {
 					tx.Stay = catalog.Stay{For: (24 * time.Hour).Milliseconds()}
-					tx.ReplaceSnapshot(first.ID, ids.Snapshot{Shard: 1, Serial: 1}, 0)
+					tx.ReplaceSnapshot(first.ID, ids.Snapshot{Shard: 1, Serial: 1}, false, 0)
 				})
 				s.run([]string{"wait", "3h"})
 				s.run([]string{"wait", "3h"})

@@ -99,6 +99,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 	s.Marks = today.Marks
 	s.CopiedWriter = today.CopiedWriter
 	s.ReplacedBy = today.ReplacedBy
+	s.Squashed = today.Squashed
 	return s, nil
 }
 
@@ -133,12 +134,13 @@ func BeingSquashed(v *schema.View, copied ids.Snapshot) ids.Snapshot {
 // ReplaceSnapshot is DeleteSnapshot for a snapshot that a copy replaces, unless that is zero. The tombstone names the
 // copy. From that, the maker of the copy learns whether somebody else's deletion came first, and a later deletion
 // learns that the data still exists. The trash's row names the copy too, since it stands in for a forgotten tombstone.
-func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint64) {
+func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, sameFiles bool, cleared uint64) (toClear uint64) {
 	original, err := tx.Snapshot(id)
 	if err != nil {
 		return 0
 	}
 	original.ReplacedBy = by
+	original.Squashed = sameFiles && by.Serial != 0
 	return tx.DeleteSnapshotRow(original, cleared)
 }
 

@@ -90,6 +90,7 @@ func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64, names []string) (sch
 	tx.State.Cache.Undeleted(id.Serial, tx.Env.Uptime)
 	s.Deleter = 0
 	s.ReplacedBy = ids.Snapshot{}
+	s.Squashed = false
 	if s.Origin.Uploaded != 0 { // Its hold may have ended while it was in the trash.
 		s.Released = s.Undeleted
 	}

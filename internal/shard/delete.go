@@ -123,7 +123,7 @@ func (c *deleteCall) Decide(tx *catalog.Tx) error {
 	}
 	tx.Actor = actorOf(req.Caller)
 	tx.Stay = c.stay
-	c.toClear = tx.ReplaceSnapshot(id, c.replacement, c.cleared)
+	c.toClear = tx.ReplaceSnapshot(id, c.replacement, req.SameFiles, c.cleared)
 	if req.TrashMode == api.TrashMode_TRASH_MODE_PURGE {
 		tx.Purge(id.Serial)
 	}

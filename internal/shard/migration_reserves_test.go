@@ -32,7 +32,7 @@ func (s earlyShard) publishRoot(token uint64) schema.Snapshot {
 // squashInFormat10 leaves the rows that the last release made when a copy replaced a snapshot.
 func (s earlyShard) squashInFormat10(original schema.Snapshot, copied ids.Snapshot) {
 	s.commit(func(tx *catalog.Tx) {
-		tx.ReplaceSnapshot(original.ID, copied, 0)
+		tx.ReplaceSnapshot(original.ID, copied, false, 0)
 		original.ReplacedBy = copied
 		tx.PutRow(schema.ReserveKey(original.ID.Serial), &schema.Reserve{Original: original, Copy: copied})
 		tx.PutReference(schema.Reference{Layer: original.Head.Serial, Kind: schema.ByReserve, By: original.ID.Serial})

@@ -137,7 +137,7 @@ func snapshotReply(s schema.Snapshot) *api.Snapshot {
 	reply.Marks = marksReply(policy.MarksOf(s))
 	reply.UploadBeganUnixMs = s.Origin.Uploaded
 	reply.PublishedBy = stored[api.Actor](s.PublishedBy)
-	if s.Deleted && s.ReplacedBy.Serial != 0 {
+	if s.Deleted && s.Squashed && s.ReplacedBy.Serial != 0 {
 		reply.ReplacedBy = s.ReplacedBy.String()
 	}
 	if s.Checkpoint.Sandbox != 0 {

@@ -35,6 +35,8 @@ type Snapshot struct {
 
 	// ReplacedBy is the copy in favour of which it was deleted, if any.
 	ReplacedBy ids.Snapshot
+	// Squashed says that a squash has made ReplacedBy, which therefore has the same files. It is never set before format 12.
+	Squashed bool
 	// These are copies of Tx.Actor.
 	PublishedBy, DeletedBy string
 	// Key is the wrapped key of its head, if that is encrypted. A tombstone has none.
@@ -167,14 +169,14 @@ func (s *Snapshot) lastFields(c *codec) {
 	copied := s.CopiedWriter != 0
 	released := s.Released != 0
 	hasFormat11Fields := released || copied || stamped || marked || inSandbox || undeleted
-	if c.optional(hasFormat11Fields) {
+	if c.optional(hasFormat11Fields || s.Squashed) {
 		var namedCopies []ids.Snapshot // Only format 10 had any.
 		list(c, &namedCopies, snapshotID)
 	}
-	if !c.optional(hasFormat11Fields) {
+	if !c.optional(hasFormat11Fields || s.Squashed) {
 		return
 	}
-	c.flags(&stamped, &marked, &inSandbox, &undeleted, &copied, &released)
+	c.flags(&stamped, &marked, &inSandbox, &undeleted, &copied, &released, &s.Squashed)
 	if released {
 		nearTime(c, s.Created, &s.Released)
 	}

@@ -1869,7 +1869,7 @@ export interface Snapshot {
   formerNames: string[];
   /** how often it has come back from the trash */
   undeletions: bigint;
-  /** with `deleted`: the copy that has taken its place, as in a squash, while the catalog remembers that */
+  /** with `deleted`: the copy that has taken its place with `same_files`, as in a squash, while the catalog remembers that */
   replacedBy: string;
 }
 

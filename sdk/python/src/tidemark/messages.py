@@ -2014,7 +2014,7 @@ class Snapshot:
     undeletions: int = 0
     """how often it has come back from the trash"""
     replaced_by: str = ""
-    """with `deleted`: the copy that has taken its place, as in a squash, while the catalog remembers that"""
+    """with `deleted`: the copy that has taken its place with `same_files`, as in a squash, while the catalog remembers that"""
 
 
 @dataclass(frozen=True, kw_only=True)
