@@ -307,12 +307,13 @@ Models that did not write these changes read them.
 | Change | Verdict |
 |---|---|
 | `FuzzReplies` takes a frame with a cause for a refusal too, and decodes none that says "too large". | The fuzzer failed on the first kind, which is younger than the test. As strict: such a frame is a refusal, and the client never decodes the other kind. |
+| The simulation lets a hold that nobody was told of end with no record, if its token is below the horizon and its chain has lost a layer on another shard. | `TestRecoveries -seed 4552` failed at 73b2118f, where `refuseAfterAll` rightly wrote no record. Its reader found it as strict for every hold that a client was told of, or whose chain is whole. It does not check why any other ended. |
+| The tenant of `TestUpgrade` sends its key unbound, as a client of the previous release does. | It failed because today's client binds its key, which old nodes refuse. A client that fell back would give its key to a thief who asks. **Narrower:** a new client with an API key no longer works before the nodes are upgraded, as the changelog says. Not reviewed yet. |
 
 ## After the SDKs began to read the count of undeletions
 
 `TestAnUndeletionKeepsItsAgeUnderANewLeader` was expected to fail. It wanted an age that a new leader cannot know.
 `TestADeletionJustAfterAnUndeletionOutlastsItsLeader` took its place. Its reviewer found it **weaker**: its fault never hit the new read, where [a delay lost a snapshot](bugs/a-new-leader-refused-a-deletion-after-an-undeletion.md#review). That fix is undone, and the old test is back.
-| The simulation lets a hold that nobody was told of end with no record, if its token is below the horizon and its chain has lost a layer on another shard. | `TestRecoveries -seed 4552` failed at 73b2118f, where `refuseAfterAll` rightly wrote no record. Its reader found it as strict for every hold that a client was told of, or whose chain is whole. It does not check why any other ended. |
 
 
 ## After a pause within an instruction was refused

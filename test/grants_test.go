@@ -41,12 +41,17 @@ func (w *world) authorityFile() string { return filepath.Join(w.cluster.Authorit
 // newTenant makes a key for a new namespace. The flags are those of `api-key create`.
 func (w *world) newTenant(flags ...string) *tenant {
 	w.Helper()
+	return w.newTenantWith(client.New, flags...)
+}
+
+func (w *world) newTenantWith(connect func(client.Config) (*client.Client, error), flags ...string) *tenant {
+	w.Helper()
 	t := &tenant{namespace: "tenant-" + token()}
 	t.secret = w.cli(0, append([]string{"api-key", "create", "ada", "--write", t.namespace, "--sign-grants"}, flags...)...)
 	var err error
 	t.Signer, err = client.NewSigner(t.secret)
 	w.check(err)
-	t.sdk, err = client.New(client.Config{Nodes: w.cluster.File().URLs(), APIKey: t.secret, Authority: w.authorityFile()})
+	t.sdk, err = connect(client.Config{Nodes: w.cluster.File().URLs(), APIKey: t.secret, Authority: w.authorityFile()})
 	w.check(err)
 	w.Cleanup(func() { w.check(t.sdk.Close(w.within(timeout))) })
 	t.host, err = t.sdk.Register(w.ctx, "laptop", "1")

@@ -133,7 +133,7 @@ func (u *upgrade) fillBeforeUpgrade() {
 	u.check(u.sdk.Fence(u.ctx, u.fenced.ID(), "it was powered off"))
 
 	const century = 100 * 365 * 24 * time.Hour // nothing in a sample may expire
-	u.tenant = u.newTenant("--valid", century.String())
+	u.tenant = u.newTenantWith(clientWithUnboundKey, "--valid", century.String())
 	u.grantedOn, err = u.checkpoint(u.tenant.host, "", client.PublishOptions{Labels: map[string]string{"sandbox": "42"}, TTL: century})
 	u.check(err)
 	u.previousCLI("name", "set", u.tenant.namespace+"/template:latest", u.grantedOn.Id)

@@ -91,8 +91,9 @@ func (o *Owner) noteWriting(began time.Duration) {
 }
 
 // Stalled reports whether the shard has for a while been unable to write its head. An outage takes much longer to begin if the writes hang.
+// A shard that adds layers during an outage never counts as stalled.
 func (o *Owner) Stalled() bool {
-	if o == nil {
+	if o == nil || o.AddsInOutage {
 		return false
 	}
 	if o.Outage() != nil {

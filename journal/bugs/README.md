@@ -22,12 +22,12 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
-| Lost data | 73 | 70 | 3 |
-| Wrong answer | 78 | 75 | 3 |
-| Hole | 12 | 9 | 3 |
-| Hang | 57 | 53 | 4 |
-| Leak | 20 | 19 | 1 |
-| Slight | 44 | 43 | 1 |
+| Lost data | 81 | 77 | 4 |
+| Wrong answer | 85 | 80 | 5 |
+| Hole | 15 | 11 | 4 |
+| Hang | 68 | 66 | 2 |
+| Leak | 26 | 25 | 1 |
+| Slight | 51 | 51 | 0 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|

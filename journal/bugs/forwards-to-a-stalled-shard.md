@@ -24,3 +24,8 @@ Going by `Owner.Outage` alone would have been simpler. But that begins only afte
 ## What is left
 
 A request that was forwarded in the first few seconds still waits for the stuck shard, as for one that has died.
+
+## Review
+
+CI showed that the fix ended all forwards during an outage under `wait_for_store = "never"`: `TestResumesByNameGoOnWhileTheBucketIsDown` and `TestShardsAgreeAgainAfterLostCommits` failed.
+Such a shard still adds layers, so it takes forwards again. With that setting, a save can therefore still go to the one shard that cannot write its head, and its publish then waits.
