@@ -340,3 +340,8 @@ A model that had not weakened these tests judged them. Its changes have had no s
 | `TestTheRepeatOfAnAbandonedPinGivesWay` | Strict again. Each repeat must give way, and there are at least three. A repeat is told from a late first try by its field `unwanted`. |
 | The simulation, against `oneCopyWillDo` | Caught again. A withdrawal now often misses the first copy, even where no other message is lost, and the test fails if none does. |
 | The simulation, against `putBackUnprepared`, `verdictBeforeShipped` and `secondPlaceStays` | **Still weaker,** as far as we know. They were not tried again. |
+
+## A wait for an idle shard's head
+
+`TestCursorsExpireWithTheLog` failed in CI, and in 1 of 6 more runs. A shard lets go of an old base only when it writes a head, at least `log.keep` after the next base. The test left the shard idle,
+so it waited for a head that the background happened to write. It now publishes while it waits. Its limit and its demands of cursors are unchanged. An idle shard still keeps its log longer than `log.keep`.

@@ -268,6 +268,7 @@ func TestCursorsExpireWithTheLog(t *testing.T) {
 	publish()
 	w.cli(0, "backup", "take")
 	eventually(w, "the first is trimmed", func() bool {
+		publish() // A shard lets go of an old base only when it writes a head.
 		_, err := os.Stat(segments[0])
 		return err != nil
 	})
