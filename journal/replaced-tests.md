@@ -300,7 +300,7 @@ Models that did not write these changes read them.
 | Change | Verdict |
 |---|---|
 | `TestANodeWithOtherRootKeysStoresNoKey`, `TestNoRootKeyIsAddedToAKeyringThatHasGoneBack` and `TestASalvageKeepsARootKeyThatOnlyTheDisksHave` give `keys add-root` the flag `--nodes-stopped`. | As strict, says a model that did not write the change. The flag only restores what the command did when no node answered. No assertion has changed, and the second still demands its own refusal's words. |
-| `TestShortLivedContainersDoNotUseUpTheQuotaOfHoldersForGood` waits for shard 0's fence, with `suspect_after` at 2 s. | It has the same bounds, but no longer demands the fence by the command's end, [which lost holds](bugs/a-command-fenced-its-holder-by-a-listing.md). Not reviewed yet. |
+| `TestShortLivedContainersDoNotUseUpTheQuotaOfHoldersForGood` waits for shard 0's fence, with `suspect_after` at 2 s. | It has the same bounds, but no longer demands the fence by the command's end, [which lost holds](bugs/a-command-fenced-its-holder-by-a-listing.md). A model that did not write it found it **looser, by the fix's cost:** the fence may take a minute. It still failed when a planted bug kept the command from reporting its last end. |
 
 ## After the long suites
 
@@ -308,7 +308,7 @@ Models that did not write these changes read them.
 |---|---|
 | `FuzzReplies` takes a frame with a cause for a refusal too, and decodes none that says "too large". | The fuzzer failed on the first kind, which is younger than the test. As strict: such a frame is a refusal, and the client never decodes the other kind. |
 | The simulation lets a hold that nobody was told of end with no record, if its token is below the horizon and its chain has lost a layer on another shard. | `TestRecoveries -seed 4552` failed at 73b2118f, where `refuseAfterAll` rightly wrote no record. Its reader found it as strict for every hold that a client was told of, or whose chain is whole. It does not check why any other ended. |
-| The tenant of `TestUpgrade` sends its key unbound, as a client of the previous release does. | It failed because today's client binds its key, which old nodes refuse. A client that fell back would give its key to a thief who asks. **Narrower:** a new client with an API key no longer works before the nodes are upgraded, as the changelog says. Not reviewed yet. |
+| The tenant of `TestUpgrade` sends its key unbound, as a client of the previous release does. | It failed because today's client binds its key, which old nodes refuse. A client that fell back would give its key to a thief who asks. **Narrower:** a new client with an API key no longer works before the nodes are upgraded, as the changelog says. A second model accepted that, since cb26539d already says to upgrade the nodes first, and no assertion has changed. On real programs, a key from cb26539d worked with both command lines after the upgrade. |
 
 ## After the SDKs began to read the count of undeletions
 
@@ -320,16 +320,17 @@ Models that did not write these changes read them.
 
 `TestFirecrackerUnderStress` demanded that every VM that its owner has paused be saved. It failed once on [the documented refusal](bugs/a-firecracker-was-saved-within-an-instruction.md) of a pause within an access to a port.
 The test was wrong: the agent could pass it only by saving a state that repeats the access, or by running a VM that its owner has paused.
-On that refusal alone, it now checks that the VM is still paused, resumes it and pauses it again. The fifth try must succeed. Its seed, kills and checks of each snapshot are unchanged. Nobody else has checked that yet.
+On that refusal alone, it now checks that the VM is still paused, resumes it and pauses it again. The fifth try must succeed. Its seed, kills and checks of each snapshot are unchanged.
+A second model read that and accepted it. It is looser only in that the first pause need not be saved: any other error still fails it. A repeated try gets no kill of its own.
 
 
 ## Tests that had become weaker
 
-A model that had not weakened these tests judged them. Its changes have had no second reader.
+A model that had not weakened these tests judged them. A second model read its changes. All but the first only add tests, faults or demands.
 
 | Test | Verdict |
 |---|---|
-| `TestFullDisks` | **The test was wrong.** It wanted pins with no ticket served while the store was full, and promise 104 now says that only of `wait_for_store = "never"`. It runs unchanged under that setting. By default, that one step demands a refusal that blames the bucket and says to retry, and then a recovery with no operator. It does not time the refusal. |
+| `TestFullDisks` | **The test was wrong.** It wanted pins with no ticket served while the store was full, and promise 104 now says that only of `wait_for_store = "never"`. It runs unchanged under that setting. By default, that one step demands a refusal that blames the bucket and says to retry, and then a recovery with no operator. It does not time the refusal. The second model ran both halves, which passed. It is as strict under `"never"`, and **weaker by default, as promise 104 is.** One clear refusal satisfies it, however unclear the earlier ones were. |
 | `TestFrozenNodeIsLeft` | The order that it lost is `TestAPinDoesNotWaitBehindAProbeOfAFrozenNode`, with a new client. Five pins have 30 s in all, so a shorter delay goes unseen. |
 | The flood of publishes | `TestAFullShardOfPublishesRefusesNoPin` fills a real shard again, through 16 trunks. `TestAFullShardOfPublishesMakesProgressOnOneCore` does so with three nodes on one core. Both are in `make hardship`, with no race detector. **Still weaker:** `TestTheft`, `NamesUnderFire` and the tests of moving leaders do not run starved. |
 | `TestLostOpensOfSandboxes` | Strict again already. Its excuse for a stray hold went with the bug. |
