@@ -29,6 +29,7 @@ _MAX_IN_FLIGHT = 64
 _PROMPT_REFUSAL = 1.0
 _SETTING_PATIENCE = 5.0
 _EVENT_POLL_INTERVAL = 1.0
+_BYTE_ORDER_MARK = "\ufeff"  # A text from a file that was saved on Windows may begin with it.
 
 
 class Cluster:
@@ -59,7 +60,7 @@ class Cluster:
         """
         if nodes is None:
             nodes = os.environ.get("TIDEMARK_NODE", "")
-        urls = nodes.replace(",", " ").split() if isinstance(nodes, str) else nodes
+        urls = nodes.removeprefix(_BYTE_ORDER_MARK).replace(",", " ").split() if isinstance(nodes, str) else nodes
         if not urls:
             raise ConfigurationError("give the URL of at least one node, or set TIDEMARK_NODE")
         # Who the caller is comes from the arguments or from the environment, and never from both.
@@ -67,7 +68,7 @@ class Cluster:
             api_key = os.environ.get("TIDEMARK_API_KEY") or None
             credential = os.environ.get("TIDEMARK_CREDENTIAL") or None
         if api_key is not None:
-            api_key = api_key.strip()
+            api_key = api_key.removeprefix(_BYTE_ORDER_MARK).strip()
             _grants.split_key(api_key)
         tls = _tls_context(authority or os.environ.get("TIDEMARK_AUTHORITY"), credential)
         self._api_key = api_key
