@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -22,6 +23,8 @@ type Admission struct {
 	callers, tenants *fair.Queue
 	// present counts all of a tenant's calls, also those that wait in callers. No call waits in it.
 	present *fair.Queue
+	// storing is the same for the calls that may wait for the store, since the server has a lower limit for those.
+	storing *fair.Queue
 	// verifying bounds the requests that one caller's seals and publishes send to the store.
 	verifying *fair.Queue
 	// listing gives each tenant one page of snapshots at a time, through however many nodes it asks.
@@ -53,10 +56,13 @@ func NewAdmission(governor *fair.Governor) Admission {
 	const maxPresent = 2048
 	// Three such tenants would reach it too. This stays below it, and lets one tenant have all of maxPresent.
 	const allPresent = 5000
+	// This stays below the server's limit for seals, publishes and new layers. One tenant may have half of it.
+	const allStoring = 2600
 	// A reference keeps a place for about 40 ms on a busy node, so 1,024 allow a tenant 25,000 a second on each shard.
 	places := min(max(128*threads.Most(), 256), 1024)
 	return Admission{
 		present: fair.NewQueue(fair.Limits{Places: maxPresent, MaxCalls: maxPresent, SharedCalls: allPresent, LongestTurn: time.Minute}, nil),
+		storing: fair.NewQueue(fair.Limits{Places: maxPresent, MaxCalls: maxPresent, SharedCalls: allStoring, LongestTurn: time.Minute}, nil),
 		// This limit ensures that one host has only a few calls ahead of its tenant's other hosts.
 		callers:   fair.NewQueue(fair.Limits{Places: 16, MaxCalls: 512, LongestTurn: time.Second}, nil),
 		tenants:   fair.NewQueue(fair.Limits{Places: places, MaxCalls: places + 768, LongestTurn: 100 * time.Millisecond}, governor),
@@ -71,20 +77,18 @@ func NewAdmission(governor *fair.Governor) Admission {
 }
 
 // turns are the turns that one request has in the queues.
-type turns struct{ present, caller, tenant *fair.Turn }
+type turns struct{ storing, present, caller, tenant *fair.Turn }
 
 func (t turns) end() {
 	t.tenant.End()
 	t.caller.End()
 	t.present.End()
+	t.storing.End()
 }
 
 // admit waits for the turn of a request that has been authorised, or denied. A new layer costs one place.
 func (a Admission) admit(ctx context.Context, caller *api.Caller, permit grants.Permit, denied error, cost int) (t turns, err error) {
-	var tenant string // a denied request counts against none
-	if denied == nil {
-		tenant = tenantOf(caller, permit)
-	}
+	tenant := chargedTenant(caller, permit, denied)
 	t.present, err = a.present.Enter(ctx, tenant, 1)
 	if err == nil {
 		t.caller, err = a.callers.Enter(ctx, limitedName(caller), cost)
@@ -96,6 +100,38 @@ func (a Admission) admit(ctx context.Context, caller *api.Caller, permit grants.
 		t.end()
 	}
 	return t, err
+}
+
+// admitToStore is admit for a request that may wait for the store.
+func (a Admission) admitToStore(ctx context.Context, caller *api.Caller, permit grants.Permit, denied error, cost int) (turns, error) {
+	storing, err := a.storing.Enter(ctx, chargedTenant(caller, permit, denied), 1)
+	if err != nil {
+		return turns{}, err
+	}
+	t, err := a.admit(ctx, caller, permit, denied, cost)
+	if err != nil {
+		storing.End()
+		return turns{}, err
+	}
+	t.storing = storing
+	return t, nil
+}
+
+// admitSeal never waits. A seal names no namespace, so it counts against its host, or against all that its key may write.
+func (a Admission) admitSeal(ctx context.Context, caller *api.Caller) (*fair.Turn, error) {
+	share := limitedName(caller)
+	if certs.Role(caller.GetRole()) == certs.User {
+		share = cmp.Or(strings.Join(caller.Write, ","), share)
+	}
+	return a.storing.Enter(ctx, share, 1)
+}
+
+// chargedTenant is tenantOf, except that a denied request counts against no tenant.
+func chargedTenant(caller *api.Caller, permit grants.Permit, denied error) string {
+	if denied != nil {
+		return ""
+	}
+	return tenantOf(caller, permit)
 }
 
 func pinCost(req *api.PinRequest) int {

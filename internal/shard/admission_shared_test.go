@@ -5,6 +5,11 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
+	"github.com/tidemark/tidemark/internal/server/fair"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestFloodingTenantsLeaveRoomInAShard(t *testing.T) {
@@ -31,6 +36,64 @@ func TestFloodingTenantsLeaveRoomInAShard(t *testing.T) {
 			if _, err := present.Enter(t.Context(), "honest", 1); err != nil {
 				t.Fatalf("after the flood, call %d got %v", i, err)
 			}
+		}
+	}
+}
+
+// Each flooding tenant has many keys, and none of its seals ends, as when the store stalls.
+func TestFloodingTenantsLeaveRoomForAnothersSeals(t *testing.T) {
+	const serversLimit = 8192 / 3
+	s := &Shard{Admission: NewAdmission(nil)}
+	var admitted []Call
+	seal := func(tenant string, key int) error {
+		caller := &api.Caller{Role: string(certs.User), Credential: tenant + strconv.Itoa(key), Write: []string{tenant}}
+		call := s.NewCall(&api.SealRequest{Layer: ids.Layer{Serial: 1}.String(), Caller: caller})
+		err := call.Prepare(t.Context())
+		if err == nil {
+			admitted = append(admitted, call)
+		}
+		return err
+	}
+	for _, tenant := range []string{"a", "b", "c", "d"} {
+		for key := range serversLimit {
+			if seal(tenant, key) != nil {
+				break
+			}
+		}
+	}
+	if err := seal("honest", 0); err != nil || len(admitted) >= serversLimit {
+		t.Errorf("the shard has %d seals, and another tenant's got %v", len(admitted), err)
+	}
+	publish := func(tenant string) error {
+		_, err := s.Admission.admitToStore(t.Context(), &api.Caller{Role: string(certs.User)}, grants.Permit{Namespace: tenant}, nil, 1)
+		return err
+	}
+	if flooders, honest := publish("a"), publish("honest"); api.ReasonOf(flooders) != api.Overloaded || honest != nil {
+		t.Errorf("a flooder's publish got %v, and another's %v", flooders, honest)
+	}
+	for _, call := range admitted {
+		call.End()
+	}
+	for key := range 1024 {
+		if err := seal("a", key); err != nil {
+			t.Fatalf("after the flood, seal %d got %v", key, err)
+		}
+	}
+}
+
+// Each tenant takes half of what the earlier ones have left.
+func TestTenantsThatFloodInTurnLeaveRoomInAShard(t *testing.T) {
+	bug := knownbug.Open(t, "many-tenants-fill-a-shard")
+	a := NewAdmission(nil)
+	for calls, queue := range map[string]*fair.Queue{"pin": a.present, "publish": a.storing} {
+		for tenant := range 20 {
+			var err error
+			for err == nil {
+				_, err = queue.Enter(t.Context(), strconv.Itoa(tenant), 1)
+			}
+		}
+		if _, err := queue.Enter(t.Context(), "honest", 1); err != nil {
+			bug.Errorf("another tenant's only %s got %v", calls, err)
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (c *addCall) Prepare(ctx context.Context) (err error) {
 	}
 	applyPermit(&add.Request, c.permit, c.denied)
 	s.setPayer(ctx, add, c.permit)
-	c.turn, err = s.Admission.admit(ctx, req.Caller, c.permit, c.denied, len(add.Specs))
+	c.turn, err = s.Admission.admitToStore(ctx, req.Caller, c.permit, c.denied, len(add.Specs))
 	if err != nil {
 		return err
 	}

@@ -29,25 +29,30 @@ func (s *Shard) Seal(ctx context.Context, req *api.SealRequest) (*api.SealRespon
 
 type sealCall struct {
 	sealing
-	layer string
+	layer    string
+	admitted *fair.Turn
 }
 
 func (s *Shard) newSealCall(req *api.SealRequest) *sealCall {
-	return &sealCall{sealing{s: s, caller: req.Caller, uploaded: req.Uploaded}, req.Layer}
+	return &sealCall{sealing: sealing{s: s, caller: req.Caller, uploaded: req.Uploaded}, layer: req.Layer}
 }
 
-func (c *sealCall) Prepare(context.Context) error {
+func (c *sealCall) Prepare(ctx context.Context) (err error) {
 	f := newForm("seal")
 	c.head = field(f, "layer", c.layer, ids.ParseLayer)
 	c.decision = func(tx *catalog.Tx, found findings) error { return tx.Seal(c.head, found.verdicts) }
-	return f.err
+	if f.err != nil {
+		return f.err
+	}
+	c.admitted, err = c.s.Admission.admitSeal(ctx, c.caller)
+	return err
 }
 
 func (c *sealCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
 	return &api.SealResponse{}, c.conclude(ctx, decided)
 }
 
-func (c *sealCall) End() {}
+func (c *sealCall) End() { c.admitted.End() }
 
 // A sealing is the part of a call that asks the store about the open part of a chain, and then decides.
 // It decides even if the store has failed, because a retry must get its first
