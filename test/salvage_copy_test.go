@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // The bucket is as a backup would be. It has two snapshots, and lacks those that have replaced them on the disk.
@@ -74,4 +75,29 @@ func (w *world) restoreBackupFromBeforeRevocation() {
 	}
 	localtest.Salvage(w, w.cluster, "--to", taken, "--disk", node.Dir)
 	w.expect(len(records()) == 1, "the revocation to be undone")
+}
+
+// The bucket is as a backup from before the revocation would be, and every disk is lost.
+func TestRestoringABackupWithNoDiskRevivesNoKey(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "backup-undoes-revocations")
+	w := enter(t, startClusterWithGrants(t, 1))
+	thief := w.newTenant()
+	snapshot := w.publishAs(thief)
+	w.cli(0, "backup", "take")
+	w.revokeID(thief.id)
+	for _, node := range w.cluster.Nodes() {
+		node.Kill()
+	}
+	records, err := filepath.Glob(objectPath(w.store, "tidemark/revoked/"+thief.id))
+	w.check(err)
+	w.expect(len(records) == 1, "no record of the revocation")
+	w.check(os.Remove(records[0]))
+
+	localtest.Salvage(w, w.cluster)
+	_, err = thief.sdk.Raw().GetSnapshot(w.ctx, &api.GetSnapshotRequest{Snapshot: snapshot.Id})
+	if err == nil {
+		bug.Fatalf("the revoked key reads %s again", snapshot.Id)
+	}
+	w.wantError(err, api.Unauthenticated)
 }

@@ -202,6 +202,9 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | A released hold gets fresh URLs while its shard is down, and a new hold after any `gc accept-loss` or a salvage. | Fixed in part | `TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess`, `TestAReleasedHoldGetsNoURLsWhileItsShardIsDown` and `TestASalvageGivesAReleasedHoldNoMoreAccess` in `test` | Each renewal checks its proof, and reads the bucket if its shard is down. An admin's release of a granted hold writes an object. | [Journal](../../journal/bugs/a-released-hold-still-reads.md) |
 | Hole | A tenant that calls its uploads merges stores twice its quota. | Open | `TestAFalseMergeGetsNoMoreThanTheQuota` in `test` |  | [Journal](../../journal/bugs/a-deleted-layer-can-be-uploaded-again.md) |
 | Hole | Three flooding tenants fill a shard's limit on calls, which refuses everybody's. | Fixed in part | `TestFloodingTenantsLeaveRoomInAShard` in `internal/shard` | Several busy tenants each get fewer calls at once. | [Journal](../../journal/bugs/three-tenants-filled-a-shards-limit-on-calls.md) |
+| Hole | Two flooding tenants fill a shard's limit on seals and publishes. | Fixed | `TestFloodingTenantsLeaveRoomForAnothersSeals` in `internal/shard` | One tenant can have 1,300 such calls in a shard, and not 2,048. | [Journal](../../journal/bugs/two-tenants-filled-a-shards-limit-on-seals.md) |
+| Hole | A dozen tenants that flood a stalled shard in turn fill its limits. | Open | `TestTenantsThatFloodInTurnLeaveRoomInAShard` in `internal/shard` |  | [Journal](../../journal/bugs/two-tenants-filled-a-shards-limit-on-seals.md) |
+| Hole | If no disk survives, restoring a backup undoes later revocations. | Open | `TestRestoringABackupWithNoDiskRevivesNoKey` in `test` |  | [Journal](../../journal/bugs/restoring-a-backup-undid-revocations.md) |
 | Hole | Restoring a backup undid later revocations in silence. | Fixed | `TestRestoringABackupKeepsTheRevocationsOnTheDisks` in `test` | None. | [Journal](../../journal/bugs/restoring-a-backup-undid-revocations.md) |
 | Hole | After `keys rotate` and `keys add-root`, the old keys still read new names and labels from the bucket. | Fixed | `TestTheLogIsWrittenUnderTheNewestRootKey`, `TestAChangeOfKeyIsFollowedByABase` and `TestARootKeyThatANodeHasYetToHearOfIsNotLost` in `internal/shipper` | If every copy of the newest root key is lost, so is the log's past, and only the nodes' disks have the catalog. | [Journal](../../journal/bugs/the-log-stays-under-the-first-root-key.md) |
 | Hole | One tenant can fill the nodes' memory with snapshots, and stop everybody's saves. | Fixed | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test`; `TestFullMemoryRefusesOnlyLargeNamespaces` in `internal/catalog/policy` | Every large namespace is refused snapshots from 85% of the memory on, and not from 95%. Small ones save until 95%. | [Journal](../../journal/bugs/one-tenant-filled-the-rows.md) |
@@ -288,6 +291,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | If one key makes its whole DELETE request fail, the other layers of that batch stay too. | Fixed | `TestAKeyThatFailsItsWholeDeleteRequestKeepsNoOtherLayer` in `test`, `TestTheSweepWorksOffABacklogBesideABadKey` in `internal/collector` | 14 more requests to find one bad key among 128. | [Journal](../../journal/bugs/a-bad-key-kept-its-batch.md) |
 | Leak | A stray object whose HEAD keeps failing stops its shard's scan and `fsck`, and `status` is silent. | Fixed | `TestAStrayObjectThatCannotBeReadDoesNotStopTheScan` in `test`, `TestTheScanWorksOffABacklogBesideABadObject` in `internal/collector` | A stale listing together with a failed HEAD can make `fsck` count a stray object that is gone. | [Journal](../../journal/bugs/a-stray-object-stopped-the-scan.md) |
 | Leak | A rule that keeps some 45,000 snapshots with equal labels misses older ones that are due, and does not say so. | Fixed | `TestARuleCleansAFamilyThatIsLargerThanItsMemory` and `TestWindowsFindWhatUnlimitedMemoryDoesOrSayThatTheyHaveNot` in `internal/tenancy/retention` | A pass over such a namespace lists it twice, and once more for each 45,000 snapshots of the group. Beyond about three million it misses some, and says so. | [Journal](../../journal/bugs/a-large-family-was-never-cleaned.md) |
+| Leak | A rule that keeps over three million snapshots with equal labels misses older ones. | Open | `TestARuleExaminesAGroupOfAnySize` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/a-large-family-was-never-cleaned.md) |
+| Leak | A late upload of a layer that was open for over an hour waits for the full scan. | Open | `TestALateUploadOfALayerThatWasLongOpenIsFoundSoon` in `internal/collector` |  | [Journal](../../journal/bugs/a-deleted-layer-can-be-uploaded-again.md) |
 | Leak | A saved volume stayed for good if a shard was away while its host booted. | Fixed | `TestASavedVolumeIsDroppedOnceTheCatalogAnswersAfterAReboot` in `internal/agent` | The catalog is asked every ten seconds about each volume whose checkpoint is unconfirmed or gone. | [Journal](../../journal/bugs/a-saved-volume-stayed-after-a-silent-boot.md) |
 | Leak | Under grants, a checkpoint by the previous version could not be confirmed after a reboot or a fence. | Fixed | `TestARebootDropsASavedVolumeThatHasNoReceiptWhereHostsNeedGrants` in `internal/agent` | A server that finds such a volume reads its journal once more. | [Journal](../../journal/bugs/an-older-checkpoint-could-not-be-confirmed.md) |
 | Leak | A node with `memory_full` still takes new sandboxes. | Fixed | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test` | Sandboxes, names and an empty namespace's rule can get `catalog_full`. | [Journal](../../journal/bugs/one-tenant-filled-the-rows.md) |
@@ -322,6 +327,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | A renewal waits behind a slow checkpoint, which can then get `grant_lapsed`. | Fixed | `TestARenewalDoesNotWaitForAnUpload` in `internal/agent` | None. | [Journal](../../journal/bugs/a-renewal-waited-for-an-upload.md) |
 | Slight | Repeating an attach did not mend the previous version's note of a Firecracker. | Fixed | `TestRepeatingAnAttachCompletesTheNoteOfAnEarlierVersion` in `internal/agent` | None. | [Journal](../../journal/bugs/an-older-attachment-did-not-count.md) |
 | Slight | Some more texts in UTF-16, or with a byte order mark or CR, were refused. | Fixed | `TestATextInUTF16IsNoSavedVM` in `internal/base/vmstate`, `TestTheIssuedFileMayBeInUTF16` in `internal/security/certs`, `TestVariablesMayComeFromFilesThatWindowsHasSaved` in `internal/cli` | None. | [Journal](../../journal/bugs/more-texts-from-windows-were-refused.md) |
+| Slight | The Python SDK refused a byte order mark in its variables. | Fixed | `TestAnSDKsVariablesMayComeFromFilesThatWindowsHasSaved` in `test/sdk` | None. | [Journal](../../journal/bugs/more-texts-from-windows-were-refused.md) |
 | Slight | A power cut soon after an open left a nameless, damaged volume. | Fixed | `TestAPowerCutSoonAfterAnOpenLeavesNoDamagedVolume` in `internal/agent/volume` | An open syncs one small file. That was not measured. | [Journal](../../journal/bugs/a-power-cut-after-an-open-left-a-damaged-volume.md) |
 | Slight | A close was refused after a squash of the volume's checkpoint. | Fixed | `TestAVolumeClosesIfTheSquashOfItsCheckpointExists` in `internal/agent` | `Snapshot` has the field `replaced_by`. Confirming a deleted checkpoint takes up to three more calls. | [Journal](../../journal/bugs/a-close-was-refused-after-a-squash.md) |
 | Slight | A salvage can bring back a sandbox's writer that has no volume. | Fixed | `TestAnAgentGivesUpAPlaceThatASalvageBroughtBack` in `internal/agent` | After a salvage, one call for each close of that boot. | [Journal](../../journal/bugs/a-salvage-left-a-writer-with-no-volume.md) |

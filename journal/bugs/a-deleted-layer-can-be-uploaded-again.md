@@ -33,3 +33,9 @@ A model that read cb26539d suspected a twin, and `TestAFalseMergeGetsNoMoreThanT
 
 It is open too, and no fix was built. An honest namespace at its quota must store the merged layer before the old ones can go, and that layer may be nearly as large as they are. The hostile tenant sends the same request, and a node cannot read its encrypted bytes.
 They differ only later, when the hostile one keeps the old layers, and no quota may delete those. Demanding a hold on a chain as large as the merge would stop nobody, since a tenant that has filled its quota has one.
+
+## A layer that was long open
+
+The quick scan lists only the serials of the last hour or two, but an older open layer may have a fresh URL. Its late upload waits for the full scan. `TestALateUploadOfALayerThatWasLongOpenIsFoundSoon` in `internal/collector` shows it.
+
+It is open, and no fix was built. Starting the quick scan at such a layer would let one old layer turn it into a full scan. It needs a table of the old layers that were lately deleted, to be looked for one by one.

@@ -27,3 +27,7 @@ The summary keeps only the lines on which an older snapshot has a place. A table
 | Windows with a summary | Chosen. |
 
 On 3,000 random families of 200 snapshots, the windows never found a snapshot due that unlimited memory does not. A first version missed 162, because a ranking did not note the covers of its oldest date. After that, every complete run found the same.
+
+## What is left
+
+`TestARuleExaminesAGroupOfAnySize` shows the bound of 64 windows, and is marked as open. No fix was built. Without the bound, the work grows with the square of the group and holds up other namespaces. A pass that went on from the last one's summary would delete on stale knowledge.

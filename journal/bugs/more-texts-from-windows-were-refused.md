@@ -15,4 +15,6 @@ These readers did not go through package `textfile`.
 
 ## Fix
 
-They do now. The Python SDK is unchanged, and refuses a byte order mark in those variables.
+They do now.
+
+The Python SDK refused the mark in both variables too, since Python does not count it as white space. It now drops it. `TestAnSDKsVariablesMayComeFromFilesThatWindowsHasSaved` in `test/sdk` shows that.

@@ -25,3 +25,8 @@ A tester (a model) found two faults on real processes.
 
 - With PostgreSQL the refusal could not be followed. `--disk` did not go with `--database`, and failed on a directory with no replicas. Both now work. `TestRestoringABackupKeepsTheRevocationsOfPostgresNodes` in `test` shows it.
 - After a leak and a rotation, the later root keys were put back under the backup's master key, which is the leaked one. They now go under the file's newest key. `TestARetiredMasterKeyOpensNoRootKeyThatASalvagePutsBack` in `internal/security/keyring` shows it. If no root key was added, the backup's master key stays until the operator rotates again.
+
+## What is left
+
+`TestRestoringABackupWithNoDiskRevivesNoKey` in `test` shows the case with no disk, and is marked as open. The shards' logs cannot help: revocations are not in the catalog, and a copy's log is as old as the copy.
+With the bucket and every disk gone, what is left is the same whether or not the key was revoked. The only remedy is for such a salvage to revoke every credential, which would lock out the hosts whose holds it must collect.

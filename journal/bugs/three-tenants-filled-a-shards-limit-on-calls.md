@@ -21,5 +21,5 @@ A lower limit for each tenant would only have moved the hole to four or five ten
 
 ## What is left
 
-By reading, these remain. About a dozen tenants that flood one after another, while no call ends, take all the places. Seals and publishes have a limit of 2,730, which two tenants can reach.
+By reading, these remain. About a dozen tenants that flood one after another, while no call ends, take all the places. Seals and publishes [got the same fix later](two-tenants-filled-a-shards-limit-on-seals.md).
 Floods from many addresses and tiny TLS records were not tried.

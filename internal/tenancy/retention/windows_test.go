@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // findings is a visitor that keeps the due snapshots.
@@ -96,5 +97,23 @@ func TestWindowsFindWhatUnlimitedMemoryDoesOrSayThatTheyHaveNot(t *testing.T) {
 	}
 	if complete < 5 || complete > seeds-5 {
 		t.Errorf("%d of %d runs were complete, so one of the two cases is hardly tested", complete, seeds)
+	}
+}
+
+// With so little memory, a window holds one snapshot, and these few stand for millions.
+func TestARuleExaminesAGroupOfAnySize(t *testing.T) {
+	bug := knownbug.Open(t, "rule-keeps-millions")
+	const count = 2 * mostWindows
+	shard := &crowdedShard{snapshots: randomFamily(rand.New(rand.NewPCG(1, 0)), count)}
+	l := &listing{cluster: shard, sizes: Sizes{Batch: 16, Memory: 4}, rule: &api.RetentionRule{KeepLast: 1}, now: count}
+	var found findings
+	found.begin()
+	must(0, l.runInWindows(t.Context(), wholeShards([]uint32{0}), &found, func(*api.Snapshot) bool { return true }))
+	if found.examined == count {
+		return
+	}
+	bug.Errorf("%d of %d snapshots were examined", found.examined, count)
+	if !l.incomplete {
+		t.Error("the pass does not say that it has missed some")
 	}
 }
