@@ -42,8 +42,10 @@ type Volume struct {
 	Sandbox           *OpenedSandbox         `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                                                       // the one that it writes, if any, as it was after its last checkpoint
 	CheckpointEveryMs int64                  `protobuf:"varint,360,opt,name=checkpoint_every_ms,json=checkpointEveryMs,proto3" json:"checkpoint_every_ms,omitempty"`                      // see ScheduleCheckpoints; 0 if it has no schedule
 	Recovered         bool                   `protobuf:"varint,361,opt,name=recovered,proto3" json:"recovered,omitempty"`                                                                 // it has what a reboot has left of its work, and can only be saved and closed
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A recovered volume's file `state` may be data, or a whole VM's. Save it with `as_is`, since `no_vm` drops that file.
+	KeepsState    bool `protobuf:"varint,362,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -177,6 +179,13 @@ func (x *Volume) GetCheckpointEveryMs() int64 {
 func (x *Volume) GetRecovered() bool {
 	if x != nil {
 		return x.Recovered
+	}
+	return false
+}
+
+func (x *Volume) GetKeepsState() bool {
+	if x != nil {
+		return x.KeepsState
 	}
 	return false
 }
@@ -2120,7 +2129,7 @@ var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\vtidemark.v1\x1a\vimage.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\xa9\x04\n" +
+	"\vagent.proto\x12\vtidemark.v1\x1a\vimage.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\xcb\x04\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -2138,7 +2147,9 @@ const file_agent_proto_rawDesc = "" +
 	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x124\n" +
 	"\asandbox\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\asandbox\x12/\n" +
 	"\x13checkpoint_every_ms\x18\xe8\x02 \x01(\x03R\x11checkpointEveryMs\x12\x1d\n" +
-	"\trecovered\x18\xe9\x02 \x01(\bR\trecovered\x1a8\n" +
+	"\trecovered\x18\xe9\x02 \x01(\bR\trecovered\x12 \n" +
+	"\vkeeps_state\x18\xea\x02 \x01(\bR\n" +
+	"keepsState\x1a8\n" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -15,7 +15,7 @@ import sys
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
-from itertools import cycle
+from itertools import count, cycle
 
 from tidemark import Agent, Cluster, Image, NoVm, Sandbox, TidemarkError, Volume, errors
 
@@ -112,17 +112,22 @@ class Scheduler:
         """Closes a deposed volume. What a reboot has left of a sandbox that still exists becomes NAME.recovered-GENERATION."""
         has_only_copy = volume.info.recovered and volume.info.sandbox and volume.info.sandbox.deposed
         if has_only_copy and box and not box.deleted:
-            rescued = self.sandboxes.create(f"{box.name}.recovered-{generation_of(volume)}", None)
+            rescued = self._create_empty(f"{box.name}.recovered-{generation_of(volume)}")
             if volume.info.snapshot:
                 # A host that was fenced while it was down needs this for its holds. The checkpoint says if it has none.
                 with contextlib.suppress(TidemarkError):
                     volume.extend(self.cluster.sign_grant(host, snapshot=volume.info.snapshot, namespace=box.namespace))
             volume.extend(self.cluster.sign_grant(host, sandbox=rescued))
-            if "memory" in volume.info.files:
-                volume.checkpoint(vmm=NoVm(), save_as=rescued.name)
-            else:  # NoVm would drop a file called state, which is plain data here.
-                volume.checkpoint(as_is=True, save_as=rescued.name)
+            save_recovered(volume, rescued.name)
         volume.close(discard=True)
+
+    def _create_empty(self, name: str) -> Sandbox:
+        """Numbers the name if it has a checkpoint. That may be an interrupted rescue's, but nothing proves it."""
+        candidate, numbers = name, count(2)
+        while True:
+            with contextlib.suppress(errors.AlreadyExistsError):
+                return self.sandboxes.create(candidate, None)
+            candidate = f"{name}-{next(numbers)}"
 
     def drain(self, host: str, *targets: str) -> None:
         """Cordons a host, and moves its sandboxes to the targets with all their work.
@@ -200,6 +205,14 @@ class Scheduler:
     def _volume(self, box: Sandbox, host: str) -> Volume | None:
         volumes = self.agents[host].list_volumes() if host in self.agents else []
         return next((volume for volume in volumes if volume.name == box.id), None)
+
+
+def save_recovered(volume: Volume, name: str) -> None:
+    if "memory" in volume.info.files and not volume.info.keeps_state:
+        with contextlib.suppress(errors.InvalidArgumentError):  # Another file may be a saved VM, which only as_is saves.
+            volume.checkpoint(vmm=NoVm(), save_as=name)
+            return
+    volume.checkpoint(as_is=True, save_as=name)
 
 
 def generation_of(volume: Volume) -> int:

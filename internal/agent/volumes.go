@@ -330,6 +330,7 @@ func (a *agent) describe(v *volume.Volume) *api.Volume {
 		Terms:        status.Terms,
 		Sandbox:      describeSandbox(status),
 		Recovered:    v.IsRecovered(),
+		KeepsState:   v.KeepsState(),
 	}
 	described.CheckpointEveryMs = a.scheduleOf(v).GetEveryMs()
 	for _, file := range v.Files() {

@@ -102,6 +102,12 @@ func (v *Volume) LostMemory() string {
 	return v.record.Memory
 }
 
+// KeepsState reports whether a recovered volume should be saved with --as-is. Unlike that, --no-vm looks for
+// a saved VM. But it drops the file state, which is useless only in a VM that is lost or outdated.
+func (v *Volume) KeepsState() bool {
+	return v.IsRecovered() && v.LostMemory() == "" && v.File("state") != nil && !v.hasOutdatedVM()
+}
+
 // rebootProblem says what to do with a recovered volume, and returns nil for any other.
 func (v *Volume) rebootProblem() error {
 	lost := v.rebooted
@@ -117,8 +123,7 @@ func (v *Volume) rebootProblem() error {
 	} else if !v.HasChanges() {
 		return rebootError("the writes that were synced have been saved; close it, and open its last snapshot")
 	}
-	// Unlike --as-is, --no-vm looks for a saved VM. But it drops the file state, which is useless only in a VM that is lost or outdated.
-	keepsState := v.LostMemory() == "" && v.File("state") != nil && !v.hasOutdatedVM()
+	keepsState := v.KeepsState()
 	flags := "--no-vm"
 	if keepsState {
 		flags = "--as-is"

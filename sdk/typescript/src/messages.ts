@@ -2014,6 +2014,8 @@ export interface Volume {
   checkpointEveryMs: number;
   /** it has what a reboot has left of its work, and can only be saved and closed */
   recovered: boolean;
+  /** A recovered volume's file `state` may be data, or a whole VM's. Save it with `as_is`, since `no_vm` drops that file. */
+  keepsState: boolean;
 }
 
 /** Fetches a snapshot into the host's cache, and answers when that is done. The working set comes first, and then

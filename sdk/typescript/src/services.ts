@@ -1359,6 +1359,7 @@ const schema: Schema = {
     sandbox: { type: "OpenedSandbox", shape: "optional" },
     checkpointEveryMs: { type: "number" },
     recovered: { type: "boolean" },
+    keepsState: { type: "boolean" },
   },
   WarmSnapshotRequest: {
     snapshot: { type: "string" },

@@ -2169,6 +2169,8 @@ class Volume:
     """see ScheduleCheckpoints; 0 if it has no schedule"""
     recovered: bool = False
     """it has what a reboot has left of its work, and can only be saved and closed"""
+    keeps_state: bool = False
+    """A recovered volume's file `state` may be data, or a whole VM's. Save it with `as_is`, since `no_vm` drops that file."""
 
 
 @dataclass(frozen=True, kw_only=True)
