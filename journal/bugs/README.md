@@ -33,6 +33,7 @@ Models found these. The counts above leave them out, except that a few were open
 |---|---|---|---|---|---|
 | Lost data | The example's rescue drops data files that are named like a VM's. | Fixed in part | `TestARescueKeepsDataFilesThatAreNamedLikeAVMs`, `TestARescueKeepsADataFileCalledStateBesideAMemoryFile` in `internal/agent` | One field in a listing. | [Journal](../../journal/bugs/a-rescue-dropped-files-named-like-a-vms.md) |
 | Lost data | A snapshot is confirmed on a damaged layer in the seconds after a reader has reported it. | Open | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` in `test` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
+| Lost data | A purge that is held up on its way undoes an undeletion. | Open | `TestAPurgeWithASlowFirstTryUndoesNoUndeletion` in `test` |  | [Journal](../../journal/bugs/a-held-up-purge-undoes-an-undeletion.md) |
 | Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
 | Lost data | The host's `sync` and `sync -f` do not sync a volume. | Open | `TestASyncOfTheWholeMountKeepsItsWrites` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
 | Lost data | After a file was removed on a full state disk, a reboot made all of its volume's synced writes unusable. | Fixed | `TestACutThatTheLogHasNoRoomForLosesNoFlushedWrite` in `internal/agent/overlay` | Another sync and a flush, only on a full disk. | [Journal](../../journal/bugs/a-removal-on-a-full-disk-cost-all-synced-writes.md) |
