@@ -99,10 +99,8 @@ func TestARescueSavesAFileThatMayBeAVMsState(t *testing.T) {
 func TestARescueLeavesAnEarlierOnesSandboxAlone(t *testing.T) {
 	content, earlier := files{"disk": noise(4 * page)}, files{"disk": noise(page)}
 	w, name := rescue(t, content, nil, func(w *world, name string) {
-		dir := w.TempDir()
-		w.check(os.WriteFile(dir+"/disk", earlier["disk"], 0o600))
 		w.run("sandbox", "create", name)
-		w.run("push", dir, "--sandbox", name)
+		w.run(append(w.pushArgs(earlier), "--sandbox", name, "--sequence", "0")...)
 	})
 	w.wantSnapshot(w.sandbox(name).Head, earlier)
 	w.wantSnapshot(w.sandbox(name+"-2").Head, content)
