@@ -150,26 +150,34 @@ func (a *audit) begun(expiryOf string) string {
 	return made
 }
 
-// must is for a call that nothing may refuse.
-func (a *audit) must(method string, req fields, reply any) {
+// must is for a call that nothing may refuse. A failure is in the record, where it breaks a rule.
+func (a *audit) must(method string, req fields, reply any) (succeeded bool) {
 	e := a.begin(event{Op: "call", Name: method})
 	e.Err = a.call(method, req, reply)
-	a.end(e)
+	return a.end(e).Err == ""
 }
 
-// list returns the items under one key of all pages of a listing.
-func list[T any](a *audit, method, key string, req fields) (all []T) {
+// list is listWhole for a caller that leaves a failure to the rule about calls.
+func list[T any](a *audit, method, key string, req fields) []T {
+	all, _ := listWhole[T](a, method, key, req)
+	return all
+}
+
+// listWhole returns the items under one key of all pages of a listing, up to the first page that fails.
+func listWhole[T any](a *audit, method, key string, req fields) (all []T, isWhole bool) {
 	for {
 		var page map[string]json.RawMessage
 		var items []T
 		var next string
-		a.must(method, req, &page)
+		if !a.must(method, req, &page) {
+			return all, false
+		}
 		// An empty field is left out, and then its variable stays empty.
 		_ = json.Unmarshal(page[key], &items)
 		_ = json.Unmarshal(page["nextPageToken"], &next)
 		all = append(all, items...)
 		if next == "" {
-			return all
+			return all, true
 		}
 		req["pageToken"] = next
 	}

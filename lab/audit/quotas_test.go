@@ -2,10 +2,12 @@ package audit
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"testing"
 	"time"
 )
 
@@ -204,32 +206,49 @@ func (r *retainer) series() {
 	}
 }
 
-// look notes the snapshots that have gone, and returns how many that are due have not.
-func (r *retainer) look() (late int) {
+// look notes the snapshots that have gone, and reports whether all that are due have.
+func (r *retainer) look() (noneIsLate bool) {
 	r.mu.Lock()
 	before := slices.Clone(r.watched)
 	r.mu.Unlock()
 	e := r.begin(event{Op: "gone"})
+	snapshots, isWhole := listWhole[snapshot](r.audit, "ListSnapshots", "snapshots", fields{"namespace": retained})
+	if !isWhole {
+		return false
+	}
 	listed := map[string]bool{}
-	for _, s := range list[snapshot](r.audit, "ListSnapshots", "snapshots", fields{"namespace": retained}) {
+	for _, s := range snapshots {
 		listed[s.ID] = true
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	noneIsLate = true
 	for _, id := range before {
 		if !listed[id] {
 			e.Snapshot = id
 			r.end(e)
 			r.watched = slices.DeleteFunc(r.watched, func(other string) bool { return other == id })
 		} else if r.due[id] {
-			late++
+			noneIsLate = false
 		}
 	}
-	return late
+	return noneIsLate
+}
+
+func TestAListingThatFailsShowsNoDeletion(t *testing.T) {
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	r := &retainer{caller: &caller{fleet: &fleet{audit: &audit{ctx: ended}}}, watched: []string{"spared", "due"}, due: map[string]bool{"due": true}}
+	if r.look() {
+		t.Error("with no listing, all that is due counts as deleted")
+	}
+	if gone := r.soFar().of("gone"); len(gone) > 0 {
+		t.Errorf("with no listing, the record has %v", gone)
+	}
 }
 
 func (r *retainer) finish() {
-	r.await("retention deletes all that is due", func() bool { return r.look() == 0 })
+	r.await("retention deletes all that is due", r.look)
 	r.awaitMatchAs("quota", "usage is exact", r.unlikeUsage(retained, int64(len(r.watched))))
 	r.look()
 	for _, n := range list[named](r.audit, "ListNames", "names", fields{"prefix": retained + "/"}) {
