@@ -47,7 +47,7 @@ class Check(Configuration):
         """The first is the program that the nodes run."""
         if "recount" in self.options:
             return ["forgetful", "tidemark-store"]
-        has_test_settings = {"--clocks", "--full-mark-only", "--cold-rows", "syncs"} & set(self.options)
+        has_test_settings = {"--clocks", "--full-mark-only", "--cold-rows", "syncs", "salvages"} & set(self.options)
         helpers = {"upgrade": "previous", "overload": "crowd", "tracked": "stand-in"}
         return ["tidemark-lab" if has_test_settings else "tidemark", "tidemark-store", *{helpers[o] for o in self.options if o in helpers}]
 

@@ -16,15 +16,22 @@ class Operator:
         self.run = world.run
         self.busy = threading.Lock()  # held during a runbook, which has its own step for ending the doubts
 
-    def command(self, *args, remote=True):
-        """Runs a command as an admin, and returns it with its errors among its output."""
+    def command(self, *args, remote=True, interruption=(None, None)):
+        """Runs a command as an admin, and returns it with its errors among its output. An interruption is a delay and a signal."""
         run, t0 = self.run, now()
         options = [word for url in run.urls for word in ("--node", url)] if remote else []
         if remote and run.secure:
             options += ["--credential", run.path("certs", "admin.pem")]
-        done = subprocess.run([run.binary, *args, *options], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env={})
-        run.note("Operator", t0, args=args, code=done.returncode, text=done.stdout[-1500:])
-        return done
+        process = subprocess.Popen([run.binary, *args, *options], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env={})
+        delay, how = interruption
+        try:
+            output, _ = process.communicate(timeout=delay)
+        except subprocess.TimeoutExpired:
+            process.send_signal(how)
+            output, _ = process.communicate()
+            run.note("Interrupted", t0, args=args, code=process.returncode)
+        run.note("Operator", t0, args=args, code=process.returncode, text=output[-1500:])
+        return subprocess.CompletedProcess(args, process.returncode, output)
 
     def insist(self, *args, codes=(0,), limit=180, remote=True):
         """Repeats a command until it has one of the exit codes."""
