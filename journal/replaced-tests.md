@@ -346,3 +346,7 @@ A model that had not weakened these tests judged them. A second model read its c
 
 `TestCursorsExpireWithTheLog` failed in CI, and in 1 of 6 more runs. A shard lets go of an old base only when it writes a head, at least `log.keep` after the next base. The test left the shard idle,
 so it waited for a head that the background happened to write. It now publishes while it waits. Its limit and its demands of cursors are unchanged. An idle shard still keeps its log longer than `log.keep`.
+
+## The audit of retention
+
+`retainer.look` took a cancelled listing for an empty one, and accused deletions that never happened. It now concludes nothing from a listing that failed. Its patience is unchanged, so [late expiries](promise-check-with-seeds-74-and-75.md) will probably still fail `audit-tenants`.

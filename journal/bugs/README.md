@@ -22,12 +22,12 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
-| Lost data | 81 | 77 | 4 |
+| Lost data | 83 | 77 | 6 |
 | Wrong answer | 85 | 80 | 5 |
-| Hole | 15 | 11 | 4 |
-| Hang | 68 | 66 | 2 |
-| Leak | 26 | 25 | 1 |
-| Slight | 51 | 51 | 0 |
+| Hole | 19 | 12 | 7 |
+| Hang | 71 | 68 | 3 |
+| Leak | 28 | 25 | 3 |
+| Slight | 54 | 52 | 2 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
@@ -199,6 +199,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | A volume whose writes a reboot had taken was closed as if it were saved. | Fixed | `TestAVolumeThatARebootHasRobbedOfWritesIsNotClosedAsIfSaved` in `internal/agent` | Such a close needs `--discard`. | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
 | Wrong answer | During the upgrade from cb26539d, `node may-stop` allows a stop that takes a grown cluster's majority. | Fixed | `TestWithoutAListOfVotersEachSilentNodeMayBeOne` in `internal/cli` | When a node of cb26539d answers, a silent node counts as a voter even if it is none. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
 | Wrong answer | A repeated `Publish` of a Go `Draft` made a second snapshot, once the first was deleted and its token had expired. | Fixed | `TestARepeatedPublishBringsNoDeletedSnapshotBack` in `test` | A Draft whose layers are sealed keeps an expired token. | [Journal](../../journal/bugs/a-repeated-publish-made-a-second-snapshot.md) |
+| Hole | Restoring a backup brings a retired master key back. | Open | None yet. |  | [Journal](../../journal/bugs/a-backup-brings-a-retired-master-key-back.md) |
 | Hole | Clients send their API key to a server with a revoked node's certificate. | Fixed in part | `TestAClientSendsNoKeyToARevokedNode` in `test`, `TestWhatAnSDKTellsAServerEndsWithThatServersCertificate` in `test/sdk` | New clients with an API key need upgraded nodes. One HMAC at each end of a plain request. | [Journal](../../journal/bugs/clients-believe-a-revoked-node.md) |
 | Hole | The guard of imports passes private addresses in NAT64 or 6to4 form, and reserved networks. | Fixed | `TestOnlyPublicAndAllowedOriginsPass` in `internal/image` | A registry in a reserved network needs `--import-from`. | [Journal](../../journal/bugs/the-import-guard-passed-translated-addresses.md) |
 | Hole | A released hold gets fresh URLs while its shard is down, and a new hold after any `gc accept-loss` or a salvage. | Fixed in part | `TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess`, `TestAReleasedHoldGetsNoURLsWhileItsShardIsDown` and `TestASalvageGivesAReleasedHoldNoMoreAccess` in `test` | Each renewal checks its proof, and reads the bucket if its shard is down. An admin's release of a granted hold writes an object. | [Journal](../../journal/bugs/a-released-hold-still-reads.md) |
@@ -316,6 +317,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | A snapshot stayed for good if its deletion failed and its successor was abandoned. | Fixed | `TestPassesOverChangesDeleteWhatFullPassesDo` in `internal/tenancy/retention` | A group's abandoned branches wait while the deletion of a displaced snapshot of that group fails. | [Journal](../../journal/bugs/an-abandoned-branch-went-before-what-it-displaced.md) |
 | Leak | A salvage forgot the silent hosts. | Fixed | `TestASilentHostIsStillReportedAfterASalvage` in `test`, `TestTheAgentSparesAHostThatWasNotHeardSinceASalvage` in `internal/hosts` | One flag in a row. A host that does not come back after a salvage is reported until it is fenced by hand. | [Journal](../../journal/bugs/a-salvage-forgot-the-silent-hosts.md) |
 | Leak | An outage of the bucket just after an upgrade can leave objects that only an operator can delete. | Fixed | `TestAnOutageKeepsNoBlockBelowTheFloor` in `internal/catalog/recovery`, and `TestUpgrades` in `lab/sim` |  | [Journal](../../journal/bugs/an-outage-kept-a-block-below-the-floor.md) |
+| Slight | An idle shard keeps its log past `log.keep`. | Open | None yet. |  | [Journal](../../journal/bugs/an-idle-shard-keeps-its-log.md) |
+| Slight | A stale disk hides salvage's warning about revocations. | Open | None yet. |  | [Journal](../../journal/bugs/a-stale-disk-hides-the-warning-about-revocations.md) |
 | Slight | A repeated fork is refused once its original is deleted. | Fixed | `TestAForkIsRepeatedAfterItsOriginalHasGone` in `test` | A new fork's row names its original. | [Journal](../../journal/bugs/a-repeated-creation-needed-its-source.md) |
 | Slight | Under Yama, a QEMU with `-daemonize` could not start unless it was root. | Fixed | `TestAQEMUThatGoesIntoTheBackgroundStaysADescendantWhileItStarts` in `internal/agent` | Such a `volume qemu` passes no signal on while QEMU starts. | [Journal](../../journal/bugs/yama-kept-a-daemonized-qemu-from-starting.md) |
 | Slight | Checkpoints fail once a volume's folder in the state directory is deleted. | Fixed | `TestAVolumeIsSavedAfterItsFolderWasDeleted` in `internal/agent` |  | [Journal](../../journal/bugs/a-deleted-folder-stopped-checkpoints.md) |
