@@ -25,3 +25,5 @@ Neither change was kept, and `verdictBeforeShipped` was not tried.
 |---|---|---|
 | `putBackUnprepared` | A trap holds the answer to `ClearSnapshot`, while the successor is deleted, the deletion repeated and the successor undeleted. | It sprang in 101 of 800 schedules, and none caught the bug. Why is not known. |
 | `secondPlaceStays` | Unsettled opens are repeated right after each loss. | In none of 200 schedules did a repeat get a second generation. So the race was not reached. |
+
+The two attempts at the simulation are [kept as a patch](../lab/alternatives/traps-for-planted-bugs.patch).

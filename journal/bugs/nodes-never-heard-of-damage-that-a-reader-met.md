@@ -22,3 +22,8 @@ The case `DamagedObjects` of `TestFiles` can now raise an alarm, which pauses de
 ## What remains
 
 A snapshot is still confirmed between the report and the third failed read, which is 4 s at least. A report lives only in the leader's memory, so after a change of leader the next failed read must repeat it. The Python and TypeScript SDKs make no reports.
+
+## A fix that is not yet merged
+
+[A patch against ebeea344](../../lab/alternatives/wait-for-reported-layers.patch) makes a publish wait for the verdict on a reported layer. It also reads a sandbox's head before its earlier checkpoints go, and addresses the false `bucket_differs`.
+It has not lost. It changes publishes and retention, and there was no time for the promise check and all the tests on it.
