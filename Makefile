@@ -284,7 +284,7 @@ fault-tools: system-packages
 
 hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)
 	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future|SystemClock' ./lab/torture ./lab/torture/systemclock
-	go test -tags hardship -count=1 -v -run 'SystemClock|AbandonedReleases|FloodOfBarePins|FullShardOfPublishes|UncleanUpgrade' ./test
+	go test -tags hardship -count=1 -v -run 'SystemClock|AbandonedReleases|FloodOfBarePins|FullShardOfPublishes|OnOneCore|UncleanUpgrade' ./test
 	go test -tags hardship -count=1 -v -run ACopyThatDeposes ./internal/agent
 	go test -tags hardship -count=1 -v -run LongOutage ./internal/agent -duration 5m
 

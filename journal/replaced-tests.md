@@ -350,3 +350,48 @@ so it waited for a head that the background happened to write. It now publishes 
 ## The audit of retention
 
 `retainer.look` took a cancelled listing for an empty one, and accused deletions that never happened. It now concludes nothing from a listing that failed. Its patience is unchanged, so [late expiries](promise-check-with-seeds-74-and-75.md) will probably still fail `audit-tenants`.
+
+# The third review: since cb26539d
+
+A model that wrote none of the changes compared each test that had lost its name by 61b201be with what took its place. All verdicts are **model-labelled**.
+It did not look for changes to tests that kept their names. Its own additions only add demands, and have had no second reader.
+
+## The twelve tests that lost their names
+
+| Test | Verdict |
+|---|---|
+| `TestACallerWhoGivesUpHidesNoRoomFromOthers` | Gone with its mechanism. Nobody asks the trash for room. |
+| `TestTheTrashYieldsToAFullBucket` | It asserted the bug. `TestTheTrashOutlastsAFullBucketAndCanBeEmptied` demands that nothing goes, and still that room can be freed. |
+| `TestAnUpgradeDoesNotWaitForTheFirstBases` | It asserted the bug. `TestAnUpgradedShardConfirmsNothingBeforeItsFirstBase` is stricter about data, since it also recovers from the bucket. Its load begins later. |
+| `TestAnUpgradedShardShipsWhileItsFirstBaseIsWritten` | It demanded a head from which nothing loads, which is the same bug. |
+| `TestUncleanUpgradeFromTheLastRelease` | `TestUncleanUpgradeFromTheFirstRelease` has the same release, crash and final checks, and demands two refusals on the way. |
+| `TestALinkThatAnEarlierRestoreHasLostLeavesNoHold` | It was expected to fail. `TestAnUnfinishedRestoreIsLeftToTheFirstRelease` and `TestAMigrationEndsOnlyTheHoldsThatAnEarlierRecoveryHasLeftOver` have no excuse. The latter has the forgotten link. |
+| `TestAHostThatHasJustRegisteredIsServedWithoutShard0` | It was expected to fail. `…WithoutShardZero` runs on real nodes with no excuse. It pins, where the old one added layers. |
+| `TestTheFlagForOthersIsClearedAfterAWeek` | Gone with its timer. Each leader sets the flag by `wait_for_store`. |
+| `TestAFencedHostWaitsOrFailsAndThenStartsAfresh` | As strict for the new rule: the read of memory must get `SIGBUS`. `TestAReadOfMemoryWaitsForAHoldThatWasTakenAway` keeps the wait. |
+| `TestAPushWithACacheReadsNothingAgain` | `TestAPushWithACacheReadsOnlyTheIndexesAgain` has exact counts too, which are higher by the fix's cost. |
+| `TestTheCostOfASealDoesNotGrowWithTheCluster` | Looser, by the recorded cost of a majority. `TestSealsShareTheirMajority` bounds the cost under load. |
+| `TestARuleReadsEachLayerTwiceHoweverManyItKeeps` | **Nothing bounded the readings any more.** `TestARuleReadsALayerNoMoreOftenThanItKeepsSnapshots` now demands the fix's recorded cost, and that an idle pass adds nothing. |
+
+Two new tests skip themselves where io_uring is forbidden, and the report of `make test` does not name them then. Both ran and passed in this review.
+
+## Three tests that had been eased after failures
+
+| Test | Verdict |
+|---|---|
+| The flood of publishes, and the tests that failed when starved | The flood fills a shard again, also on one core. `TestNamesMoveUnderFireOnOneCore` now runs `NamesUnderFire` with all three nodes on one core, in `make hardship`. It made 110 swaps with no stall. **Still weaker:** `TestTheft` and the tests of moving leaders do not run starved. |
+| `TestTheBucketAlwaysHasEveryAcknowledgedDecision` | **Strict on PostgreSQL too.** Its positions do have terms, contrary to the verdict above. It leads in a group's first term and Raft does not, so the count was one short. With a needless lineage planted, both engines fail. |
+| `TestAFullCommitReachesEveryReplica` | As strict as the test before it was eased, which tried again too. Under the race detector on busy cores, none of 20 runs needed a second try. **But it passed 3 of 3 with commits of 9 MiB,** of which one lost the lead, and the arbiter's test followed the constant. So `TestAGroupIsLimitedInBytes` now has a fixed bound of 1 MiB. |
+
+## Six testers' scripts that failed after their fixes
+
+Each was run unchanged, and failed. In each case the script was out of date, and the product was right: with only the change below, it passed on real programs.
+
+| Bug | Why its script failed | The change | The project's test |
+|---|---|---|---|
+| [The rotation guide](bugs/the-rotation-guide-kept-the-old-master-key.md) | It deletes the file's first line, as the old guide said. | It follows today's step 5. | `TestTheRotationGuideNamesTheLineOfTheOldKey` read only the guide and the file. `TestRotatingTheMasterKey` now also demands that only the new key opens each node's keyring. |
+| [One broken connection](bugs/one-broken-connection-ended-an-import.md) | The agent refuses a registry on its loopback. | `--import-from` | `TestAnImportOutlastsOneBrokenConnection` demands success, where the script also takes `unavailable`. No test had that reason for a registry's failure, so `TestARegistrysPassingFailureIsNoFinalError` was added. It fails with that rule taken out. |
+| [A slow registry](bugs/a-slow-registry-held-up-every-import.md) | The same | The same | `TestASlowRegistryHoldsUpNoOtherImport` is stricter: its registry stalls, and the other import gets less time. |
+| [An import's token](bugs/an-imports-token-was-stuck.md) | The agent refuses a local directory. | The same | `TestAnImportBeginsAgainOnceItsPublishHasExpired` demands success at the first repeat, and not the third. It writes the receipt that the script gets by a kill. |
+| [Keys that are not replaced](bugs/keys-that-were-not-replaced-went-unreported.md) | It looks for the warning on standard output, but problems go to standard error. | It reads both, and still fails on cb26539d. | `TestStatusWarnsOfKeysThatAreNotReplaced` took any text with "credentials". It now demands exit code 1 and the keys' end, and fails with the warning taken out. |
+| [A writer with no volume](bugs/a-salvage-left-a-writer-with-no-volume.md) | `salvage` now refuses to ignore a disk that has more than the log. | The disk is lost first, and it still fails on cb26539d. It passes with `--disk` too. | `TestAnAgentGivesUpAPlaceThatASalvageBroughtBack` is stricter: it is not enough that the salvage names the sandbox. |

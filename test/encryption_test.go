@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -438,6 +439,11 @@ func rotateUnderLoad(w *world) {
 	eventually(w, "every node has the second root key", func() bool {
 		return bytes.Equal(rootsIn(nodes[0].Dir), rootsIn(nodes[1].Dir)) && bytes.Equal(rootsIn(nodes[1].Dir), rootsIn(nodes[2].Dir))
 	})
+	for _, node := range nodes {
+		eventually(w, "only the new master key opens the keyring of "+node.Name, func() bool {
+			return slices.Equal(mastersIn(node.Dir), []string{fingerprint})
+		})
+	}
 	nodes[2].Kill()
 	w.restart(nodes[2])
 	saved := stop()
@@ -459,6 +465,17 @@ func rotateUnderLoad(w *world) {
 	w.cli(0, "fsck")
 	w.host = w.register(w.Name(), "first")
 	w.wantFiles(old.Id, first)
+}
+
+// mastersIn returns the fingerprints of the master keys that open a node's copy of the keyring.
+func mastersIn(dir string) (masters []string) {
+	text, _ := os.ReadFile(filepath.Join(dir, "keyring.json"))
+	var stored struct{ Wrapped []struct{ Master string } }
+	_ = json.Unmarshal(text, &stored) // an unreadable copy has none
+	for _, wrapped := range stored.Wrapped {
+		masters = append(masters, wrapped.Master)
+	}
+	return masters
 }
 
 // rootsIn returns the part of a node's copy of the keyring that lists the root keys.

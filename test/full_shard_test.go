@@ -5,15 +5,11 @@ package test
 import (
 	"context"
 	"net/http"
-	"os/exec"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
@@ -39,15 +35,7 @@ func TestAFullShardOfPublishesRefusesNoPin(t *testing.T) {
 func TestAFullShardOfPublishesMakesProgressOnOneCore(t *testing.T) {
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: neverWaitForStore}))
 	base := w.publish("", 1)
-	var allowed unix.CPUSet
-	w.check(unix.SchedGetaffinity(0, &allowed))
-	core := 0
-	for !allowed.IsSet(core) {
-		core++
-	}
-	for _, node := range w.cluster.Nodes() {
-		w.check(exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", strconv.Itoa(core), strconv.Itoa(node.PID())).Run())
-	}
+	w.confineToOneCore()
 	_, stop := w.fillShardWithPublishes()
 	for range 50 {
 		w.check(failure(w.host.Pin(w.ctx, base.Id)))

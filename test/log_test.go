@@ -246,9 +246,12 @@ func TestTheBucketAlwaysHasEveryAcknowledgedDecision(t *testing.T) {
 					if err != nil || len(head.Bases) == 0 {
 						return false
 					}
-					// Only a founder that loses the lead may use a lineage up. PostgreSQL has no terms to count those by.
+					// Only a founder that loses the lead may use a lineage up.
 					terms := head.Start.Term - cluster.FirstTerm(cluster.Group(head.Start.Term))
-					if engine == config.EngineRaft && head.Lineage > terms {
+					if engine == config.EnginePostgres {
+						terms++ // Unlike Raft, it leads in the first term of a group too.
+					}
+					if head.Lineage > terms {
 						t.Fatalf("shard %d began its lineage %d after only %d terms", archive.Shard, head.Lineage, terms)
 					}
 					return true

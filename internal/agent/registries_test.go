@@ -106,6 +106,24 @@ func TestASlowRegistryHoldsUpNoOtherImport(t *testing.T) {
 	w.check(errors.Join(slow.await(), healthy.await()))
 }
 
+func TestARegistrysPassingFailureIsNoFinalError(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost(fromLoopback)
+	imports := map[string]*pending{}
+	for failure, reply := range map[string]http.HandlerFunc{
+		"busy":     func(out http.ResponseWriter, _ *http.Request) { out.WriteHeader(http.StatusTooManyRequests) },
+		"failing":  func(out http.ResponseWriter, _ *http.Request) { out.WriteHeader(http.StatusBadGateway) },
+		"hangs-up": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+	} {
+		server := httptest.NewServer(reply)
+		t.Cleanup(server.Close)
+		imports[failure] = h.beginImportFor(failure, "docker://"+server.Listener.Addr().String()+"/app:v1")
+	}
+	for failure, imported := range imports {
+		w.wantError(failure, imported.await(), api.Unavailable)
+	}
+}
+
 func TestAnImportOutlastsOneBrokenConnection(t *testing.T) {
 	w := newWorld(t, 1)
 	var hasBroken atomic.Bool

@@ -52,7 +52,8 @@ func TestAGroupIsLimitedInBytes(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if rows.largest < maxBytes || rows.largest > maxBytes+2*rowBytes {
+		const safeForALeader = 1 << 20 // Commits of 9 MiB have cost the lead, whatever maxBytes may come to allow.
+		if rows.largest < maxBytes || rows.largest > min(maxBytes+2*rowBytes, safeForALeader) {
 			t.Errorf("the largest commit had %d bytes", rows.largest)
 		}
 		if !slices.IsSorted(grants) {

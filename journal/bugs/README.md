@@ -431,7 +431,7 @@ Models found these. The counts above leave them out, except that a few were open
 | stale-host-opens-again | A stale host that opens its sandbox again looks like a rollback. | Fixed | `TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing` in `internal/tenancy/retention` | Loss: `--keep-last` deletes the new host's checkpoint if that host had closed the volume or rebooted before the stale one began, or is fenced while it is open, or closed it before the nodes' upgrade, unless the stale host was fenced first. | [Journal](../../journal/bugs/a-stale-host-that-opens-again-looks-like-a-rollback.md) |
 | all-disks-old | A replicated shard forgets its last commits if every disk that had them goes back. | Fixed in 0d6e72ab | `TestOldDisksBesideAReplicaThatLagsLoseNoCommit` in `internal/engine/raft`, `TestOldDisksOfAReplicatedShardForgetNoHold` in `internal/shard` | Loss of the holds since the last ownership record, and of nothing else that was acknowledged; `wait_for_store = "always"` turns that into a stop. | [Journal](../../journal/bugs/all-disks-of-a-replicated-shard-go-back.md) |
 | unrecorded-copy | An earlier version's copy is not known to be one. | Fixed | `TestWhatIsSupersededGoesWhileANodeIsDownAndNothingIsLost` in `test`, `TestTheMigrationEndsReservesOnceEveryShardHasABase` in `internal/shard` | After an upgrade, nothing is condemned until every shard has a base. | [Journal](../../journal/bugs/an-earlier-versions-copy-is-not-known-to-be-one.md) |
-| new-host-waits-for-shard-0 | A host that has just registered waits for shard 0. | Fixed after cb26539d | `TestAHostThatHasJustRegisteredIsServedWithoutShard0` in `internal/shard` | Nothing is lost. A fix would make each registration wait for the other nodes. | [Journal](../../journal/bugs/an-idle-host-waits-for-shard-0-after-all-nodes-restart.md) |
+| new-host-waits-for-shard-0 | A host that has just registered waits for shard 0. | Fixed after cb26539d | `TestAHostThatHasJustRegisteredIsServedWithoutShardZero` in `test` | A registration takes two more round trips. | [Journal](../../journal/bugs/an-idle-host-waits-for-shard-0-after-all-nodes-restart.md) |
 | idle-host-waits-for-shard-0 | An idle host waits for shard 0 after all nodes restart. | Fixed | `TestAnIdleHostIsServedAfterAllNodesRestartWithoutShardZero` in `test` | Each node keeps a file of hosts. A host that registers in the half second before shard 0 goes down still waits for it. | [Journal](../../journal/bugs/an-idle-host-waits-for-shard-0-after-all-nodes-restart.md) |
 | older-report-withdrawn | An older command withdraws an older agent's report of a volume at risk. | Fixed | `TestASalvageWaitsForAnAgentThatTakesNoTicket` in `internal/hosts` | After a salvage, `gc resume` waits for an agent that is not upgraded or has lost its state directory, until it is fenced or `--abandon-volumes` is given. | [Journal](../../journal/bugs/an-older-command-withdraws-an-older-agents-report.md) |
 | image-with-no-witness | An unreadable record ends a mapped image on a host with no witness. | Fixed | `TestAnImageOutlivesItsRecordWithNoWitness` in `volume` | Lost data: a running VM's reads of its memory fail, and its layers are collected if no snapshot or other hold keeps them. | [Journal](../../journal/bugs/an-unreadable-record-ends-an-image-with-no-witness.md) |

@@ -15,7 +15,7 @@ For speed, a rule read only the oldest successor anew, and recalled the readings
 
 ## How it was fixed
 
-[The memory of readings](../../lab/alternatives/trusted-readings/readings.go.txt) is gone. Each round of deletions reads all its successors, as `prune` does. The test that each layer is read just twice went with it.
+[The memory of readings](../../lab/alternatives/trusted-readings/readings.go.txt) is gone. Each round of deletions reads all its successors, as `prune` does. The test that each layer is read just twice went with it. `TestARuleReadsALayerNoMoreOftenThanItKeepsSnapshots` has the new bound.
 
 ## Options, wrong guesses and limits
 

@@ -1,7 +1,7 @@
 # One broken connection ended an import
 
 - **Status:** fixed
-- **Tests:** `TestAnImportOutlastsOneBrokenConnection` in `internal/agent`
+- **Tests:** `TestAnImportOutlastsOneBrokenConnection` and `TestARegistrysPassingFailureIsNoFinalError` in `internal/agent`
 - **Cost:** None known.
 - **Found by:** A model that tested cb26539d.
 

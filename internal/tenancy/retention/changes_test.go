@@ -3,6 +3,7 @@ package retention
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -222,6 +223,28 @@ func TestARuleByAgeListsOnlyTheOldest(t *testing.T) {
 	must(0, apply())
 	if deleted := 100 - len(c.live()); deleted < 10 || c.listed > deleted+4 {
 		t.Errorf("%d were listed, to delete %d", c.listed, deleted)
+	}
+}
+
+// A layer is read in each round that keeps its snapshot in place of another.
+func TestARuleReadsALayerNoMoreOftenThanItKeepsSnapshots(t *testing.T) {
+	const kept = 10
+	c := newTestCluster(t, 1)
+	bucket := &readStore{}
+	c.nodes[0].Store = bucket
+	box := c.newSandbox(0)
+	c.setRule(&api.RetentionRule{KeepLast: kept})
+	for range 4 * kept {
+		box.save(nil)
+		c.retain(DefaultSizes)
+		c.retain(DefaultSizes) // Nothing is due, so this reads nothing.
+	}
+	times := map[string]int{}
+	for _, layer := range bucket.read {
+		times[layer]++
+	}
+	if most := slices.Max(slices.Collect(maps.Values(times))); most != kept || len(c.live()) != kept {
+		t.Errorf("a layer was read %d times, and %d snapshots are left", most, len(c.live()))
 	}
 }
 
