@@ -395,3 +395,14 @@ Each was run unchanged, and failed. In each case the script was out of date, and
 | [An import's token](bugs/an-imports-token-was-stuck.md) | The agent refuses a local directory. | The same | `TestAnImportBeginsAgainOnceItsPublishHasExpired` demands success at the first repeat, and not the third. It writes the receipt that the script gets by a kill. |
 | [Keys that are not replaced](bugs/keys-that-were-not-replaced-went-unreported.md) | It looks for the warning on standard output, but problems go to standard error. | It reads both, and still fails on cb26539d. | `TestStatusWarnsOfKeysThatAreNotReplaced` took any text with "credentials". It now demands exit code 1 and the keys' end, and fails with the warning taken out. |
 | [A writer with no volume](bugs/a-salvage-left-a-writer-with-no-volume.md) | `salvage` now refuses to ignore a disk that has more than the log. | The disk is lost first, and it still fails on cb26539d. It passes with `--disk` too. | `TestAnAgentGivesUpAPlaceThatASalvageBroughtBack` is stricter: it is not enough that the salvage names the sandbox. |
+## Two tests of kept logs on an overloaded machine
+
+Both failed in one run of CI that shared its machine with other fault tests. The test process stood still for up to 8.7 s at a time.
+
+**`TestProcessesVouchForTheLogsThatTheyHaveKept` was wrong.** Only a group's first epoch vouches, so the test waits until no replica has the gate before it, where it would depose the leader. But it took a replica that still ran in the old group for one that had passed.
+In the log, two replicas began group 6, and the third heard of it 100 ms later. It then deposed the leader during the first epoch, and the test read the second. The product had answered "not vouched for", which is the safe answer.
+`awaitKeepers` now also wants all replicas in one group. No limit or demand has changed. With 400 ms of delay planted before a replica leaves its group, 1 of 12 runs failed in the same way before, and 0 of 12 after.
+
+**`TestAProcessThatCatchesUpAfterALossVouchesForNothing` is unchanged.** It gave up after a minute of waiting for a claim. By reading, a claim beside running replicas must have been possible for 15 s without a break, and the log has a node going silent every few seconds. That costs time and no data.
+
+A wrong guess was that the pauses had passed for a lapse of the clock. A lapse is a leap against another node's clock, and the log has none.

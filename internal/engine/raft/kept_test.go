@@ -42,12 +42,14 @@ func (c *testCluster) fillDisks(nodes ...*testNode) (free func()) {
 	}
 }
 
-// awaitKeepers waits until every replica runs and has reached its floor.
+// awaitKeepers waits until every replica runs in the same group and has reached its floor. One that
+// has not yet heard of the others' group still has the gate before it.
 func (c *testCluster) awaitKeepers() {
 	c.Helper()
 	c.eventually(func() error {
+		group := c.nodes[0].hosted(0).Group
 		for _, n := range c.nodes {
-			if r := n.hosted(0); r.State != cluster.Running || r.KeptSince == 0 {
+			if r := n.hosted(0); r.State != cluster.Running || r.Group != group || r.KeptSince == 0 {
 				return fmt.Errorf("%s has %+v", n.url, r)
 			}
 		}
