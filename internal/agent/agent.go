@@ -268,7 +268,8 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	}
 	for _, v := range a.manager.Volumes() {
 		a.prefetcher.WatchDisks(v)
-		v.NoteRefusal() // the last server may have refused a write
+		v.NoteRefusal()     // the last server may have refused a write
+		v.NoteLeaving(true) // or taken a last checkpoint
 	}
 	err = a.fs.BeginServing(resends)
 	if err != nil {

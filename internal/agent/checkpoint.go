@@ -164,6 +164,7 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 		return captured{}, err
 	}
 	defer unlock()
+	v.NoteLeaving(req.Last)
 	done := v.UseReserve(capturedFiles(v)...)
 	defer done()
 	if v.IsRecovered() {

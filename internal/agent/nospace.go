@@ -10,37 +10,48 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
-// resumeAfterNoSpace is called once a checkpoint has made room. If the volume had refused a write, its QEMU
-// may have stopped, and would never try that write again by itself.
-func (a *agent) resumeAfterNoSpace(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) {
-	socket := req.GetQemu().GetSocket()
+// resumeAfterNoSpace is called once a checkpoint has made room, which all volumes share.
+func (a *agent) resumeAfterNoSpace(ctx context.Context, saved *volume.Volume, req *api.CheckpointVolumeRequest) {
+	if !req.Last {
+		a.resumeIfRefused(ctx, saved, req.GetQemu().GetSocket(), true)
+	}
+	for _, v := range a.manager.Volumes() {
+		if v != saved {
+			a.resumeIfRefused(ctx, v, "", false)
+		}
+	}
+}
+
+// resumeIfRefused is for a volume that may have refused a write. Its QEMU may then have stopped, and would never try
+// that write again by itself. The socket may be empty. isOwn says that the checkpoint was of this volume.
+func (a *agent) resumeIfRefused(ctx context.Context, v *volume.Volume, socket string, isOwn bool) {
 	if socket == "" && a.hasHadQEMU(v) {
 		socket = a.qemuSocket(v)
 	}
-	if socket == "" || req.Last || !v.TakeRefusal() {
+	if socket == "" || !v.TakeRefusal() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Minute)
 	go func() {
 		defer cancel()
 		// QEMU stops a moment after the refusal, which may have come just before there was room.
-		_ = a.resumeStoppedQEMU(ctx, v, socket)
+		_ = a.resumeStoppedQEMU(ctx, v, socket, isOwn)
 		clock.Sleep(ctx, time.Second)
-		if err := a.resumeStoppedQEMU(ctx, v, socket); err != nil && !isGone(err) {
+		if err := a.resumeStoppedQEMU(ctx, v, socket, isOwn); err != nil && !isGone(err) {
 			v.NoteRefusal()
 			a.Log.Error("cannot resume a VM that may have stopped for lack of room; the next checkpoint tries again", "volume", v.Name(), "error", err)
 		}
 	}()
 }
 
-func (a *agent) resumeStoppedQEMU(ctx context.Context, v *volume.Volume, socket string) error {
+func (a *agent) resumeStoppedQEMU(ctx context.Context, v *volume.Volume, socket string, isOwn bool) error {
 	unlock, err := a.lockCapture(ctx, v)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	if _, isSuspending := a.suspensions.Load(v); isSuspending {
-		v.NoteRefusal() // the suspension may fail
+	if _, isSuspending := a.suspensions.Load(v); isSuspending || !isOwn && v.MayBeLeaving() {
+		v.NoteRefusal() // the VM may stay after all
 		return nil
 	}
 	return vmm.ResumeAfterNoSpace(ctx, socket, a.qemuCheck(v, socket))

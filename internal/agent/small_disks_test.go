@@ -128,6 +128,18 @@ func TestVolumesCannotUseUpTheAgentsDescriptors(t *testing.T) {
 	}
 }
 
+// writeUntilItStops has the guest write to a disk that has no room.
+func (q *drivenQEMU) writeUntilItStops() {
+	const write = 1
+	q.ask("writel %d %d", requestAt, write)
+	q.submit(descriptor{requestAt, 16, hasNext, 1}, descriptor{freeAt, 16 * page, hasNext, 2}, descriptor{requestAt + 16, 1, isWritten, 0})
+	q.w.eventually("the VM stops", func() bool {
+		status, err := q.Status()
+		q.w.check(err)
+		return status == "io-error"
+	})
+}
+
 func TestACheckpointFreesAQEMUThatHasSpentItsBudget(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHostOnSmallDisk(160 * mib)
@@ -135,14 +147,7 @@ func TestACheckpointFreesAQEMUThatHasSpentItsBudget(t *testing.T) {
 	q := h.startDrivenQEMU("vm", "cache=none")
 	w.wantError("spending the budget", os.WriteFile(h.Path("vm", "large"), bytes.Repeat([]byte("y"), 100*mib), 0o600), syscall.ENOSPC)
 	w.check(os.WriteFile(filepath.Join(h.State, "filler"), make([]byte, 16*mib), 0o600)) // so that no small write fits either
-	const write = 1
-	q.ask("writel %d %d", requestAt, write)
-	q.submit(descriptor{requestAt, 16, hasNext, 1}, descriptor{freeAt, 16 * page, hasNext, 2}, descriptor{requestAt + 16, 1, isWritten, 0})
-	w.eventually("the VM stops", func() bool {
-		status, err := q.Status()
-		w.check(err)
-		return status == "io-error"
-	})
+	q.writeUntilItStops()
 	w.check(os.Remove(filepath.Join(h.State, "filler")))
 	if err := h.beginCheckpoint("vm").await(); err != nil {
 		t.Fatalf("the checkpoint that would make room got %v", err)

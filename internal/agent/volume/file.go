@@ -175,6 +175,12 @@ func (v *Volume) TakeRefusal() bool { return v.refused.Swap(false) }
 // NoteRefusal makes the next TakeRefusal return true.
 func (v *Volume) NoteRefusal() { v.refused.Store(true) }
 
+// NoteLeaving says whether the volume's latest capture may have been its last, after which its VM must stay stopped.
+func (v *Volume) NoteLeaving(may bool) { v.leaving.Store(may) }
+
+// MayBeLeaving returns what NoteLeaving was last told.
+func (v *Volume) MayBeLeaving() bool { return v.leaving.Load() }
+
 // noteIfRefusal returns its argument.
 func (v *Volume) noteIfRefusal(err error) error {
 	if errors.Is(err, syscall.ENOSPC) {

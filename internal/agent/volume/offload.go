@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark/tidemark/layer"
 )
 
-// A VM's changed memory need not fit on the disk. When a capture finds no room for more, the volume offloads what it has
+// A VM's changed memory need not fit on the disk. When a capture leaves guests too little room, the volume offloads what it has
 // of the memory file: it stores that as a layer of no snapshot, reads the file from that chain, and frees the room.
 // Nothing that can be read changes, so the capture just goes on.
 //
@@ -66,9 +66,21 @@ func (v *Volume) writerOf(c *Checkpoint, file string) overlay.Writer {
 	}
 	o := v.offloader.Load()
 	if o == nil || !v.isMemory(file) {
-		return w
+		return v.m.waitingForOffloads(w)
 	}
 	seen := o.lastEnded()
+	// A capture that cannot give way goes on, since it may still fit.
+	w = w.GivingWay(func(ctx context.Context) error {
+		next := o.after(seen, c)
+		if next == nil {
+			return nil
+		}
+		if err := next.await(ctx); err != nil {
+			return err
+		}
+		seen = next
+		return nil
+	})
 	return w.MakingRoom(func(ctx context.Context, refusal error) error {
 		next := o.after(seen, c)
 		if next == nil {
@@ -77,8 +89,8 @@ func (v *Volume) writerOf(c *Checkpoint, file string) overlay.Writer {
 		if next == nil {
 			return refusal
 		}
-		if err := await(ctx, next.done); err != nil {
-			return fmt.Errorf("%w: %w", ErrMakingRoom, err)
+		if err := next.await(ctx); err != nil {
+			return err
 		}
 		if next.err != nil {
 			return fmt.Errorf("%w; nor could the memory be moved to the store: %v", refusal, next.err)
@@ -86,6 +98,30 @@ func (v *Volume) writerOf(c *Checkpoint, file string) overlay.Writer {
 		seen = o.lastEnded()
 		return context.Cause(o.ctx)
 	})
+}
+
+// waitingForOffloads has a guest's write wait for the room that any volume's offload is making, instead of failing.
+func (m *Manager) waitingForOffloads(w overlay.Writer) overlay.Writer {
+	ended := m.offloadsEnded.Load()
+	return w.MakingRoom(func(ctx context.Context, refusal error) error {
+		if running := m.runningOffload(); running != nil {
+			if err := running.await(ctx); err != nil {
+				return err
+			}
+		}
+		before := ended
+		if ended = m.offloadsEnded.Load(); ended == before {
+			return refusal
+		}
+		return nil
+	})
+}
+
+func (o *offload) await(ctx context.Context) error {
+	if err := await(ctx, o.done); err != nil {
+		return fmt.Errorf("%w: %w", ErrMakingRoom, err)
+	}
+	return nil
 }
 
 func (o *offloader) latest() *offload {
@@ -116,7 +152,7 @@ func (m *Manager) runningOffload() *offload {
 	return nil
 }
 
-// after returns the offload for a write that was refused although the offload seen had ended. It starts one if need be,
+// after returns the offload for a write that lacks room although the offload seen had ended. It starts one if need be,
 // and returns nil if there is too little to offload.
 func (o *offloader) after(seen *offload, c *Checkpoint) *offload {
 	o.mu.Lock()
@@ -132,6 +168,7 @@ func (o *offloader) after(seen *offload, c *Checkpoint) *offload {
 	next := &offload{done: make(chan struct{})}
 	started := v.m.tasks.start(func() {
 		defer close(next.done)
+		defer v.m.offloadsEnded.Add(1)
 		next.err = v.offload(o.ctx, c, o.options)
 		if next.err != nil {
 			v.m.log.Warn("a VM's memory does not fit on the disk, and cannot be moved to the store", "volume", v.name, "error", next.err)

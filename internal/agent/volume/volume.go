@@ -35,6 +35,7 @@ type Volume struct {
 	synced   atomic.Uint64    // a generation whose directory is known to outlast a power cut
 	syncing  sync.Mutex       // held while synced is raised
 	refused  atomic.Bool      // see TakeRefusal
+	leaving  atomic.Bool      // see NoteLeaving
 
 	offloader atomic.Pointer[offloader] // set during a capture
 
