@@ -110,6 +110,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	}
 	local.Healthy = func() bool { return n.fitToLead() && local.Serving() == nil }
 	local.Scrubber = &collector.Scrubber{Collector: local.Collector, Reader: n.layers}
+	local.Suspects = local.Scrubber
 	group.Go(func() error { return loop.Run(ctx) })
 	group.Go(func() error {
 		if err := local.MigrateBeforeServing(ctx); err != nil {

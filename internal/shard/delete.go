@@ -75,6 +75,7 @@ func (c *deleteCall) Prepare(ctx context.Context) error {
 		f.reject("in_favour_of", "give this or replaced_by, and not both")
 	}
 	c.pruning = req.Pruning && req.ReplacedBy == ""
+	c.laterIsRead = c.unnaming != 0 // by the call that has asked shard 0 to remove the names
 	if f.err != nil {
 		return f.err
 	}
@@ -83,8 +84,7 @@ func (c *deleteCall) Prepare(ctx context.Context) error {
 		c.unknownToCaller = true
 		return nil
 	}
-	hasSuccessors := req.ReplacedBy != "" || len(c.kept) > 0
-	if denied != nil || hasSuccessors {
+	if denied != nil || c.hasSuccessors() || c.pruning {
 		if batch.WouldWait(ctx) {
 			return ctx.Err()
 		}

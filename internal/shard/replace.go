@@ -101,6 +101,8 @@ type deletion struct {
 	pruning         bool // the caller chose it as retention would
 	// copied is the result of step 1. A request takes that step once, or it could never finish with a copy that takes several calls to read.
 	copied *api.Snapshot
+	// laterIsRead says the same of checkLater.
+	laterIsRead bool
 }
 
 func (d *deletion) hasSuccessors() bool { return d.replacement.Serial != 0 || len(d.kept) > 0 }
@@ -133,8 +135,13 @@ func (s *Shard) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletion
 	answer := func(err error) (deletionCheck, func()) {
 		return func(schema.Snapshot, catalog.Lifespan) error { return err }, func() {}
 	}
-	if !d.hasSuccessors() {
+	if d.laterIsRead && !d.hasSuccessors() {
 		return answer(nil)
+	}
+	if !d.hasSuccessors() {
+		err := s.checkLater(ctx, d.id)
+		d.laterIsRead = err == nil
+		return answer(err)
 	}
 	listed, gone := s.Arbiter.Committed().Snapshot(d.id)
 	if gone != nil { // nothing is read for a repeat, which needs no right to the successors

@@ -202,6 +202,8 @@ func (s *Shard) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.
 		return nil, err
 	}
 	batch, unanswered := s.withoutAwaitedCopies(ctx, snapshots)
+	batch, unread := s.withoutNeededCheckpoints(ctx, batch, successors)
+	unanswered = cmp.Or(unread, unanswered)
 	due := expiry.Due{Namespace: req.Namespace, Rule: req.RuleVersion, HasTrial: req.ToTrash, Now: req.NowUnixMs}
 	first, err := s.deleteDue(ctx, due, batch, successors)
 	if err != nil || len(first.toClear) == 0 {

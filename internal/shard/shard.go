@@ -85,6 +85,8 @@ type Shard struct {
 	SideBySide task.Runner
 	// Batches may be nil. Each publish then asks its own questions.
 	Batches *Batches
+	// Suspects may be nil.
+	Suspects Suspects
 	// Sleep is clock.Sleep. If it is nil, no publish waits for its snapshot's date.
 	Sleep func(context.Context, time.Duration) bool
 	// Rest is that of the shard's tasks. It is nil if the shard never sleeps.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
 // callsPerShard is how many batches a pass has in progress on one shard.
@@ -165,7 +166,11 @@ func (p *pass) flush(ctx context.Context) error {
 	}
 	deleted := p.inBatches(successors, func(shard uint32, batch []string) ([]string, error) {
 		req := &api.DeleteDueRequest{Shard: shard, Successions: successions(batch, successors), Namespace: p.namespace, RuleVersion: p.version, ToTrash: state.ToTrash}
-		reply, err := call(ctx, p.cluster.DeleteDue, req)
+		reply, err := deleteDue(ctx, p.cluster, req)
+		if leftSomeUnread(req, err) { // The next batch has other checkpoints.
+			p.goOnAfter(fmt.Errorf("shard %d: %v", shard, err))
+			return nil, nil
+		}
 		if reply.GetDeleted() < int64(len(batch)) { // It does not say which are left.
 			return nil, err
 		}
@@ -180,6 +185,27 @@ func (p *pass) flush(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// deleteDue repeats a deletion while the shard is still reading large checkpoints. The
+// longer a reading has lasted, the longer the shard remembers it for the next pass.
+func deleteDue(ctx context.Context, cluster Cluster, req *api.DeleteDueRequest) (*api.DeleteDueResponse, error) {
+	const mostTries = 5
+	for try := 1; ; try++ {
+		reply, err := call(ctx, cluster.DeleteDue, req)
+		isStillReading := leftSomeUnread(req, err) && api.ReasonOf(err) == api.Overloaded
+		if !isStillReading || try == mostTries || !clock.Sleep(ctx, retryEvery) {
+			return reply, err
+		}
+	}
+}
+
+// leftSomeUnread reports whether a shard may have done all of a deletion, except for checkpoints whose next ones it could not read.
+func leftSomeUnread(req *api.DeleteDueRequest, err error) bool {
+	if err == nil || slices.ContainsFunc(req.Successions, func(s *api.Succession) bool { return len(s.Successors) > 0 }) {
+		return false
+	}
+	return api.CauseOf(err) == api.UnreadableLayers || api.ReasonOf(err) == api.Overloaded
 }
 
 // withoutUnfinishedBranches leaves the abandoned snapshots of unfinished groups to the next pass.

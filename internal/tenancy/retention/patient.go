@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -59,5 +60,14 @@ func (c *patientCluster) CheckKept(ctx context.Context, req *api.CheckKeptReques
 }
 
 func (c *patientCluster) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.DeleteDueResponse, error) {
-	return repeat(ctx, c, req.Shard, c.cluster.DeleteDue, req)
+	var unread error // The shard has tried again itself, and is not down.
+	reply, err := repeat(ctx, c, req.Shard, func(ctx context.Context, req *api.DeleteDueRequest) (*api.DeleteDueResponse, error) {
+		reply, err := c.cluster.DeleteDue(ctx, req)
+		if leftSomeUnread(req, err) {
+			unread = err
+			return reply, nil
+		}
+		return reply, err
+	}, req)
+	return reply, cmp.Or(err, unread)
 }

@@ -43,6 +43,7 @@ type Worker struct {
 	Rest        *task.Rest  // that of the shard's tasks; it may be nil
 
 	watches map[string]*watch // by namespace; only the passes over the rules use it
+	lanes   *lanes            // without them, Expire waits for the checkpoints too
 
 	stalls task.Stalls
 }
@@ -56,6 +57,10 @@ func (w *Worker) Run(ctx context.Context) {
 }
 
 func (w *Worker) keepExpiring(ctx context.Context) {
+	w.lanes = newLanes(w.Sizes.Batch, func(checkpoints []ids.Snapshot, now int64) {
+		w.note(ctx, "expiry", w.deleteExpired(ctx, checkpoints, now))
+	})
+	defer w.lanes.running.Wait()
 	var after expiry.Position
 	began := time.Now()
 	var restEnds <-chan struct{}
@@ -90,18 +95,49 @@ func (w *Worker) Expire(ctx context.Context, after expiry.Position) (_ expiry.Po
 		if len(expired) == 0 || ctx.Err() != nil {
 			return after, cmp.Or(view.Err(), failure)
 		}
-		req := &api.DeleteDueRequest{Shard: uint32(w.Shard), NowUnixMs: now}
-		for _, e := range expired {
-			req.Snapshots = append(req.Snapshots, e.Snapshot.String())
-		}
 		// While shard 0 is down, snapshots that once had a name must not hold up the others.
-		_, err := call(ctx, w.Cluster.DeleteDue, req)
+		err := w.expireBatch(ctx, expired, now)
 		if state := view.State(); err != nil && state.WhyPaused() != "" {
 			return after, err
 		}
 		failure = cmp.Or(failure, err)
 		after = expired[len(expired)-1]
 	}
+}
+
+// expireBatch leaves the checkpoints to their namespaces' lanes, and deletes the other snapshots.
+func (w *Worker) expireBatch(ctx context.Context, expired []expiry.Position, now int64) error {
+	view := w.Arbiter.Committed()
+	var others []ids.Snapshot
+	checkpoints := map[string][]ids.Snapshot{} // by namespace
+	for _, e := range expired {
+		row, _ := view.Snapshot(e.Snapshot)
+		if w.lanes != nil && row.Checkpoint.Sandbox != 0 {
+			checkpoints[row.Namespace] = append(checkpoints[row.Namespace], e.Snapshot)
+		} else {
+			others = append(others, e.Snapshot)
+		}
+	}
+	state := view.State()
+	if err := expiry.MayRetain(&state); err != nil && len(checkpoints) > 0 { // Expire must keep its place during a pause.
+		return err
+	}
+	for namespace, own := range checkpoints {
+		w.lanes.add(ctx, namespace, own, now)
+	}
+	if len(others) == 0 {
+		return nil
+	}
+	return w.deleteExpired(ctx, others, now)
+}
+
+func (w *Worker) deleteExpired(ctx context.Context, snapshots []ids.Snapshot, now int64) error {
+	req := &api.DeleteDueRequest{Shard: uint32(w.Shard), NowUnixMs: now}
+	for _, id := range snapshots {
+		req.Snapshots = append(req.Snapshots, id.String())
+	}
+	_, err := deleteDue(ctx, w.Cluster, req)
+	return err
 }
 
 func (w *Worker) keepApplyingRules(ctx context.Context) {

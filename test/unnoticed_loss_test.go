@@ -1,0 +1,30 @@
+package test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+func TestAnExpiryNoticesADamagedHeadAndSparesTheCheckpointBefore(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 1, 5*time.Second)) // It has no scrub.
+	box := w.newSandbox(w.publish("", 1), 0)
+	writer := w.openSandbox(w.host, box.Name, 0)
+	w.cli(0, "gc", "pause")
+	whole, err := writer.checkpoint(writer.opened, time.Second)
+	w.check(err)
+	chain := w.chain(writer.save(whole.Head).Id)
+	writer.close()
+	w.flipBitBeforeEnd(chain[len(chain)-1], 1)
+	w.cli(0, "gc", "resume")
+	eventually(w, "the checkpoint is gone, or is spared for a rollback", func() bool {
+		reply, err := w.sdk.Raw().GetSnapshot(w.ctx, &api.GetSnapshotRequest{Snapshot: whole.Id})
+		return api.ReasonOf(err) == api.SnapshotDeleted || reply.GetSnapshot().GetSpared()
+	})
+	if got := w.sequencesOf(box); !slices.Equal(got, []uint64{1, 2}) {
+		t.Fatalf("the sandbox has the checkpoints %v, and only the first could be restored", got)
+	}
+}
