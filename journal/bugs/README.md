@@ -31,6 +31,7 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
+| Lost data | Expiries, rules by age and `prune` deleted a sandbox's last whole checkpoint while nobody knew that its head was lost. | Fixed | `TestAnExpiryNoticesADamagedHeadAndSparesTheCheckpointBefore` in `test`; `TestTheLastWholeCheckpointOutlivesUnnoticedDamage` in `internal/tenancy/retention` | A node downloads about once each layer of a sandbox whose checkpoints go by age. | [Journal](../../journal/bugs/checkpoints-expired-before-a-lost-head-was-noticed.md) |
 | Lost data | The example's rescue drops data files that are named like a VM's. | Fixed in part | `TestARescueKeepsDataFilesThatAreNamedLikeAVMs`, `TestARescueKeepsADataFileCalledStateBesideAMemoryFile` in `internal/agent` | One field in a listing. | [Journal](../../journal/bugs/a-rescue-dropped-files-named-like-a-vms.md) |
 | Lost data | A snapshot is confirmed on a damaged layer in the seconds after a reader has reported it. | Open | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` in `test` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Lost data | A purge that is held up on its way undoes an undeletion. | Open | `TestAPurgeWithASlowFirstTryUndoesNoUndeletion` in `test` |  | [Journal](../../journal/bugs/a-held-up-purge-undoes-an-undeletion.md) |

@@ -19,4 +19,6 @@ Retention spared only the head, and the drop deleted the head without recording 
 
 Two options were not built. Rolling back by itself would let a VM start from older files with nobody's consent. Sparing only the newest whole checkpoint would choose for the user.
 
-What is left: an expiry or a rule by age does not read the head, so it goes on until the loss is noticed. Only `fsck` names a sandbox whose head an earlier version gave up, although its checkpoints are spared. `why` still names only the snapshot.
+[A loss that nobody has noticed](checkpoints-expired-before-a-lost-head-was-noticed.md) was fixed later.
+
+What is left: only `fsck` names a sandbox whose head an earlier version gave up, although its checkpoints are spared. `why` still names only the snapshot.
