@@ -16,13 +16,14 @@ func TestAnExpiryNoticesADamagedHeadAndSparesTheCheckpointBefore(t *testing.T) {
 	w.cli(0, "gc", "pause")
 	whole, err := writer.checkpoint(writer.opened, time.Second)
 	w.check(err)
-	chain := w.chain(writer.save(whole.Head).Id)
+	head := writer.save(whole.Head)
+	chain := w.chain(head.Id)
 	writer.close()
 	w.flipBitBeforeEnd(chain[len(chain)-1], 1)
 	w.cli(0, "gc", "resume")
-	eventually(w, "the checkpoint is gone, or is spared for a rollback", func() bool {
-		reply, err := w.sdk.Raw().GetSnapshot(w.ctx, &api.GetSnapshotRequest{Snapshot: whole.Id})
-		return api.ReasonOf(err) == api.SnapshotDeleted || reply.GetSnapshot().GetSpared()
+	eventually(w, "the checkpoint is gone, or the damage is known", func() bool {
+		reply, err := w.sdk.Raw().GetSnapshot(w.ctx, &api.GetSnapshotRequest{Snapshot: head.Id})
+		return err == nil && reply.Snapshot.Missing || len(w.sequencesOf(box)) == 1
 	})
 	if got := w.sequencesOf(box); !slices.Equal(got, []uint64{1, 2}) {
 		t.Fatalf("the sandbox has the checkpoints %v, and only the first could be restored", got)
