@@ -47,7 +47,7 @@ Read docs/how-to/salvage.md first.`,
 	var o salvage.Options
 	flags := cmd.Flags()
 	to := flags.String("to", "", "go back to this `time`, as in 2027-01-04T11:00:00Z, or as backup list prints it")
-	flags.StringArrayVar(&o.Disks, "disk", nil, "also read this `dir` of an old node, or with --to only its revocations and root keys; repeat it to name more")
+	flags.StringArrayVar(&o.Disks, "disk", nil, "also read this `dir` of an old node, or with --to only its revocations and keyring; repeat it to name more")
 	flags.StringVar(&o.Database, "database", "", "also read the old cluster's PostgreSQL database at this `URL`")
 	flags.StringVar(&o.Work, "work", "", "keep a copy of the catalog in this `dir` meanwhile (default the node's dir)")
 	giveUp := flags.UintSlice("give-up-shard", nil, "let this shard start empty if nothing of it can be read; repeat it to name more")
@@ -104,11 +104,11 @@ func (r *remote) salvage(cmd *cobra.Command, o salvage.Options) error {
 		o.Revoked = append(o.Revoked, auth.RevokedIn(disk.NodeDir)...)
 	}
 	o.RevokedHere = auth.RevokedIn(o.Node.Dir)
-	ring, err := keyring.ReadWithCopies(ctx, o.Store, o.Node.MasterKey, nodeDirs)
+	keys, err := keyring.ReadWithCopies(ctx, o.Store, o.Node.MasterKey, nodeDirs)
 	if err != nil {
 		return fmt.Errorf("opening the keyring: %w; see docs/how-to/encryption.md", err)
 	}
-	o.Keys = shipper.KeysOf(ring)
+	o.Keys = shipper.KeysOf(keys.Ring)
 	var printing sync.Mutex
 	printTo := func(w io.Writer) func(string) {
 		return func(line string) {
@@ -130,10 +130,11 @@ func (r *remote) salvage(cmd *cobra.Command, o salvage.Options) error {
 	defer plan.Close()
 	first := o.Node.Stores[0]
 	bucket := strings.TrimSuffix(first.URL+"/"+first.Bucket+"/"+first.Prefix, "/")
-	lines := append(plan.Account(), fmt.Sprintf(salvagePlan, o.Store.Repository(), bucket, strings.Join(o.Node.Founders, ", ")))
+	lines := append(plan.Account(), keys.Account()...)
+	lines = append(lines, fmt.Sprintf(salvagePlan, o.Store.Repository(), bucket, strings.Join(o.Node.Founders, ", ")))
 	return r.confirmed(cmd, strings.Join(lines, "\n"), func(ctx context.Context) error {
-		if err := keyring.PutBack(ctx, o.Store, o.Node.MasterKey, ring); err != nil {
-			return fmt.Errorf("putting the disks' root keys back: %w; run the salvage again", err)
+		if err := keys.PutBack(ctx); err != nil {
+			return fmt.Errorf("putting the keyring back: %w; run the salvage again", err)
 		}
 		undo, err := plan.Carry(ctx)
 		if err != nil {

@@ -194,9 +194,11 @@ func (p *Plan) Account() (lines []string) {
 		lines = append(lines, "Shard 0 may lack its last writes, so deletion may not wait for the newest hosts. Check `tidemark holders` against your own list.")
 	}
 	if len(p.Disks) == 0 {
-		lines = append(lines, "If the bucket is a copy, credentials that were revoked since it was made WORK AGAIN. Add --disk for each old node to keep them revoked.")
+		return append(lines, "If the bucket is a copy, credentials that were revoked since it was made WORK AGAIN. Add --disk for each old node to keep them revoked.")
 	}
-	return lines
+	// Nothing on a disk shows that it is an old copy, or that its node was down at the end.
+	return append(lines, "If the bucket is a copy, credentials that were revoked since it was made WORK AGAIN, unless one of these disks has noted that. "+
+		"An old copy of a disk has not, nor has a node that was down. Revoke those again.")
 }
 
 // CanBeUndone reports whether the logs have all that the old cluster had, so that another salvage can go back to it.

@@ -1,8 +1,9 @@
-# Restoring a backup brings a retired master key back
+# Restoring a backup brought a retired master key back
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** A tester (a model).
-- **Tests:** None yet.
+- **Tests:** `TestRestoringABackupBringsNoRetiredMasterKeyBack` in `test`, `TestASalvageMovesTheKeyringOnlyToAMasterKeyThatTheClusterHasUsed` in `internal/security/keyring`
+- **Cost:** A salvage during a rotation, or of an older backup with no disk, takes one more step.
 
 ## How it showed
 
@@ -10,8 +11,23 @@ The tester took a backup, rotated the master key with no `keys add-root`, and re
 
 ## Cause
 
-`PutBack` in `internal/security/keyring` returns early if the bucket lacks no root key.
+`PutBack` in `internal/security/keyring` returned early if the bucket lacked no root key.
 
-## What is left
+## Options
 
-No fix was tried.
+A keyring under key A, and a file with A and B, can mean two things. The cluster has rotated to B since the backup. Or B has only been added, and may be in no other file.
+
+| Option | What became of it |
+|---|---|
+| Always wrap by the file's last key | Rejected. In the second case every snapshot would depend on a file that the nodes and the safe copy may lack. `PutBack` already did that when it added root keys. |
+| Wrap by both | The retired key still opens it. |
+| Keep A, and warn | The hole stays under `--yes`. |
+| Wrap by the last key if the bucket or a disk shows it in use, and otherwise refuse | **Chosen.** A node's copy lists the bucket's master key first, so no format changes. |
+
+The refusal names both ways out. The question before a salvage says when the master key changes.
+
+## Limits
+
+- A file that has only the backup's key is accepted, since the later key may be lost. If a disk shows another key, the salvage says so.
+- The file's order is the only record of which key is later.
+- A bucket that is rolled back under running nodes keeps its older master key, as does one that is only given to `recover`. Once that key has left the file, the nodes report it or refuse to start.

@@ -1,8 +1,9 @@
-# A stale disk hides salvage's warning about revocations
+# A stale disk hid salvage's warning about revocations
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** A tester (a model).
-- **Tests:** None yet.
+- **Tests:** `TestASalvageWithADiskWarnsOfRevocationsToo` in `test`
+- **Cost:** Every salvage prints the warning.
 
 ## How it showed
 
@@ -10,8 +11,10 @@ The tester copied a disk, revoked an API key, and restored a backup with that co
 
 ## Cause
 
-`Account` in `internal/salvage` warns only if no disk is given.
+`Account` in `internal/salvage` warned only if no disk was given.
 
-## What is left
+## Fix
 
-No fix was tried.
+It warns with disks too, and says which disks cannot help. Warning only of a stale disk is not possible: with an old bucket and an old disk, a salvage reads the same bytes as if the cluster had stopped when they were copied.
+
+The key still works again, since nothing that is left knows of its revocation. That is [the open bug of backups](restoring-a-backup-undid-revocations.md).

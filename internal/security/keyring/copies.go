@@ -13,66 +13,109 @@ import (
 // FileIn returns the file in which a node with some directory keeps its copy of the keyring.
 func FileIn(nodeDir string) string { return filepath.Join(nodeDir, "keyring.json") }
 
+// A Salvaged is the keyring with which a salvaged cluster starts. It has the root keys of the bucket and of
+// the old nodes' copies, under the last master key in the file. A bucket that has gone back may be under a retired one.
+type Salvaged struct {
+	Ring *Ring
+
+	bucket  Bucket
+	masters []Key
+	// inBucket names the master key that wraps the bucket's keyring, and onDisks those that did when each copy was saved.
+	inBucket string
+	onDisks  []string
+}
+
 // ReadWithCopies is Read, and adds the root keys that only some nodes' directories have. It passes over
 // a copy that is missing or damaged, as its node would.
-func ReadWithCopies(ctx context.Context, bucket Bucket, masterFile string, nodeDirs []string) (*Ring, error) {
-	ring, err := Read(ctx, bucket, masterFile)
-	if err != nil {
-		return nil, err
-	}
+//
+// It fails unless the bucket or a copy shows that the cluster has used the file's last master key. That key may have been
+// rotated to since a backup, and then the bucket's is retired. Or it may only have been added, and be in no other file.
+func ReadWithCopies(ctx context.Context, bucket Bucket, masterFile string, nodeDirs []string) (*Salvaged, error) {
 	masters, err := loadMasters(masterFile)
 	if err != nil {
 		return nil, err
 	}
+	stored, _, err := read(ctx, bucket)
+	if err != nil {
+		return nil, err
+	}
+	roots, master, err := stored.open(masters)
+	if err != nil {
+		return nil, err
+	}
+	s := &Salvaged{Ring: NewRing(roots[0], roots[1:]...), bucket: bucket, masters: masters, inBucket: masterName(master)}
 	for _, dir := range nodeDirs {
-		err := ring.learnFrom(FileIn(dir), bucket, masters)
+		err := s.learnFrom(FileIn(dir))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) {
 			return nil, fmt.Errorf("%s: %w", FileIn(dir), err)
 		}
 	}
-	return ring, nil
+	if last := masterName(s.master()); last != s.inBucket && !slices.Contains(s.onDisks, last) {
+		return nil, fmt.Errorf("it is wrapped by master key %s, and no --disk shows a rotation to %s, the last in %s; nothing was changed. "+
+			"If that is the present key, give it to every new node, and run tidemark keys rotate --nodes-stopped first. "+
+			"If it is not, salvage with a copy of the file that has the present key last", s.inBucket, last, masterFile)
+	}
+	return s, nil
 }
 
-func (r *Ring) learnFrom(file string, bucket Bucket, masters []Key) error {
+func (s *Salvaged) master() Key { return s.masters[len(s.masters)-1] }
+
+func (s *Salvaged) learnFrom(file string) error {
 	text, err := os.ReadFile(file)
 	if err != nil {
 		return err
 	}
-	copied, err := decode(bucket.Repository(), text)
-	switch {
-	case err != nil:
+	copied, err := decode(s.bucket.Repository(), text)
+	if err != nil {
 		return err
-	case !agree(copied.Roots, fingerprints(r.all())):
+	}
+	if !agree(copied.Roots, fingerprints(s.Ring.all())) {
 		return ErrConflict
-	case len(copied.Roots) <= len(r.all()):
+	}
+	s.onDisks = append(s.onDisks, copied.Wrapped[0].Master) // Cache.save puts the bucket's first.
+	if len(copied.Roots) <= len(s.Ring.all()) {
 		return nil
 	}
-	roots, _, err := copied.open(append(slices.Clone(masters), noMaster)) // as in Open
+	roots, _, err := copied.open(append(slices.Clone(s.masters), noMaster)) // as in Open
 	if err == nil {
-		r.set(roots)
+		s.Ring.set(roots)
 	}
 	return err
 }
 
-// PutBack writes those of a ring's root keys that the bucket lacks, if any, under the file's newest master key.
-// A bucket that has gone back may have one that has been retired since, and whoever stole that must not get later root keys.
-func PutBack(ctx context.Context, bucket Bucket, masterFile string, ring *Ring) error {
-	masters, err := loadMasters(masterFile)
+// Account returns what an operator must read before PutBack, in lines.
+func (s *Salvaged) Account() (lines []string) {
+	last := masterName(s.master())
+	if last != s.inBucket {
+		lines = append(lines, fmt.Sprintf("The keyring passes from master key %s to %s, the last in the file. Every new node needs that key.", s.inBucket, last))
+	}
+	if slices.Contains(s.onDisks, last) {
+		return lines
+	}
+	for _, other := range slices.Compact(slices.Sorted(slices.Values(s.onDisks))) {
+		lines = append(lines, fmt.Sprintf("The keyring stays under master key %s, but a disk last saw it under %s. "+
+			"If that is the present key, put it last in the file, or a RETIRED KEY WORKS AGAIN.", last, other))
+	}
+	return lines
+}
+
+// PutBack writes the keyring to the bucket, unless that has all its root keys under its master key.
+func (s *Salvaged) PutBack(ctx context.Context) error {
+	stored, version, err := read(ctx, s.bucket)
 	if err != nil {
 		return err
 	}
-	stored, version, err := read(ctx, bucket)
+	roots, master, err := stored.open(s.masters)
 	if err != nil {
 		return err
 	}
-	roots, _, err := stored.open(masters)
-	switch {
-	case err != nil:
-		return err
-	case !agree(roots, ring.all()):
+	if !agree(roots, s.Ring.all()) {
 		return ErrConflict
-	case len(roots) >= len(ring.all()):
+	}
+	if len(roots) < len(s.Ring.all()) {
+		roots = s.Ring.all()
+	} else if master == s.master() {
 		return nil
 	}
-	return bucket.WriteKeyring(ctx, encode(bucket.Repository(), ring.all(), masters[len(masters)-1]), version)
+	return s.bucket.WriteKeyring(ctx, encode(s.bucket.Repository(), roots, s.master()), version)
 }

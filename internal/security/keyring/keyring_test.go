@@ -548,9 +548,9 @@ func TestARetiredMasterKeyOpensNoRootKeyThatASalvagePutsBack(t *testing.T) {
 	must(t, node.refresh(t.Context()))
 
 	bucket.data = backup
-	ring, err := ReadWithCopies(t.Context(), bucket, file, []string{filepath.Dir(o.CacheFile)})
+	salvaged, err := ReadWithCopies(t.Context(), bucket, file, []string{filepath.Dir(o.CacheFile)})
 	must(t, err)
-	must(t, PutBack(t.Context(), bucket, file, ring))
+	must(t, salvaged.PutBack(t.Context()))
 	_, err = Read(t.Context(), bucket, masterFile(t, retired))
 	wantError(t, err, ErrWrongMaster)
 	wantSameKeys(t, start(t, newNode(t, bucket, masterFile(t, present))), node)
