@@ -36,6 +36,10 @@ func (s *Shipper) baseIsDue() bool {
 	case engine.RecoveredBetween(engine.Group(base.At.Term), engine.Group(s.term)):
 		return true // A recovery from a disk succeeds even if the log is damaged.
 	}
+	return s.isOld(base)
+}
+
+func (s *Shipper) isOld(base bucketlog.Base) bool {
 	return s.Now().Sub(time.UnixMilli(base.Taken)) >= s.BaseEvery
 }
 
@@ -64,8 +68,8 @@ func (s *Shipper) keepBases(ctx context.Context, wantHead func()) (time.Duration
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case !s.baseIsDue():
-		return idle, err
+	case !s.baseIsDue(): // In an idle shard, no head wakes this task when the base has become old.
+		return min(idle, max(s.BaseEvery/4, time.Second)), err
 	case s.draft.awaitsBase && !s.baseBusy:
 		return 0, err
 	}

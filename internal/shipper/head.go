@@ -64,7 +64,7 @@ func (s *Shipper) Written(head Head) {
 	if s.boundary() != boundary {
 		s.trims.Notify()
 	}
-	if bucketlog.Size(s.draft.head.Tail) >= s.Sizes.Segment {
+	if s.segmentIsDue(s.draft.head) {
 		s.segments.Notify()
 	}
 	if s.baseIsDue() {

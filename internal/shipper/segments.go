@@ -2,6 +2,7 @@ package shipper
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
@@ -14,11 +15,19 @@ const (
 	segmentTimeout = 10 * time.Second
 )
 
+// segmentIsDue applies B3. Entries in the head are never trimmed, and they have the keys of deleted snapshots.
+// So those of an idle shard, which may take weeks to fill a segment, leave the head once an old base covers them.
+func (s *Shipper) segmentIsDue(head bucketlog.Head) bool {
+	return bucketlog.Size(head.Tail) >= s.Sizes.Segment || slices.ContainsFunc(head.Bases, func(base bucketlog.Base) bool {
+		return base.Lineage == head.Lineage && base.At.Index > head.TailStart().Index && s.isOld(base)
+	})
+}
+
 // keepTailShort turns the head's entries into a segment, so that no head has to wait for that (B3).
 func (s *Shipper) keepTailShort(ctx context.Context) (time.Duration, error) {
 	s.mu.Lock()
 	d := s.draft
-	due := d != nil && s.uploading == 0 && bucketlog.Size(d.head.Tail) >= s.Sizes.Segment
+	due := d != nil && s.uploading == 0 && s.segmentIsDue(d.head)
 	s.mu.Unlock()
 	if !due {
 		return idle, nil
