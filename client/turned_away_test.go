@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (r request) turnAway() bool {
@@ -72,6 +73,28 @@ func TestAnAbandonedPinIsRepeatedOnlyIfATryMayHaveActed(t *testing.T) {
 		wantError(t, err, context.DeadlineExceeded)
 		check(t, c.Close(patient(t)))
 		wantHolds(t, f, granted, 0)
+	}
+}
+
+// A proxy loses the reply to a pin, and repeats the request by itself. The SDK hears only that the repeat was turned away.
+func TestAPinThatAProxyHasRepeatedLeavesNoHold(t *testing.T) {
+	bug := knownbug.Open(t, "proxy-repeats-a-pin")
+	f, c, host := start(t)
+	ctx, abandon := context.WithTimeout(t.Context(), 2*time.Second)
+	defer abandon()
+	var first sync.Once
+	f.inject(func(r request) bool {
+		if r.name != "Pin" || ctx.Err() != nil {
+			return false
+		}
+		first.Do(func() { r.serve.ServeHTTP(httptest.NewRecorder(), r.r) })
+		return r.turnAway()
+	})
+	_, err := host.Pin(ctx, snapshot)
+	wantError(t, err, context.DeadlineExceeded)
+	check(t, c.Close(patient(t)))
+	if _, active := f.countHolds(); active != 0 {
+		bug.Errorf("the client has closed, and left a hold that nobody knows of")
 	}
 }
 

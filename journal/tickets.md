@@ -116,7 +116,7 @@ No test deposes a running majority by a copy while agents hold layers, because a
 
 ## What is left
 
-- An agent whose state directory is deleted leaves its ticket, until its holder is fenced.
+- An agent whose state directory is deleted [leaves its ticket](bugs/a-deleted-state-directory-leaves-its-ticket.md), until its holder is fenced.
 - A host that has never heard of a recovery goes on with deposed nodes until those reach the bucket. Deletion waits for it meanwhile.
 
 ## Ctrl-C while the bucket is down

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // withoutLease lets a test lose the answers from an outage of any length.
@@ -199,5 +200,29 @@ func TestStatusNamesTheHostsThatDeletionWaitsFor(t *testing.T) {
 	}
 	w.awaitLayers(1)
 	w.check(w.sdk.FenceEvenIfAlive(w.ctx, holder, "it is dead"))
+	w.awaitLayers(0)
+}
+
+func TestDeletionDoesNotWaitForTheTicketOfADeletedStateDirectory(t *testing.T) {
+	bug := knownbug.Open(t, "ticket-of-a-deleted-state-directory")
+	w := startDoubting(t)
+	garbage := w.push(files{"disk": noise(page)})
+	h := w.startEnrolledHost("wiped")
+	holder := h.Status().Holder
+	w.awaitLayers(1)
+	h.KillAll()
+	w.check(syscall.Unmount(h.Mount, syscall.MNT_DETACH))
+	w.check(os.RemoveAll(h.State))
+	h.start()
+	w.killNodes()
+	w.startNodes()
+	w.deleteNow(garbage)
+	for began := time.Now(); w.shardState().Layers > 0; time.Sleep(moment) {
+		if time.Since(began) > 20*time.Second {
+			bug.Errorf("deletion waits although the host's agent runs:\n%s", w.awaitStatus(`host "wiped"`))
+			w.check(w.sdk.FenceEvenIfAlive(w.ctx, holder, "its state directory was deleted"))
+			break
+		}
+	}
 	w.awaitLayers(0)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/store/s3"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // upload puts a new layer in a bucket, as a host does.
@@ -351,4 +352,17 @@ func TestWitnesses(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { onComparingCluster(t, test) })
 	}
+}
+
+func TestACopyThatEveryNodeComesToHaveGetsNoLayers(t *testing.T) {
+	bug := knownbug.Open(t, "redirected-bucket")
+	onComparingCluster(t, func(_ *testing.T, c *comparingCluster) {
+		nodes, addresses := c.startRedirectable()
+		for _, address := range addresses {
+			address.target.Store(c.twin)
+		}
+		if nodes[0].sealsIn(c.twin) {
+			bug.Errorf("a layer is sealed that is only in the copy")
+		}
+	})
 }

@@ -38,7 +38,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
 | Lost data | The host's `sync` and `sync -f` do not sync a volume. | Open | `TestASyncOfTheWholeMountKeepsItsWrites` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
 | Lost data | After a file was removed on a full state disk, a reboot made all of its volume's synced writes unusable. | Fixed | `TestACutThatTheLogHasNoRoomForLosesNoFlushedWrite` in `internal/agent/overlay` | Another sync and a flush, only on a full disk. | [Journal](../../journal/bugs/a-removal-on-a-full-disk-cost-all-synced-writes.md) |
-| Lost data | A node that was resumed from its memory lost an open volume's layers. | Fixed in part | `TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit` in `internal/engine/raft` | A node whose monotonic clock stands still for a second, as in a paused VM, passes the start gate again. If a majority does, deletion waits for a roll call. | [Journal](../../journal/bugs/a-node-was-resumed-from-its-memory.md) |
+| Lost data | A node that was resumed from its memory lost an open volume's layers. | Fixed in part | `TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit` and `TestAResumedNodeWhoseClockShowsNoGapVouchesForNoCommit` in `internal/engine/raft` | A node whose monotonic clock stands still for a second, as in a paused VM, passes the start gate again. If a majority does, deletion waits for a roll call. | [Journal](../../journal/bugs/a-node-was-resumed-from-its-memory.md) |
 | Lost data | A sandbox's volume with a lost head is still closed while the catalog is silent. | Fixed | `TestASandboxsLostHeadKeepsItsVolumeThroughAnOutage` and `TestARebootKeepsASandboxsVolumeAfterItsLossIsAccepted` in `internal/agent` | While the catalog or the bucket is down, a sandbox's volume that has saved writes closes only with `--discard`. | [Journal](../../journal/bugs/known-damage-was-not-asked-about.md) |
 | Lost data | `salvage --disk` on a backup deleted a sandbox's last whole checkpoint from it. | Fixed | `TestASalvageOfDisksGivesUpNoLastSnapshotThatABackupHas` in `test` | Such a salvage needs `--to` or `--give-up-older`. The check asks the store about snapshots that differ. | [Journal](../../journal/bugs/a-salvage-of-disks-deleted-what-a-backup-had.md) |
 | Lost data | Rules deleted the last whole checkpoints of a sandbox whose head was lost, and no tool named it. | Fixed | `TestASandboxWithALostHeadIsNamedAndKeepsItsCheckpoints` in `test` | A flag and an index in format 12. Two more reads for each earlier checkpoint that is listed or deleted. | [Journal](../../journal/bugs/a-rule-emptied-a-sandbox-with-a-lost-head.md) |
@@ -200,7 +200,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | A volume whose writes a reboot had taken was closed as if it were saved. | Fixed | `TestAVolumeThatARebootHasRobbedOfWritesIsNotClosedAsIfSaved` in `internal/agent` | Such a close needs `--discard`. | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
 | Wrong answer | During the upgrade from cb26539d, `node may-stop` allows a stop that takes a grown cluster's majority. | Fixed | `TestWithoutAListOfVotersEachSilentNodeMayBeOne` in `internal/cli` | When a node of cb26539d answers, a silent node counts as a voter even if it is none. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
 | Wrong answer | A repeated `Publish` of a Go `Draft` made a second snapshot, once the first was deleted and its token had expired. | Fixed | `TestARepeatedPublishBringsNoDeletedSnapshotBack` in `test` | A Draft whose layers are sealed keeps an expired token. | [Journal](../../journal/bugs/a-repeated-publish-made-a-second-snapshot.md) |
-| Hole | Restoring a backup brings a retired master key back. | Open | None yet. |  | [Journal](../../journal/bugs/a-backup-brings-a-retired-master-key-back.md) |
+| Hole | Restoring a backup brought a retired master key back. | Fixed | `TestRestoringABackupBringsNoRetiredMasterKeyBack` in `test`, `TestASalvageMovesTheKeyringOnlyToAMasterKeyThatTheClusterHasUsed` in `internal/security/keyring` | A salvage refuses a file whose last master key neither the bucket nor a disk has used. | [Journal](../../journal/bugs/a-backup-brings-a-retired-master-key-back.md) |
 | Hole | Clients send their API key to a server with a revoked node's certificate. | Fixed in part | `TestAClientSendsNoKeyToARevokedNode` in `test`, `TestWhatAnSDKTellsAServerEndsWithThatServersCertificate` in `test/sdk` | New clients with an API key need upgraded nodes. One HMAC at each end of a plain request. | [Journal](../../journal/bugs/clients-believe-a-revoked-node.md) |
 | Hole | The guard of imports passes private addresses in NAT64 or 6to4 form, and reserved networks. | Fixed | `TestOnlyPublicAndAllowedOriginsPass` in `internal/image` | A registry in a reserved network needs `--import-from`. | [Journal](../../journal/bugs/the-import-guard-passed-translated-addresses.md) |
 | Hole | A released hold gets fresh URLs while its shard is down, and a new hold after any `gc accept-loss` or a salvage. | Fixed in part | `TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess`, `TestAReleasedHoldGetsNoURLsWhileItsShardIsDown` and `TestASalvageGivesAReleasedHoldNoMoreAccess` in `test` | Each renewal checks its proof, and reads the bucket if its shard is down. An admin's release of a granted hold writes an object. | [Journal](../../journal/bugs/a-released-hold-still-reads.md) |
@@ -301,6 +301,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | A rule that keeps some 45,000 snapshots with equal labels misses older ones that are due, and does not say so. | Fixed | `TestARuleCleansAFamilyThatIsLargerThanItsMemory` and `TestWindowsFindWhatUnlimitedMemoryDoesOrSayThatTheyHaveNot` in `internal/tenancy/retention` | A pass over such a namespace lists it twice, and once more for each 45,000 snapshots of the group. Beyond about three million it misses some, and says so. | [Journal](../../journal/bugs/a-large-family-was-never-cleaned.md) |
 | Leak | A rule that keeps over three million snapshots with equal labels misses older ones. | Open | `TestARuleExaminesAGroupOfAnySize` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/a-large-family-was-never-cleaned.md) |
 | Leak | A late upload of a layer that was open for over an hour waits for the full scan. | Open | `TestALateUploadOfALayerThatWasLongOpenIsFoundSoon` in `internal/collector` |  | [Journal](../../journal/bugs/a-deleted-layer-can-be-uploaded-again.md) |
+| Leak | After a recovery, deletion waits for an agent whose state directory was deleted. | Open | `TestDeletionDoesNotWaitForTheTicketOfADeletedStateDirectory` in `internal/agent` |  | [Journal](../../journal/bugs/a-deleted-state-directory-leaves-its-ticket.md) |
+| Leak | A pin that a proxy has repeated can leave a hold. | Open | `TestAPinThatAProxyHasRepeatedLeavesNoHold` in `client` |  | [Journal](../../journal/bugs/a-proxy-repeats-a-pin.md) |
 | Leak | A saved volume stayed for good if a shard was away while its host booted. | Fixed | `TestASavedVolumeIsDroppedOnceTheCatalogAnswersAfterAReboot` in `internal/agent` | The catalog is asked every ten seconds about each volume whose checkpoint is unconfirmed or gone. | [Journal](../../journal/bugs/a-saved-volume-stayed-after-a-silent-boot.md) |
 | Leak | Under grants, a checkpoint by the previous version could not be confirmed after a reboot or a fence. | Fixed | `TestARebootDropsASavedVolumeThatHasNoReceiptWhereHostsNeedGrants` in `internal/agent` | A server that finds such a volume reads its journal once more. | [Journal](../../journal/bugs/an-older-checkpoint-could-not-be-confirmed.md) |
 | Leak | A node with `memory_full` still takes new sandboxes. | Fixed | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test` | Sandboxes, names and an empty namespace's rule can get `catalog_full`. | [Journal](../../journal/bugs/one-tenant-filled-the-rows.md) |
@@ -319,8 +321,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | A snapshot stayed for good if its deletion failed and its successor was abandoned. | Fixed | `TestPassesOverChangesDeleteWhatFullPassesDo` in `internal/tenancy/retention` | A group's abandoned branches wait while the deletion of a displaced snapshot of that group fails. | [Journal](../../journal/bugs/an-abandoned-branch-went-before-what-it-displaced.md) |
 | Leak | A salvage forgot the silent hosts. | Fixed | `TestASilentHostIsStillReportedAfterASalvage` in `test`, `TestTheAgentSparesAHostThatWasNotHeardSinceASalvage` in `internal/hosts` | One flag in a row. A host that does not come back after a salvage is reported until it is fenced by hand. | [Journal](../../journal/bugs/a-salvage-forgot-the-silent-hosts.md) |
 | Leak | An outage of the bucket just after an upgrade can leave objects that only an operator can delete. | Fixed | `TestAnOutageKeepsNoBlockBelowTheFloor` in `internal/catalog/recovery`, and `TestUpgrades` in `lab/sim` |  | [Journal](../../journal/bugs/an-outage-kept-a-block-below-the-floor.md) |
-| Slight | An idle shard keeps its log past `log.keep`. | Open | None yet. |  | [Journal](../../journal/bugs/an-idle-shard-keeps-its-log.md) |
-| Slight | A stale disk hides salvage's warning about revocations. | Open | None yet. |  | [Journal](../../journal/bugs/a-stale-disk-hides-the-warning-about-revocations.md) |
+| Slight | An idle shard kept its log past `log.keep`. | Fixed | `TestAnIdleShardForgetsItsOldEntries` in `internal/shipper` | An idle shard writes at most one small segment for each base. | [Journal](../../journal/bugs/an-idle-shard-keeps-its-log.md) |
+| Slight | A stale disk hid salvage's warning about revocations. | Fixed | `TestASalvageWithADiskWarnsOfRevocationsToo` in `test` | Every salvage prints the warning. | [Journal](../../journal/bugs/a-stale-disk-hides-the-warning-about-revocations.md) |
 | Slight | A repeated fork is refused once its original is deleted. | Fixed | `TestAForkIsRepeatedAfterItsOriginalHasGone` in `test` | A new fork's row names its original. | [Journal](../../journal/bugs/a-repeated-creation-needed-its-source.md) |
 | Slight | Under Yama, a QEMU with `-daemonize` could not start unless it was root. | Fixed | `TestAQEMUThatGoesIntoTheBackgroundStaysADescendantWhileItStarts` in `internal/agent` | Such a `volume qemu` passes no signal on while QEMU starts. | [Journal](../../journal/bugs/yama-kept-a-daemonized-qemu-from-starting.md) |
 | Slight | Checkpoints fail once a volume's folder in the state directory is deleted. | Fixed | `TestAVolumeIsSavedAfterItsFolderWasDeleted` in `internal/agent` |  | [Journal](../../journal/bugs/a-deleted-folder-stopped-checkpoints.md) |
@@ -438,7 +440,7 @@ Models found these. The counts above leave them out, except that a few were open
 | older-report-withdrawn | An older command withdraws an older agent's report of a volume at risk. | Fixed | `TestASalvageWaitsForAnAgentThatTakesNoTicket` in `internal/hosts` | After a salvage, `gc resume` waits for an agent that is not upgraded or has lost its state directory, until it is fenced or `--abandon-volumes` is given. | [Journal](../../journal/bugs/an-older-command-withdraws-an-older-agents-report.md) |
 | image-with-no-witness | An unreadable record ends a mapped image on a host with no witness. | Fixed | `TestAnImageOutlivesItsRecordWithNoWitness` in `volume` | Lost data: a running VM's reads of its memory fail, and its layers are collected if no snapshot or other hold keeps them. | [Journal](../../journal/bugs/an-unreadable-record-ends-an-image-with-no-witness.md) |
 | unknown-silent-agent | gc resume cannot wait for an agent that it does not know. | Fixed | `TestDeletionWaitsForASilentAgentThatIsYoungerThanTheBackup` in `internal/agent` | If shard 0's log and disks have lost its newest rows too, the hosts that only those knew are not waited for. `salvage` says so. | [Journal](../../journal/bugs/gc-resume-cannot-wait-for-an-agent-that-it-does-not-know.md) |
-| redirected-bucket | The addresses of most nodes come to lead to a copy of the bucket. | An assumption | `TestWitnesses` in `internal/store` | No design tells it from a move. [The guarantees](../../docs/reference/guarantees.md#what-it-assumes) have the argument. | [Journal](../../journal/bugs/most-addresses-come-to-lead-to-a-copy-of-the-bucket.md) |
+| redirected-bucket | The addresses of most nodes come to lead to a copy of the bucket. | Open, and an assumption | `TestACopyThatEveryNodeComesToHaveGetsNoLayers` in `internal/store` | No design tells it from a move. [The guarantees](../../docs/reference/guarantees.md#what-it-assumes) have the argument. | [Journal](../../journal/bugs/most-addresses-come-to-lead-to-a-copy-of-the-bucket.md) |
 | superseded-on-old-disks | Old disks lose a snapshot together with its successor. | Fixed | `TestARecoveryFromOldDisksKeepsASnapshotsSuccessor` in `test` | None. | [Journal](../../journal/bugs/old-disks-lose-a-snapshot-with-its-successor.md) |
 | no-stored-list | Old disks start a second history if a move has left no trace in the bucket. | Fixed | `TestOldDisksStartNoSecondHistoryWithoutAStoredList` in `internal/engine/raft`, `TestOldDisksOfAShardThatMovedBeforeTheUpgradeWait` in `test` | A replicated cluster of format 8 or 9 must be stopped cleanly before its upgrade. | [Journal](../../journal/bugs/old-disks-start-before-a-member-list-is-stored.md) |
 | lost-release-keeps-hold | A lost release keeps a memory file's hold. | Fixed | `TestAMemoryFileThatIsClosedDuringAKillLeavesNoHold`, `TestTheSearchForLostHandlesSparesAMappedMemoryFile` in `internal/agent` | Less than a loss: before Linux 6.9, a snapshot's layers can stay in the bucket until the agent's mount ends. | [Journal](../../journal/bugs/a-lost-release-keeps-a-memory-files-hold.md) |

@@ -1,7 +1,7 @@
 # A node that was resumed from its memory lost an open volume's layers
 
 - **Status:** partly fixed
-- **Tests:** `TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit` in `internal/engine/raft`
+- **Tests:** `TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit` in `internal/engine/raft`, and for what is left `TestAResumedNodeWhoseClockShowsNoGapVouchesForNoCommit`, marked as expected to fail
 - **Cost:** A node whose monotonic clock stands still for a second, as in a paused VM, passes the start gate again. If a majority does, deletion waits for a roll call.
 - **Found by:** A model that checked clients' records against the promises.
 
@@ -35,4 +35,4 @@ Nothing is noticed in these cases, so the guarantees still assume that they do n
 - Every node that it reaches has restarted since the snapshot, or [had not been heard of](a-revert-was-missed-against-a-cut-off-node.md) by then.
 - A connection outlives the revert. That needs a peer that sent nothing on it meanwhile, and a revert within the link's timeouts of 2 and 5 s.
 
-The test sets back only the clock, since reverting memory takes a VM. No model has a lapse of its own; the gate's models cover the restart to which it leads.
+The test sets back only the clock, since reverting memory takes a VM. The marked test gives the leader the acknowledgement that the reverted node has forgotten, and then stops the leader. The commit is lost with no cold start. No model has a lapse of its own; the gate's models cover the restart to which it leads.

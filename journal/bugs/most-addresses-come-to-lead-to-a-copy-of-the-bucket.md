@@ -1,8 +1,8 @@
 # The addresses of most nodes come to lead to a copy of the bucket
 
 - **Bugs:** redirected-bucket
-- **Status:** an assumption of the guarantees
-- **Tests:** `TestWitnesses` in `internal/store`
+- **Status:** open, and an assumption of the guarantees
+- **Tests:** `TestACopyThatEveryNodeComesToHaveGetsNoLayers` in `internal/store`, marked as expected to fail
 - **Cost:** A loss if the copy is then given up, outside what the guarantees assume.
 - **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
@@ -36,7 +36,7 @@ Since then, a majority has given way to [a committee](../witness-committee.md). 
 
 ## How it ended
 
-No design can close it, since the nodes get the same bytes as after a deliberate move. Its test could never pass, and is gone.
+No design can close it, since the nodes get the same bytes as after a deliberate move. Its test can never pass. It was removed for that reason, and is back because every open bug has one.
 
 ## A second look
 
