@@ -406,3 +406,8 @@ In the log, two replicas began group 6, and the third heard of it 100 ms later. 
 **`TestAProcessThatCatchesUpAfterALossVouchesForNothing` is unchanged.** It gave up after a minute of waiting for a claim. By reading, a claim beside running replicas must have been possible for 15 s without a break, and the log has a node going silent every few seconds. That costs time and no data.
 
 A wrong guess was that the pauses had passed for a lapse of the clock. A lapse is a leap against another node's clock, and the log has none.
+
+## A base that still had surplus layers
+
+`TestSalvageTakesEachShardAsFarAsItsLogCanBeRead` failed once, when `fsck` found three missing layers. It deletes the surplus snapshots that it makes to reach every shard, takes a base, and later takes shard 0 back to that base.
+Layers that were reclaimed after the base are then missing, as the guide says. With one such snapshot forced, it failed in 3 of 5 runs. It now waits until the surplus is gone before the base, and then passed all 5. Its faults and its demands are unchanged.

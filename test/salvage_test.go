@@ -29,6 +29,8 @@ func TestSalvageTakesEachShardAsFarAsItsLogCanBeRead(t *testing.T) {
 	w := enter(t, startCluster(t, 1, 2, time.Hour))
 	node := w.cluster.Nodes()[0]
 	kept := w.publishOnEveryShard()
+	// Surplus layers that were deleted after the base would rightly be missing once the shard has gone back to it.
+	eventually(w, "the surplus is gone", func() bool { return int(w.collector(0).Layers) == len(kept[0].layers) })
 	shipped := w.collector(0).Ownership.Log.ShippedIndex
 	w.cli(0, "backup", "take")
 	eventually(w, "a base has the snapshot", func() bool { return w.collector(0).Ownership.Log.BaseIndex >= shipped })
