@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // leaders is an engine that only knows who leads each shard.
@@ -48,6 +50,23 @@ func TestReadinessNeedsOneShardAndNoCommit(t *testing.T) {
 		if reply.Code != test.want {
 			t.Errorf("%s: got %d %s", test.name, reply.Code, reply.Body)
 		}
+	}
+}
+
+// PostgreSQL's leases name a leader even to a node that is cut off from it.
+func TestANodeThatReachesNoLeaderIsNotReady(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "ready-though-cut-off")
+	cutOff := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer cutOff.Close()
+	r := NewRouter(config.Node{URL: "self"}, "repository", leaders{urls: []string{cutOff.URL}}, nil)
+	if _, err := r.Peers().CountShards(t.Context(), &api.CountShardsRequest{}); api.ReasonOf(err) != api.Unavailable {
+		t.Fatalf("a call got %v", err)
+	}
+	reply := httptest.NewRecorder()
+	r.readiness(func() error { return nil })(reply, httptest.NewRequest("GET", "/readyz", nil))
+	if reply.Code == http.StatusOK {
+		bug.Errorf("the node is ready, and can serve no call")
 	}
 }
 
