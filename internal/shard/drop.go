@@ -49,8 +49,10 @@ func (d *dropper) step(ctx context.Context) (time.Duration, error) {
 	}
 	hasDescendants := state.Drop.UnderWay && recovery.HasDescendantsToDrop(view.View)
 	hasNames := state.Drop.UnderWay && len(recovery.NamedSnapshots(view.View, 1)) > 0
+	// A drop that a salvage has inherited from an unfinished restore of format 10 may have no version.
+	neverDropped := state.Drop.Version == 0 && !state.Drop.UnderWay
 	switch {
-	case view.Err() != nil, state.Serving() != nil, state.Drop.Version == 0:
+	case view.Err() != nil, state.Serving() != nil, neverDropped:
 		return task.Idle(ctx, lossInterval), view.Err()
 	case hasDescendants:
 		return 0, d.dropDescendants(ctx)

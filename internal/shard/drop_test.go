@@ -65,6 +65,16 @@ func (p *pair) chainOn0() (root, head string) {
 	return added.Layers[0].Id, added.Hold.Layer
 }
 
+// The first release gave a restored shard a version only later, and its rows may be salvaged before that.
+func TestADropThatASalvageInheritedWithNoVersionEnds(t *testing.T) {
+	p := newPair(t)
+	p.do(0, func(tx *catalog.Tx) { tx.State.Drop = schema.Drop{UnderWay: true} })
+	p.drop(0)
+	if _, err := p.shards[0].CountLosses(t.Context(), &api.CountLossesRequest{}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAllThatRestsOnAnAcceptedLossIsDroppedOnEveryShard(t *testing.T) {
 	p := newPair(t)
 	parent := p.parent()

@@ -292,6 +292,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | A capture that does not fit fills the state disk, so no volume of the host can be saved. | Fixed | `TestACaptureThatDoesNotFitLeavesOtherVolumesAWayToBeSaved` in `internal/agent` | A capture fails up to 8 MiB and 0.4% of the unsaved bytes sooner. | [Journal](../../journal/bugs/a-failed-capture-took-the-last-block.md) |
 | Hang | Each volume's first 64 MiB can take all the room that is kept for captures. | Fixed | `TestManySmallWritersLeaveRoomToCaptureAVM` in `internal/agent` | Such writes get `ENOSPC` sooner, and take a `statfs` for each 4 MiB. | [Journal](../../journal/bugs/small-writers-took-the-room-for-captures.md) |
 | Hang | In Python and TypeScript, a `prune` of a large namespace always times out. | Fixed | `TestAPruneOutlastsTheListingOfALargeNamespace` in `test/sdk` | With no timeout set, such a call to a cluster that is down fails after 90 s, and not 30. | [Journal](../../journal/bugs/the-sdks-gave-up-on-a-long-prune.md) |
+| Hang | After a salvage of a restore that 1eaaa134 had just begun, `gc accept-loss` waits for ever. | Fixed | `TestADropThatASalvageInheritedWithNoVersionEnds` in `internal/shard` |  | [Journal](../../journal/bugs/a-salvaged-restore-never-finished-dropping.md) |
 | Leak | A leader whose clock is far ahead leaves a link's small row until that date. | Open | `TestASealUnderAFastClockDatesNoTokenFarAhead` in `internal/shard` |  | [Journal](../../journal/bugs/a-fast-clock-dated-a-links-token-far-ahead.md) |
 | Leak | Each checkpoint with a wrong `--firecracker-dir` left another copy of the VM's memory there. | Fixed | `TestCheckpointsWithAWrongDirectoryDoNotFillIt` in `internal/agent` | None | [Journal](../../journal/bugs/a-wrong-directory-filled-with-copies-of-memory.md) |
 | Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Fixed | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test`, `TestAHoldThatIsTakenAfterTheListingSparesItsHolder` in `internal/shard` | 400 new containers an hour, and not 500. A new table, and a new call between shards. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
