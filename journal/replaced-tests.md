@@ -411,3 +411,7 @@ A wrong guess was that the pauses had passed for a lapse of the clock. A lapse i
 
 `TestSalvageTakesEachShardAsFarAsItsLogCanBeRead` failed once, when `fsck` found three missing layers. It deletes the surplus snapshots that it makes to reach every shard, takes a base, and later takes shard 0 back to that base.
 Layers that were reclaimed after the base are then missing, as the guide says. With one such snapshot forced, it failed in 3 of 5 runs. It now waits until the surplus is gone before the base, and then passed all 5. Its faults and its demands are unchanged.
+## A VM's state in the tests of a rescue
+
+`TestARebootedSandboxIsSavedWithoutItsVMAndUnderAnotherName` and `TestTheAdviceAfterARebootLeavesOutAnUnmappedVMThatIsOutdated` had random bytes for a VM's state, and demanded that the rescue drop them.
+[That was the bug](bugs/a-rescue-guessed-from-names.md), since such a file may be data. Their states now begin with QEMU's mark, and their demands are unchanged. `TestARescueDropsNoStateThatMayBeData` has the random bytes.

@@ -78,6 +78,7 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		return nil, err
 	}
 	options.Omit = c.omit
+	options.KeepsOldMemory = c.keepsOldMemory
 	options.WorkingSet = volume.WorkingSet{Pages: a.prefetcher.WorkingSet(v), Gather: req.Template}
 	snapshot, err := c.checkpoint.Publish(ctx, options)
 	if err != nil {
@@ -152,8 +153,9 @@ type captured struct {
 	stats      vmm.Stats
 	// leftOut identifies the saved VM that the volume has and the checkpoint has not, or is nil.
 	leftOut *stateSum
-	// omit is as in volume.PublishOptions.
-	omit string
+	// omit and keepsOldMemory are as in volume.PublishOptions.
+	omit           string
+	keepsOldMemory bool
 }
 
 // capture freezes the content of a checkpoint, and returns for how long that paused the VM. A

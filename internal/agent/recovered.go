@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/vmstate"
@@ -15,23 +14,33 @@ import (
 // machine. The request must say that it wants no VM, so that nobody gets those files in place of a running one's.
 func (a *agent) captureRecovered(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (captured, error) {
 	isAsIs := req.Vmm == nil && req.AsIs
-	memory := v.LostMemory()
-	switch {
-	case isAsIs && memory == "":
-		return a.captureUnnamed(ctx, v, req)
-	case !isAsIs && req.GetNoVm() == nil:
+	if !isAsIs && req.GetNoVm() == nil {
 		return captured{}, v.Broken()
+	}
+	state, err := judgeRecoveredState(ctx, v)
+	if err != nil {
+		return captured{}, err
+	}
+	memory := v.LostMemory()
+	if isAsIs && memory == "" {
+		c, err := a.captureUnnamed(ctx, v, req)
+		if err != nil {
+			return captured{}, err
+		}
+		return c, state.keepIn(ctx, c.checkpoint)
 	}
 	// The volume is not served, so nothing changes it, and its owner cannot remove a state. Nor may we, since that
 	// can be the only copy of a whole VM, or no state at all.
-	otherState, err := findState(ctx, v, vmstate.Find, vmm.StateFile)
+	otherState, err := findState(ctx, v, vmstate.Find, state.name)
 	switch {
 	case err != nil:
 		return captured{}, err
 	case otherState != "" && !isAsIs:
 		return captured{}, api.Errorf(api.InvalidArgument, "volume %s may have a saved VM in its file %s, which may be older than its disks; "+
 			"give --as-is in place of --no-vm, which keeps that file, and then boot from the disks and do not resume it", v.Name(), otherState)
-	case otherState == "" && isAsIs: // the memory is lost, so the files cannot be saved as they were
+	case state.mayBeData && !isAsIs && !v.KeepsState(): // with KeepsState, the caller has overruled the advice
+		return captured{}, state.refuseToDrop(v)
+	case otherState == "" && !state.mayBeData && isAsIs: // the memory is lost, so the files cannot be saved as they were
 		return captured{}, v.Broken()
 	case memory == "":
 		return a.captureWithoutVM(ctx, v)
@@ -39,6 +48,12 @@ func (a *agent) captureRecovered(ctx context.Context, v *volume.Volume, req *api
 	checkpoint, err := v.Freeze()
 	if err != nil {
 		return captured{}, err
+	}
+	if state.mayBeData {
+		if otherState == "" {
+			memory = "" // no VM can resume from it, and it may be data too
+		}
+		return captured{checkpoint: checkpoint, omit: memory, keepsOldMemory: true}, state.keepIn(ctx, checkpoint)
 	}
 	if err := leaveOutVMFiles(checkpoint); err != nil {
 		checkpoint.Discard()

@@ -106,7 +106,7 @@ func TestTheAdviceAfterARebootLeavesOutAnUnmappedVMThatIsOutdated(t *testing.T) 
 	w := newWorld(t, 1)
 	h := w.newHost()
 	h.boot(recoveredCard)
-	content := files{"disk": noise(4 * page), "memory": noise(mib), "state": noise(100)}
+	content := files{"disk": noise(4 * page), "memory": noise(mib), "state": markedState()}
 	h.volume("open", "vm", w.push(content), "--memory", "")
 	h.writeAndCrash(content)
 	advice := strings.Fields(strings.Split(h.listed("vm").Error, "`")[1])

@@ -66,7 +66,7 @@ func TestARebootedSandboxIsSavedWithoutItsVMAndUnderAnotherName(t *testing.T) {
 	w := startWorld(t, 1, open, withSandboxes)
 	h := w.newHost()
 	h.boot(recoveredCard)
-	content := files{"disk": noise(4 * page), "memory": noise(mib), "state": noise(100)}
+	content := files{"disk": noise(4 * page), "memory": noise(mib), "state": markedState()}
 	name := w.newSandbox(content)
 	h.volume("open", "vm", "--sandbox", name)
 	h.writeAndCrash(content)

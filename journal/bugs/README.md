@@ -32,7 +32,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
 | Lost data | Expiries, rules by age and `prune` deleted a sandbox's last whole checkpoint while nobody knew that its head was lost. | Fixed | `TestAnExpiryNoticesADamagedHeadAndSparesTheCheckpointBefore` in `test`; `TestTheLastWholeCheckpointOutlivesUnnoticedDamage` in `internal/tenancy/retention` | A node downloads about once each layer of a sandbox whose checkpoints go by age. | [Journal](../../journal/bugs/checkpoints-expired-before-a-lost-head-was-noticed.md) |
-| Lost data | The example's rescue drops data files that are named like a VM's. | Fixed in part | `TestARescueKeepsDataFilesThatAreNamedLikeAVMs`, `TestARescueKeepsADataFileCalledStateBesideAMemoryFile` in `internal/agent` | One field in a listing. | [Journal](../../journal/bugs/a-rescue-dropped-files-named-like-a-vms.md) |
+| Lost data | The example's rescue dropped data files that were named like a VM's. | Fixed | `TestARescueKeepsDataFilesThatAreNamedLikeAVMs` in `internal/agent` | One field in a listing. | [Journal](../../journal/bugs/a-rescue-dropped-files-named-like-a-vms.md) |
+| Lost data | After a reboot, the advised `--no-vm` dropped a data file called `state` beside one called `memory`, and zeroed that. | Fixed | `TestARescueKeepsADataFileCalledStateBesideAMemoryFile`, `TestARescueDropsNoStateThatMayBeData`, `TestARescueThatFailsKeepsTheStateForTheNext` in `internal/agent` | A `state` of no known format needs `--as-is`, and room for a copy. | [Journal](../../journal/bugs/a-rescue-guessed-from-names.md) |
 | Lost data | A snapshot is confirmed on a damaged layer in the seconds after a reader has reported it. | Open | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` in `test` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Lost data | A purge that is held up on its way undoes an undeletion. | Open | `TestAPurgeWithASlowFirstTryUndoesNoUndeletion` in `test` |  | [Journal](../../journal/bugs/a-held-up-purge-undoes-an-undeletion.md) |
 | Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
@@ -120,6 +121,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | With PostgreSQL, a node that reaches no leader says that it is ready. | Open | `TestANodeThatReachesNoLeaderIsNotReady` in `internal/server` |  | [Journal](../../journal/bugs/a-node-that-is-cut-off-says-it-is-ready.md) |
 | Wrong answer | A late `SetName` that was not begun, from a fast clock, replaces a name that came back. | Open | `TestALateSwapFromAFastClockLeavesANameThatCameBack` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/a-late-swap-replaces-a-name-that-came-back.md) |
 | Wrong answer | A repeated checkpoint with no `id` saves a later volume of its name. | Open | `TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain` in `internal/agent` |  | [Journal](../../journal/bugs/a-checkpoints-token-reaches-a-later-volume.md) |
+| Wrong answer | After a reboot, the advised `--as-is` saved a VMM's `state` beside a newer disk if no file was called `memory`. | Fixed | `TestARescueLeavesNoOutdatedVMToResume` in `internal/agent` | The file is renamed even if the VM was saved after the last write. | [Journal](../../journal/bugs/a-rescue-guessed-from-names.md) |
 | Wrong answer | If the leader changes during a deletion that began just after an undeletion, the deletion can get `snapshot_undeleted`. | Open | `TestAnUndeletionKeepsItsAgeUnderANewLeader` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/a-new-leader-refused-a-deletion-after-an-undeletion.md) |
 | Wrong answer | Replaced nodes gave stale answers to `ListSuspects`, `GetCollector` and `why`, and called holders silent. | Fixed | `TestNoReadPassesForCurrentWithoutTheLease` in `test` | No suspects are listed while the bucket is down. | [Journal](../../journal/bugs/replaced-nodes-answered-an-operators-reads.md) |
 | Wrong answer | With two fast clocks, the duplicate of a lost pin got another hold. | Fixed | `TestTwoFastClocksGetALostPinNoOtherAnswer` in `test` | Earlier agents' pins wait for the bucket if the store's clock is a second behind. | [Journal](../../journal/bugs/a-lost-pins-duplicate-got-another-answer.md) |

@@ -1,8 +1,8 @@
 # A rescue dropped data files that were named like a VM's
 
-- **Status:** fixed in part
+- **Status:** fixed
 - **Found by:** A tester (a model).
-- **Tests:** `TestARescueKeepsDataFilesThatAreNamedLikeAVMs`, `TestARescueKeepsADataFileCalledStateBesideAMemoryFile` in `internal/agent`
+- **Tests:** `TestARescueKeepsDataFilesThatAreNamedLikeAVMs` in `internal/agent`
 - **Cost:** One field in the listing of a volume.
 
 ## How it showed
@@ -18,7 +18,4 @@ The example chose `no_vm` whenever a file was called `memory`. The agent knew be
 The agent lists what it advises as `keeps_state`, and the example follows it.
 Trying `as_is` first was not built, because it would keep an outdated VM beside newer disks.
 
-## What is left
-
-Beside a mapped memory file, a data file called `state` is still dropped, and the agent refuses `--as-is`. No fix was tried.
-The system lacks a fact: whether a VMM wrote that file. Keeping it under another name would need no such fact.
+The advice itself was still a guess, which is [another bug](a-rescue-guessed-from-names.md).

@@ -133,6 +133,8 @@ type PublishOptions struct {
 	// Omit, if set, names a file that is all zeros in the snapshot, and of which none of its layers has a byte.
 	// It must be the same in all of a volume's checkpoints. The volume keeps the file; see Checkpoint.Keep.
 	Omit string
+	// KeepsOldMemory lets a recovered volume's snapshot have the memory file of the checkpoint before. No VM must be able to resume from it.
+	KeepsOldMemory bool
 	// WorkingSet says how to arrange the memory file's pages in the layer.
 	WorkingSet WorkingSet
 	// SaveAs, if set, names a new sandbox. This is its first checkpoint, and the volume writes it from then on.

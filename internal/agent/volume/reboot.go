@@ -103,7 +103,8 @@ func (v *Volume) LostMemory() string {
 }
 
 // KeepsState reports whether a recovered volume should be saved with --as-is. Unlike that, --no-vm looks for
-// a saved VM. But it drops the file state, which is useless only in a VM that is lost or outdated.
+// a saved VM. But it drops the file state, which is useless only in a VM that is lost or outdated. This reads
+// no file, so false is only a guess: the checkpoint then checks that the file is a VM's.
 func (v *Volume) KeepsState() bool {
 	return v.IsRecovered() && v.LostMemory() == "" && v.File("state") != nil && !v.hasOutdatedVM()
 }
@@ -134,6 +135,8 @@ func (v *Volume) rebootProblem() error {
 	advice := fmt.Sprintf("%s; save them with `tidemark volume checkpoint %s %s` and close it, or close it with --discard", left, v.name, flags)
 	if keepsState {
 		advice += "; if its file state is a saved VM's, give --no-vm instead, unless that VM was saved after the last write to its disks"
+	} else if v.File("state") != nil {
+		advice += "; if its file state may be data, that is refused, and --as-is keeps the file"
 	}
 	if v.LostMemory() == "" && v.File("state") == nil {
 		advice += "; --as-is saves them without looking for a saved VM"
@@ -175,7 +178,7 @@ func (v *Volume) checkRecovered(o PublishOptions) error {
 	}
 	isForLostPlace := lost.Sandbox != nil && v.record.Sandbox == nil && o.SaveAs == ""
 	mayHaveSnapshot := lost.Next != nil && o.Token != "" && o.Token == lost.Next.Token
-	hasStaleMemory := v.record.Memory != "" && o.Omit != v.record.Memory
+	hasStaleMemory := v.record.Memory != "" && o.Omit != v.record.Memory && !o.KeepsOldMemory
 	if mayHaveSnapshot {
 		return fmt.Errorf("the outcome of the token %q is unknown, so use a new token: %w", o.Token, v.rebootProblem())
 	}

@@ -26,6 +26,8 @@ type format struct {
 	offset, slack int
 	// files is how many files it takes to have such a state, its memory and a disk.
 	files int
+	// isCommon says that data may well begin with the mark too.
+	isCommon bool
 }
 
 // formats is searched in order, since a kernel may also have the mark of a boot sector.
@@ -34,7 +36,7 @@ var formats = []format{
 	{kind: state, mark: "\x00\x00\xaa\xaa\x84\x19\x10\x07", slack: 24, files: 3}, // Firecracker on Arm
 	{kind: state, mark: "QEVM\x00\x00\x00\x03", slack: 24, files: 2},             // QEMU, whose stream may include the memory
 	{kind: state, mark: "LibvirtQemud", files: 2},
-	{kind: state, mark: `{"snapshots":`, slack: 24, files: 3}, // Cloud Hypervisor
+	{kind: state, mark: `{"snapshots":`, slack: 24, files: 3, isCommon: true}, // Cloud Hypervisor
 
 	{kind: harmless, mark: "\x7fELF"},
 	{kind: harmless, mark: "HdrS", offset: 514},   // Linux on x86

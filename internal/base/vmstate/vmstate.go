@@ -92,6 +92,28 @@ func search(files []File) (marked string, suspects []string, err error) {
 	return "", suspects, nil
 }
 
+// A Verdict is what a file's content says about it.
+type Verdict int
+
+// The verdicts of Judge.
+const (
+	Unsure  Verdict = iota // it may be data, or a state that is packed or encrypted
+	IsState                // a known VMM has written it
+	IsData                 // it is text, or of another known format
+)
+
+// Judge says whether one file is a VM's state, whatever lies beside it.
+func (f File) Judge() (Verdict, error) {
+	found, err := f.format()
+	switch {
+	case err != nil, found.kind == unknown, found.isCommon:
+		return Unsure, err
+	case found.kind == state:
+		return IsState, nil
+	}
+	return IsData, nil
+}
+
 func (f File) format() (format, error) {
 	// The first length suffices for most files. The second has every mark, and a whole block of zstd.
 	const short, long = 4 << 10, 132 << 10
