@@ -15,7 +15,7 @@ The receipt was durable before either the new base or those writes were.
 
 ## Fix
 
-The overlay is flushed before a token's receipt is written. The volume may still ask for a rescue that it does not need, but that has every write. If the flush fails and the receipt's write does not, the window remains.
+The overlay is flushed before a token's receipt is written. The volume may still ask for a rescue that it does not need, but that has every write. A flush that fails was [another bug](a-failed-flush-was-ignored-after-a-publish.md).
 A token whose outcome the reboot has hidden is now refused with the advice to use a new one.
 
 | Option, not built | Why it lost |

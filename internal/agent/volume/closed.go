@@ -31,7 +31,7 @@ const closedSweepEvery = time.Hour
 // PublishedBeforeClose is Volume.Published for a volume that has been closed. An ID of 0 stands for the
 // last volume that had the name.
 func (m *Manager) PublishedBeforeClose(ctx context.Context, name string, id uint64, o PublishOptions) (*api.Snapshot, error) {
-	return published(ctx, receipt.Dir(m.closedPath(name, id)), o, m.confirm)
+	return published(ctx, receipt.Dir(m.closedPath(name, id)), nil, o, m.confirm)
 }
 
 // SuspendedBeforeClose returns the snapshot in which a closed volume was suspended, or "" if it was not. It
@@ -99,6 +99,7 @@ func (m *Manager) keepReceipts(id uint64, record volumeRecord, isSaved bool) {
 	if last := record.lastReceipt(); isSaved && last.Suspends {
 		_ = kept.Write(receipt.SuspensionKey, last)
 	}
+	_ = m.disk.fileLastReceipt(id, record)
 	entries, _ := os.ReadDir(string(own))
 	for _, entry := range entries {
 		if key := entry.Name(); key != receipt.OpenKey {

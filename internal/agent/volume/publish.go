@@ -29,7 +29,8 @@ import (
 // writes for a chain on which the catalog has not confirmed a hold. Silence counts for neither.
 //
 // The caller also hears of the snapshot only once the link is made and the directory is synced, so that
-// the volume never names an earlier one after a restart or a reboot.
+// the volume never names an earlier one after a restart or a reboot. If step 5 has to wait, the overlay
+// must be flushed too; see errNotFlushed.
 //
 // The caller of any function in this file must hold the lock Volume.publishing.
 
@@ -102,7 +103,9 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 		v.mergeInBackground()
 	}
 	if snapshot != nil && v.record.Base.Generation < generation {
-		_ = v.overlay.FlushAgain() // what a reboot recovers should not lack these writes, though the snapshot has them
+		if err := v.flushPublished(); err != nil {
+			return nil, notRecorded(snapshot, err)
+		}
 	}
 	if snapshot == nil || v.next == nil {
 		return snapshot, err
@@ -280,11 +283,13 @@ func (v *Volume) setPublished(published *chain) {
 
 // advance is step 5. The snapshot is nil if it has been deleted.
 func (v *Volume) advance(snapshot *api.Snapshot) error {
-	if err := v.writeReceipt(snapshot); err != nil {
+	// A flush that fails must not stop this step, which may be what frees the disk. The receipt then comes with the new base.
+	err := v.writeReceipt(snapshot)
+	if err != nil && !errors.Is(err, errNotFlushed) {
 		return err
 	}
 	next := v.next
-	record := v.record
+	record := v.recordWithOutcome(snapshot)
 	record.Snapshot = snapshot.GetId()
 	record.Base = *record.Next
 	record.Next = nil

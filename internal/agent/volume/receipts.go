@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -25,7 +26,11 @@ const keptReceipts = 1024
 // It fails with api.SnapshotDeleted if that snapshot is gone, and with api.TokenMismatch if o states
 // another namespace, other labels, another lifetime or another mode than the earlier checkpoint.
 func (v *Volume) Published(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
-	return published(ctx, v.receipts(), o, v.Confirm)
+	// The record comes first, because a checkpoint files its receipt before it replaces that.
+	v.mu.Lock()
+	last := v.record.Last
+	v.mu.Unlock()
+	return published(ctx, v.receipts(), last, o, v.Confirm)
 }
 
 // AwaitOutcome waits until a token's checkpoint has an outcome, if its Publish may have been sent.
@@ -64,9 +69,13 @@ func (v *Volume) whenSettled(ctx context.Context, do func(context.Context) error
 // A confirmer is Receipt.Confirm, with the holds that it may cite.
 type confirmer func(context.Context, *receipt.Receipt) (*api.Snapshot, error)
 
-// published is Volume.Published for the receipts in a directory.
-func published(ctx context.Context, receipts receipt.Dir, o PublishOptions, confirm confirmer) (*api.Snapshot, error) {
+// published is Volume.Published for the receipts in a directory, and for a last one, which may be nil or have no file yet.
+func published(ctx context.Context, receipts receipt.Dir, last *receipt.Receipt, o PublishOptions, confirm confirmer) (*api.Snapshot, error) {
 	r, err := receipts.OfToken(o.Token)
+	isLast := last != nil && o.Token != "" && last.Token == o.Token
+	if r == nil && err == nil && isLast {
+		r = last
+	}
 	if r == nil {
 		return nil, err
 	}
@@ -137,10 +146,19 @@ func (v *Volume) ForgetOpening() error {
 	return os.Remove(v.receipts().Path(receipt.OpenKey))
 }
 
-// writeReceipt records the outcome of the next checkpoint. The volume's record gets it in memory, and the disk gets
-// that with the record that drops Next. A token's receipt is synced now, because that record would otherwise outlast
-// a crash of the file system without it. The caller must hold the lock Volume.publishing.
-func (v *Volume) writeReceipt(snapshot *api.Snapshot) error {
+// errNotFlushed means that a reboot could recover files that are older than a published checkpoint. Nobody may hear
+// of that checkpoint until a flush succeeds, or the record has it as the base.
+var errNotFlushed = errors.New("the host's disk has failed to flush the volume's writes")
+
+func (v *Volume) flushPublished() error {
+	if err := v.overlay.FlushAgain(); err != nil {
+		return fmt.Errorf("%w: %w", errNotFlushed, err)
+	}
+	return nil
+}
+
+// recordWithOutcome returns the volume's record with the receipt of the next checkpoint.
+func (v *Volume) recordWithOutcome(snapshot *api.Snapshot) volumeRecord {
 	next := v.record.Next
 	r := &receipt.Receipt{Token: next.Token, Snapshot: proto.CloneOf(snapshot), Mode: next.Mode, Suspends: next.Suspends}
 	r.SetPublish(v.next.chain.draft.PublishRequest())
@@ -150,21 +168,50 @@ func (v *Volume) writeReceipt(snapshot *api.Snapshot) error {
 	if !next.Unchanged || record.Work != nil && isLasting {
 		record.Work = r
 	}
-	v.setRecord(record)
-	if next.Token == "" {
-		return nil
-	}
-	if err := v.m.disk.fault("write a receipt"); err != nil {
+	return record
+}
+
+// writeReceipt records the outcome of the next checkpoint. The volume's record gets it in memory, and the disk gets
+// that with the record that drops Next. A token's receipt is synced now, so that a crash in between does not hide the outcome.
+// After errNotFlushed, nothing has the outcome. The caller must hold the lock Volume.publishing.
+func (v *Volume) writeReceipt(snapshot *api.Snapshot) error {
+	if err := v.m.disk.fileLastReceipt(v.id, v.record); err != nil {
 		return err
 	}
-	// After a reboot the receipt acknowledges the checkpoint, even if the record does not have it yet. The files
-	// that are then recovered must not be older. An error must not keep a published checkpoint from its caller.
-	_ = v.overlay.FlushAgain()
+	record := v.recordWithOutcome(snapshot)
+	if record.Last.Token == "" {
+		v.setRecord(record)
+		return nil
+	}
+	// After a reboot the receipt acknowledges the checkpoint, even if the record does not have it yet.
+	if err := v.flushPublished(); err != nil {
+		return err
+	}
+	v.setRecord(record)
 	if v.receiptsWritten%keptReceipts == 0 {
 		v.receipts().DropOld(keptReceipts)
 		// If a reboot took the open's receipt, its repeat would make a volume that lacks this one. There may be none.
 		_ = dirs.Sync(v.receipts().Path(receipt.OpenKey))
 	}
 	v.receiptsWritten++
-	return v.receipts().Write(receipt.KeyOf(next.Token), r)
+	return v.m.disk.fileReceipt(v.id, record.Last)
+}
+
+func (d *disk) fileReceipt(id uint64, r *receipt.Receipt) error {
+	if err := d.fault("write a receipt"); err != nil {
+		return err
+	}
+	return d.receiptsOf(id).Write(receipt.KeyOf(r.Token), r)
+}
+
+// fileLastReceipt gives a token's receipt its file, if only the record has it. That is so after errNotFlushed.
+func (d *disk) fileLastReceipt(id uint64, record volumeRecord) error {
+	last := record.Last
+	if last == nil || last.Token == "" {
+		return nil
+	}
+	if _, err := os.Lstat(d.receiptsOf(id).Path(receipt.KeyOf(last.Token))); !errors.Is(err, fs.ErrNotExist) {
+		return nil // a file that cannot be read is reported to whoever repeats its token
+	}
+	return d.fileReceipt(id, last)
 }
