@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,9 @@ import (
 const (
 	shortestInterval = time.Second
 	longestInterval  = 365 * 24 * time.Hour
+
+	// The wait after a failure doubles, because each try may pause a VM and upload its changes.
+	firstRetry, longestRetry = 2 * time.Second, 5 * time.Minute
 )
 
 // A schedule has a volume saved at an interval. Its request is in a file too, whose time is when the interval last began.
@@ -95,7 +99,7 @@ func (a *agent) checkRepeatable(ctx context.Context, req *api.CheckpointVolumeRe
 		req.GetFirecracker() != nil && !filepath.IsAbs(req.GetFirecracker().Socket):
 		return api.Errorf(api.InvalidArgument, "give the absolute path of the VMM's socket")
 	}
-	if err := checkTTL(req.TtlMs); err != nil {
+	if err := cmp.Or(checkTTL(req.TtlMs), api.CheckLabels(req.Labels)); err != nil {
 		return err
 	}
 	return a.awaitReady(ctx)
@@ -165,16 +169,21 @@ func (a *agent) startSchedule(v *volume.Volume, req *api.ScheduleCheckpointsRequ
 	}})
 	every := time.Duration(req.EveryMs) * time.Millisecond
 	go func() {
-		for wait := every - elapsed; clock.Sleep(ctx, wait); wait = every {
+		retry := firstRetry
+		for wait := every - elapsed; clock.Sleep(ctx, wait); {
 			err := a.saveOnSchedule(ctx, v, req.Checkpoint)
 			reporting.Lock()
 			if ctx.Err() == nil {
 				a.reportSchedule(v, err)
 			}
 			reporting.Unlock()
-			if err == nil {
-				_ = os.Chtimes(a.schedulePath(v), time.Time{}, time.Now()) // otherwise the next server saves early
+			if err != nil {
+				wait = min(retry, every)
+				retry = min(2*retry, longestRetry)
+				continue
 			}
+			wait, retry = every, firstRetry
+			_ = os.Chtimes(a.schedulePath(v), time.Time{}, time.Now()) // otherwise the next server saves early
 		}
 	}()
 }

@@ -18,7 +18,7 @@ import (
 // The limits on a request. docs/how-to/api.md repeats them.
 const (
 	maxKind      = 64
-	maxName      = 255 // of a host, a boot, a namespace or a label
+	maxName      = 255 // of a host, a boot or a namespace
 	maxText      = 1024
 	maxLayerSize = 5 << 30 // the most that one PUT can carry
 	maxSynthetic = 10_000
@@ -83,15 +83,14 @@ func (f *form) namespace(value string) string {
 }
 
 func (f *form) labels(labels map[string]string) []schema.Label {
-	if api.CountLabels(labels) > api.MaxLabels {
-		f.reject("labels", "use at most %d", api.MaxLabels)
+	if f.err == nil {
+		f.err = api.CheckLabels(labels)
 	}
 	var sorted []schema.Label
 	for _, name := range slices.Sorted(maps.Keys(labels)) {
-		sorted = append(sorted, schema.Label{
-			Name:  f.text("labels: a name", name, 1, maxName),
-			Value: f.text("labels: a value", labels[name], 0, maxText),
-		})
+		f.see(name)
+		f.see(labels[name])
+		sorted = append(sorted, schema.Label{Name: name, Value: labels[name]})
 	}
 	return sorted
 }

@@ -226,6 +226,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | A capture that outgrew the state disk failed the writes of every guest, and left their QEMUs stopped. | Fixed | `TestACaptureThatOutgrowsTheDiskLeavesGuestsRoomToWrite` in `internal/agent` | A capture that barely fits is offloaded. | [Journal](../../journal/bugs/an-offload-took-the-guests-room.md) |
 | Hang | Running VMs are lost if both of the agent's processes are killed without systemd. | Open | `TestAVMsMemorySurvivesAKillOfBothProcesses` in `internal/agent` |  | [Journal](../../journal/bugs/a-kill-of-both-processes-ends-running-vms.md) |
 | Hang | A second reboot blocked the example's rescue for good. | Fixed | `TestARescueLeavesAnEarlierOnesSandboxAlone` in `internal/agent` | The same work can be in two sandboxes. | [Journal](../../journal/bugs/a-second-reboot-blocked-a-rescue.md) |
+| Hang | A failed scheduled checkpoint waited a whole interval, and a schedule took labels that no snapshot can have. | Fixed | `TestAFailedScheduledCheckpointIsTriedAgainWithinItsInterval`, `TestAScheduleIsRefusedLabelsThatNoSnapshotCanHave` in `internal/agent` | A schedule that keeps failing tries at least every five minutes, and each try may pause its VM. | [Journal](../../journal/bugs/a-failed-schedule-waited-a-whole-interval.md) |
 | Hang | The example's rescue was refused for good because of a binary file. | Fixed | `TestARescueSavesAFileThatMayBeAVMsState` in `internal/agent` | It keeps a file that may be an outdated state. | [Journal](../../journal/bugs/a-rescue-was-refused-for-a-binary-file.md) |
 | Hang | A VM whose changed memory was larger than the free room of the state disk could not be saved. | Fixed | `TestAVMWithMoreMemoryThanTheStateDiskIsSaved` in `internal/agent` | Only on a full disk: the memory is uploaded twice, and an untracked VM stays paused for the first upload. | [Journal](../../journal/bugs/a-capture-needs-room-for-all-changed-memory.md) |
 | Hang | Failed captures kept their room, so that no VM was saved, even with `--no-vm`. | Fixed | `TestTwoVMsWhoseCapturesHaveFailedAreSavedInTurn`, `TestDisksAreSavedWithoutAVMWhoseCaptureHasFilledTheDisk` in `internal/agent` | On a full disk, `--no-vm` first waits for the volume's earlier checkpoints. | [Journal](../../journal/bugs/failed-captures-keep-their-room.md) |
