@@ -17,7 +17,7 @@ A replaced snapshot looked like any deleted one.
 
 The retry of a publish names the copy, and a close or a reboot confirms that instead. The close is still refused if the copy has been replaced in its turn, the catalog has forgotten the original, or the host has no grant to look at the copy.
 
-`TestAVolumeClosesAfterTwoSquashesOfItsCheckpoint` is expected to fail.
+`TestAVolumeClosesAfterTwoSquashesOfItsCheckpoint` is expected to fail. Its fix needs a change of protocol. Only the retry of a snapshot's own publish says that a copy has the same files, and the host has not made the first copy, so it cannot learn of the second. A repeated deletion names a replacement too, but does not say that its files are the same, and would delete a copy that had been brought back.
 
 ## Review
 
