@@ -387,6 +387,9 @@ func (g *guard) overwriteProbe(ctx context.Context, key, value string) error {
 		if errors.Is(err, s3.ErrExists) {
 			return errors.New("the store denies a probe that it has")
 		}
+		if s3.IsNoSuchKey(err) {
+			return errors.New("the store answers even writes with a 404, so its denial of the probe means nothing")
+		}
 		return errNoProbe
 	}
 	if err != nil {

@@ -144,6 +144,12 @@ func (s *Client) failed(verb, key string, err error) error {
 
 func code(err error) string { return minio.ToErrorResponse(err).Code }
 
+// IsNoSuchKey reports whether the store has answered a Create with NoSuchKey, as only a broken one does.
+func IsNoSuchKey(err error) bool {
+	var response minio.ErrorResponse
+	return errors.As(err, &response) && response.Code == minio.NoSuchKey
+}
+
 func (s *Client) Create(ctx context.Context, key string, data []byte) error {
 	sum := sha256.Sum256(data)
 	options := minio.PutObjectOptions{
