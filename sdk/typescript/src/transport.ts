@@ -35,10 +35,11 @@ export interface Limits {
 
 const firstPauseMs = 10;
 const longestPauseMs = 1000;
-// These calls read a whole namespace, so a long silence does not show that their node is stuck. A probe does.
-const longCalls = /\/(PlanRetention|Prune|ListEvents|PlanDeletion|DeleteNamespace)$/;
+// These calls read a whole namespace or wait for every shard, so a long silence does not show that their node is stuck. A probe does.
+const longCalls = /\/(PlanRetention|Prune|ListEvents|PlanDeletion|DeleteNamespace|SetRetention|SetQuota|SetTrash)$/;
+const longIfFresh = /\/GetNamespace$/;
 // A node may list for 40 s before it begins to answer a long call.
-const defaultTimeoutMs = (procedure: string): number => (longCalls.test(procedure) ? 90_000 : 30_000);
+const defaultTimeoutMs = (isLong: boolean): number => (isLong ? 90_000 : 30_000);
 const probe = "/tidemark.v1.RepositoryService/GetTopology";
 const holdCalls = /\/(Pin|AddLayers|Release)$/;
 // Connect gives these codes to errors that leave the outcome open.
@@ -83,8 +84,9 @@ export class Transport {
 
   async #deliver(procedure: string, request: object, { timeoutMs, signal }: CallOptions): Promise<string> {
     const body = encode(request);
+    const isLong = longCalls.test(procedure) || (longIfFresh.test(procedure) && (request as { fresh?: boolean }).fresh === true);
     let lastReached = performance.now();
-    const deadline = lastReached + (timeoutMs ?? this.#limits.timeoutMs ?? defaultTimeoutMs(procedure));
+    const deadline = lastReached + (timeoutMs ?? this.#limits.timeoutMs ?? defaultTimeoutMs(isLong));
     let tryTimeoutMs = this.#limits.tryTimeoutMs;
     let pauseMs = firstPauseMs;
     let at = this.#preferred;
@@ -98,7 +100,7 @@ export class Transport {
       }
       let failure: NodeJS.ErrnoException;
       try {
-        const reply = await this.#try(endpoint, procedure, body, tryTimeoutMs, deadline - performance.now(), signal);
+        const reply = await this.#try(endpoint, procedure, body, isLong, tryTimeoutMs, deadline - performance.now(), signal);
         this.#preferred = at;
         this.#budget.noteAnswer(failures.size > 0);
         return reply;
@@ -132,11 +134,11 @@ export class Transport {
     }
   }
 
-  async #try(endpoint: Endpoint, procedure: string, body: string, tryTimeoutMs: number, leftMs: number, signal?: AbortSignal): Promise<string> {
+  async #try(endpoint: Endpoint, procedure: string, body: string, isLong: boolean, tryTimeoutMs: number, leftMs: number, signal?: AbortSignal): Promise<string> {
     signal?.throwIfAborted();
     const controller = new AbortController();
     const abort = () => controller.abort();
-    const watch = longCalls.test(procedure) ? new AbortController() : undefined;
+    const watch = isLong ? new AbortController() : undefined;
     const timer = setTimeout(abort, timerMs(watch ? leftMs : Math.min(tryTimeoutMs, leftMs)));
     if (watch) probeUntilSilent(endpoint, timerMs(tryTimeoutMs), watch.signal).catch(() => watch.signal.aborted || abort());
     signal?.addEventListener("abort", abort);

@@ -22,8 +22,9 @@ from .errors import OverloadedError, UnavailableError
 
 _FIRST_PAUSE = 0.01
 _LONGEST_PAUSE = 1.0
-# These calls read a whole namespace, so a long silence does not show that their node is stuck. A probe does.
-_LONG_CALLS = ("/PlanRetention", "/Prune", "/ListEvents", "/PlanDeletion", "/DeleteNamespace")
+# These calls read a whole namespace or wait for every shard, so a long silence does not show that their node is stuck. A probe does.
+_LONG_CALLS = ("/PlanRetention", "/Prune", "/ListEvents", "/PlanDeletion", "/DeleteNamespace", "/SetRetention", "/SetQuota", "/SetTrash")
+_LONG_IF_FRESH = "/GetNamespace"
 _DEFAULT_TIMEOUT = 30.0
 _DEFAULT_LONG_TIMEOUT = 90.0  # A node may list for 40 s before it begins to answer.
 # Connect gives these codes to errors that leave the outcome open.
@@ -64,8 +65,9 @@ class Transport:
     def call(self, procedure: str, request: object, reply: type[Message], timeout: float | None) -> Message:
         if not self._early_answers:
             request = _made_durable(request)
+        is_long = procedure.endswith(_LONG_CALLS) or (procedure.endswith(_LONG_IF_FRESH) and bool(getattr(request, "fresh", False)))
         try:
-            body = self._deliver(procedure, request, self._timeout_of(procedure) if timeout is None else timeout)
+            body = self._deliver(procedure, request, is_long, self._timeout_of(is_long) if timeout is None else timeout)
         except TidemarkError as error:
             error.token = getattr(request, "token", None) or None
             raise
@@ -81,12 +83,12 @@ class Transport:
         for endpoint in self._endpoints:
             endpoint.reset_after_fork()
 
-    def _timeout_of(self, procedure: str) -> float:
+    def _timeout_of(self, is_long: bool) -> float:
         if self._timeout is not None:
             return self._timeout
-        return _DEFAULT_LONG_TIMEOUT if procedure.endswith(_LONG_CALLS) else _DEFAULT_TIMEOUT
+        return _DEFAULT_LONG_TIMEOUT if is_long else _DEFAULT_TIMEOUT
 
-    def _deliver(self, procedure: str, request: object, timeout: float) -> bytes:
+    def _deliver(self, procedure: str, request: object, is_long: bool, timeout: float) -> bytes:
         body = _codec.encode(request)
         last_reached = time.monotonic()
         deadline = last_reached + timeout
@@ -99,7 +101,7 @@ class Transport:
             if not self._in_flight.acquire(timeout=_time_until(deadline)):
                 raise UnavailableError("unavailable: gave up while this client's other calls took all its connections")
             try:
-                reply = self._try(endpoint, procedure, body, try_timeout, deadline)
+                reply = self._try(endpoint, procedure, body, is_long, try_timeout, deadline)
                 self._preferred = at
                 self._budget.note_answer(was_retry=bool(failures))
                 return reply
@@ -128,8 +130,8 @@ class Transport:
                 reason = "overloaded" if isinstance(failure, OverloadedError) else "unavailable"
                 raise error_for(reason, f"{reason}: gave up without an answer; {endpoint.name} last said: {failure}") from failure
 
-    def _try(self, endpoint: Endpoint, procedure: str, body: bytes, try_timeout: float, deadline: float) -> bytes:
-        if procedure.endswith(_LONG_CALLS):
+    def _try(self, endpoint: Endpoint, procedure: str, body: bytes, is_long: bool, try_timeout: float, deadline: float) -> bytes:
+        if is_long:
             status, reply, groups = endpoint.post(procedure, body, _time_until(deadline), probe_every=try_timeout)
         else:
             deadline = min(deadline, time.monotonic() + try_timeout)
