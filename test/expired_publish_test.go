@@ -1,12 +1,17 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -26,4 +31,33 @@ func TestARepeatedPublishBringsNoDeletedSnapshotBack(t *testing.T) {
 		}
 	}
 	w.wantListed()
+}
+
+func TestASealedDraftIsPublishedAfterItsUnusedTokenHasExpired(t *testing.T) {
+	bug := knownbug.Open(t, "sealed-draft-keeps-an-expired-token")
+	w := enterBehindTap(t, &storetap.Tap{}, 10*time.Second)
+	draft := w.add("", randomLayers(1)...)
+	w.check(draft.Seal(w.ctx))
+	cutOff, cut := context.WithCancel(w.ctx)
+	cut()
+	_, err := draft.Publish(cutOff, "", nil)
+	w.expect(err != nil, "a publish that was never sent")
+
+	probe := proto.CloneOf(draft.PublishRequest())
+	sent, err := ids.ParseToken(probe.Token)
+	w.check(err)
+	probe.Head = ids.Layer{Serial: 1 << 40}.String()
+	for n := uint64(0); !errors.Is(err, api.TokenExpired); n++ { // Each probe has a new token of the same time.
+		w.check(w.ctx.Err())
+		time.Sleep(200 * time.Millisecond)
+		probe.Token = ids.TokenAt(sent.UnixMilli(), 0, n).String()
+		_, err = w.sdk.Raw().Publish(w.ctx, probe)
+	}
+	for range 3 {
+		if _, err = draft.Publish(w.ctx, "", nil); err == nil {
+			return
+		}
+		w.wantError(err, api.TokenExpired)
+	}
+	bug.Fatalf("the Draft is held and sealed, and each publish gets %v", err)
 }

@@ -20,3 +20,6 @@ Take a second history, in which a caller with a right clock makes the same reque
 Answering the first arrival with `unavailable` was not built. A live caller would retry, but a caller that has given up has usually sent several copies too.
 
 Only another request helps, and `BeginChange` is that. Requiring it of every swap would end the bug, and break each program that swaps names on the bare API.
+
+The name's row cannot help either. It could say that the name has come back, but that is so in both histories. A node could estimate the caller's clock from its other tokens, but a bare `SetName` may be its only request.
+So every fix changes what a caller must send.

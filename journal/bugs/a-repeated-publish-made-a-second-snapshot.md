@@ -19,4 +19,4 @@ A publish seals its layers, and the Draft's hold keeps their rows. So a head lay
 
 ## What is left
 
-Layers can be sealed without a snapshot, as by `Seal`. The Draft then cannot tell, and goes on returning `token_expired`.
+Layers can be sealed without a snapshot, as by `Seal`. The Draft then cannot tell, and [goes on returning `token_expired`](a-sealed-draft-keeps-an-expired-token.md).

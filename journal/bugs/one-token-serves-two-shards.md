@@ -36,3 +36,5 @@ That leaves out the bucket, which both can reach. A conditional PUT for each tok
 [A claim on shard 0](../../lab/alternatives/token-claims/README.md) was built, for pins. The second pin got `token_mismatch`. But `TestOtherShardsGoOnWithoutShardZero` failed, and `TestANameIsPinnedWithoutShardZero` hung: no VM can start while one shard is down. Choosing the shard by the token only spreads that outage. It is worse than the bug, so it was not kept.
 
 The promise that a retry gets the same result is not at stake. A pin's shard follows from the ID in it, so every retry reaches the same one.
+
+So no fix is left that keeps the protocol and the formats. The second shard must learn of the first one's token from that shard, from the bucket or from the request. The first breaks promise 37, the second is a new stored object, and the third is a new kind of token.
