@@ -4560,7 +4560,7 @@ type GetSnapshotResponse struct {
 	Snapshot       *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Chain          []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`                                             // the whole chain, from one consistent view; reading it takes no hold
 	Intact         bool                   `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"`                                          // `only_if_intact` was set, and the node has made that check
-	UndeletedAgoMs int64                  `protobuf:"varint,63,opt,name=undeleted_ago_ms,json=undeletedAgoMs,proto3" json:"undeleted_ago_ms,omitempty"` // with `or_trashed`: at least this much time has passed since its last undeletion, if any
+	UndeletedAgoMs int64                  `protobuf:"varint,63,opt,name=undeleted_ago_ms,json=undeletedAgoMs,proto3" json:"undeleted_ago_ms,omitempty"` // with `or_trashed`: at least this much time has passed since its last undeletion, alone or with its sandbox, if any
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }

@@ -65,6 +65,7 @@ type Client struct {
 	// grantsAbandoned has those whose callers have given up, and whose holds are yet to be released.
 	grantsAbandoned sync.Map
 	refused         refusedRequests
+	undeleted       ownUndeletions
 	// registrations has the RegisterHostRequest of each holder that Register has returned.
 	registrations sync.Map
 	// reading has each Hold that is being renewed, by its *held.

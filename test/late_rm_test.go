@@ -2,13 +2,16 @@ package test
 
 import (
 	"net/http"
+	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
@@ -41,32 +44,114 @@ func TestAnRmThatWasCutOffUndoesNoUndeletion(t *testing.T) {
 	w.cli(0, "rm", "--now", "--yes", id)
 }
 
-func TestAPurgeWithASlowFirstTryUndoesNoUndeletion(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "held-up-purge")
-	var whileHeldUp atomic.Pointer[func()]
+// startHoldingUp returns a world, and a function that has something done while the next request of a call is on its way.
+func startHoldingUp(t *testing.T) (_ *world, holdUp func(call string, meanwhile func())) {
+	var pending sync.Map
 	w := startIntercepted(t, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
-		if strings.HasSuffix(r.URL.Path, "/DeleteSnapshot") {
-			if meanwhile := whileHeldUp.Swap(nil); meanwhile != nil {
-				(*meanwhile)()
-			}
+		if meanwhile, found := pending.LoadAndDelete(path.Base(r.URL.Path)); found {
+			meanwhile.(func())()
 		}
 		node.ServeHTTP(w, r)
 	})
+	return w, func(call string, meanwhile func()) { pending.Store(call, meanwhile) }
+}
+
+// meanwhile is for a call that another goroutine than the test's makes.
+func (w *world) meanwhile(_ any, err error) {
+	if err != nil {
+		w.Error(err)
+	}
+}
+
+func TestAPurgeWithASlowFirstTryUndoesNoUndeletion(t *testing.T) {
+	t.Parallel()
+	w, holdUp := startHoldingUp(t)
+	id := w.pushText("", "1").Id
+	for range 2 { // The second time, the SDK remembers an undeletion of its own.
+		w.cli(0, "rm", "--yes", id)
+		holdUp("DeleteSnapshot", func() { w.meanwhile(w.sdk.Undelete(w.ctx, id)) })
+		_, err := w.sdk.Delete(w.ctx, id, client.Deletion{Mode: api.TrashMode_TRASH_MODE_PURGE})
+		w.wantError(err, api.SnapshotUndeleted)
+		ask(w, w.sdk.Raw().GetSnapshot, &api.GetSnapshotRequest{Snapshot: id})
+		time.Sleep(time.Second)
+	}
+}
+
+func TestAnRmUndoesNoUndeletionOfItsFirstMoments(t *testing.T) {
+	t.Parallel()
+	w, holdUp := startHoldingUp(t)
 	id := w.pushText("", "1").Id
 	w.cli(0, "rm", "--yes", id)
-	whileHeldUp.Store(new(func() {
-		if _, err := w.sdk.Undelete(w.ctx, id); err != nil {
-			t.Error(err)
+	holdUp("GetSnapshot", func() { w.meanwhile(w.sdk.Undelete(w.ctx, id)) })
+	w.wantText(w.cli(4, "rm", "--now", "--yes", id), "undeleted")
+	ask(w, w.sdk.Raw().GetSnapshot, &api.GetSnapshotRequest{Snapshot: id})
+	w.cli(0, "rm", "--now", "--yes", id)
+}
+
+// trashedSandbox returns a sandbox that is in the trash. It alone keeps the layers from which it began.
+func (w *world) trashedSandbox(checkpoints int) *api.Sandbox {
+	template := w.publish("", 1)
+	w.cli(0, "sandbox", "create", "acme/box", template.Id)
+	id := w.sandbox("acme/box").Id
+	writer := w.openSandbox(w.host, id, 0)
+	writer.namespace = "acme"
+	for range checkpoints {
+		writer.save("")
+	}
+	writer.close()
+	w.cli(0, "rm", "--yes", "--now", template.Id)
+	w.cli(0, "rm", "--yes", id)
+	return w.sandbox(id)
+}
+
+func TestAHeldUpCommandUndoesNoUndeletionOfASandbox(t *testing.T) {
+	t.Parallel()
+	undelete := func(w *world, box *api.Sandbox) { w.meanwhile(w.sdk.UndeleteSandbox(w.ctx, box)) }
+	for name, c := range map[string]struct {
+		checkpoints int
+		meanwhile   func(*world, *api.Sandbox)
+	}{
+		"with checkpoints": {2, undelete},
+		"rolled back": {2, func(w *world, box *api.Sandbox) {
+			back, err := w.sdk.UndeleteSandbox(w.ctx, box)
+			w.meanwhile(back, err)
+			w.meanwhile(w.sdk.RollBackSandbox(w.ctx, back, 1))
+		}},
+		"with no checkpoint": {0, func(w *world, box *api.Sandbox) {
+			time.Sleep(1100 * time.Millisecond)
+			undelete(w, box)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, holdUp := startHoldingUp(t)
+			for _, purge := range [][]string{{"rm", "--now", "--yes"}, {"sandbox", "delete", "--now"}} {
+				box := w.trashedSandbox(c.checkpoints)
+				holdUp("GetSandbox", func() { c.meanwhile(w, box) })
+				w.wantText(w.cli(4, append(purge, box.Id)...), "undeleted")
+				w.expect(!w.sandbox(box.Id).Deleted, "the sandbox is deleted")
+				time.Sleep(time.Second)
+				w.cli(0, "rm", "--yes", box.Id)
+				w.cli(0, append(purge, box.Id)...)
+				w.wantError(failure(w.sdk.Sandbox(w.ctx, box.Id)), api.NotFound)
+			}
+		})
+	}
+}
+
+func TestABrieflyHeldUpRmUndoesNoUndeletionOfASandboxWithNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "held-up-purge")
+	w, holdUp := startHoldingUp(t)
+	for range 10 { // A busy machine may hold the command up for so long that it notices.
+		box := w.trashedSandbox(0)
+		holdUp("GetSandbox", func() { w.meanwhile(w.sdk.UndeleteSandbox(w.ctx, box)) })
+		said, err := w.command(localtest.Binary(t), "rm", "--now", "--yes", box.Id).CombinedOutput()
+		if err == nil {
+			w.wantError(failure(w.sdk.Sandbox(w.ctx, box.Id)), api.NotFound)
+			bug.Fatalf("an rm from before the undeletion has destroyed the sandbox")
 		}
-	}))
-	_, err := w.sdk.Delete(w.ctx, id, client.Deletion{Mode: api.TrashMode_TRASH_MODE_PURGE})
-	if whileHeldUp.Load() != nil {
-		t.Fatal("the purge was not held up")
+		w.wantText(string(said), "undeleted")
+		w.cli(0, "rm", "--yes", box.Id)
 	}
-	if _, _, gone := w.sdk.Snapshot(w.ctx, id); gone != nil {
-		w.wantError(gone, api.SnapshotDeleted)
-		bug.Fatalf("a purge from before the undeletion has destroyed the snapshot")
-	}
-	w.wantError(err, api.SnapshotUndeleted)
 }

@@ -113,14 +113,23 @@ func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64, names []string) (sch
 	return tx.Snapshot(id)
 }
 
-// UndeletedAgo returns a number of milliseconds that have certainly passed since a snapshot's last undeletion.
+// LastUndeletion returns when a snapshot last came back from the trash, alone or with its sandbox, and a number of milliseconds
+// that have certainly passed since. Both are 0 if it never did.
 // The uptime goes back only to the start of the epoch, the two clocks may disagree, and the
 // horizon lags by all the time without a leader. But none of them is ever too long, so the longest counts.
-func (tx *Tx) UndeletedAgo(s schema.Snapshot) int64 {
-	byUptime := tx.Env.Uptime - tx.State.Cache.UndeletedBy(s.ID.Serial) - 1 // Both times are rounded down.
-	byClocks := min(tx.Env.Now, tx.Env.StoreTime) - tx.Env.StoreLag - s.Undeleted
-	byHorizon := tx.State.Reached(tx.Env.Window) - s.Undeleted
-	return max(byUptime, byClocks, byHorizon, 0)
+func (tx *Tx) LastUndeletion(s schema.Snapshot) (at, ago int64) {
+	at = LifespanOf(&tx.View, s).Undeleted
+	if at == 0 && s.Undeletions == 0 {
+		return 0, 0
+	}
+	uptime := tx.State.Cache.UndeletedBy(s.ID.Serial)
+	if s.Checkpoint.Sandbox != 0 {
+		uptime = max(uptime, tx.State.Cache.UndeletedBy(s.Checkpoint.Sandbox))
+	}
+	byUptime := tx.Env.Uptime - uptime - 1 // Both times are rounded down.
+	byClocks := min(tx.Env.Now, tx.Env.StoreTime) - tx.Env.StoreLag - at
+	byHorizon := tx.State.Reached(tx.Env.Window) - at
+	return at, max(byUptime, byClocks, byHorizon, 0)
 }
 
 // OweNames records, with new tokens, the names that a snapshot has yet to get back.

@@ -29,6 +29,7 @@ It succeeds if there is no such sandbox. To delete one from the trash, give its 
 	read := addSandboxConditions(cmd)
 	now := cmd.Flags().Bool("now", false, "skip the trash, so that it cannot be undone")
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
+		order := newDeletionOrder(*now)
 		box, err := read(ctx, r, args[0])
 		if errors.Is(err, api.NotFound) {
 			r.row("there was no " + args[0])
@@ -36,6 +37,11 @@ It succeeds if there is no such sandbox. To delete one from the trash, give its 
 		}
 		if err != nil {
 			return err
+		}
+		if !cmd.Flags().Changed("take-over") { // A generation that the user gives is from before the command.
+			if err := order.checkSandbox(ctx, r, box); err != nil {
+				return err
+			}
 		}
 		how := client.SandboxDeletion{TrashFor: api.DefaultTrash}
 		if *now {

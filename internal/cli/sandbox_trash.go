@@ -27,7 +27,7 @@ func isSandbox(arg string) bool {
 }
 
 // planSandboxDeletion is planDeletion for a sandbox.
-func planSandboxDeletion(ctx context.Context, r *remote, arg string) (deletion, string, error) {
+func planSandboxDeletion(ctx context.Context, r *remote, order *deletionOrder, arg string) (deletion, string, error) {
 	box, err := r.Sandbox(ctx, arg)
 	isName := ids.IsSandboxName(arg)
 	switch {
@@ -40,6 +40,9 @@ func planSandboxDeletion(ctx context.Context, r *remote, arg string) (deletion, 
 	case box.Writer != "":
 		return deletion{}, "", fmt.Errorf(`%w: %s is open on %s; close its volume, or use "sandbox delete --take-over %d"`,
 			api.SandboxTaken, box.Name, describeWriter(box), box.Generation)
+	}
+	if err := order.checkSandbox(ctx, r, box); err != nil {
+		return deletion{}, "", err
 	}
 	if isName {
 		err = r.refuseLikeName(ctx, box)

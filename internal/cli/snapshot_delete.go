@@ -43,24 +43,24 @@ refused, unless --named.
 	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		how := client.Deletion{TrashFor: time.Duration(trashFor)}
 		plan := fmt.Sprintf("This moves to the trash, and deletes for good after %s:", trashFor.String())
-		if now || trashFor == 0 {
+		purges := now || trashFor == 0
+		if purges {
 			how = client.Deletion{Mode: api.TrashMode_TRASH_MODE_PURGE}
 			plan = "This deletes for good, with the layers that nothing else needs:"
 		}
 		var doomed []deletion
-		ordered := time.Now()
+		order := newDeletionOrder(purges)
+		order.isDryRun = dryRun
 		for _, arg := range args {
 			planOne := planDeletion
 			if takesSandboxes(cmd) && isSandbox(arg) {
 				planOne = planSandboxDeletion
 			}
-			d, line, err := planOne(ctx, r, arg)
+			d, line, err := planOne(ctx, r, order, arg)
 			if err != nil {
 				return err
 			}
-			if !dryRun && d.undeletions > 0 && d.undeletedBy.Sub(ordered) > replyAllowance {
-				return fmt.Errorf("%w: %s may have been undeleted since this command began; run it again if you still mean it", api.SnapshotUndeleted, d.id)
-			}
+			order.endStep()
 			if i := slices.IndexFunc(d.names, func(n string) bool { return !slices.Contains(args, n) }); i >= 0 && !named {
 				return fmt.Errorf("%w: %s is called %s; give that name too, or pass --named", api.SnapshotNamed, d.id, d.names[i])
 			}
@@ -90,9 +90,6 @@ refused, unless --named.
 	return cmd
 }
 
-// replyAllowance covers the way of a reply, which makes an undeletion from just before a command seem later than it.
-const replyAllowance = time.Second
-
 // A deletion is a snapshot, and the names that the user agreed to lose with it.
 type deletion struct {
 	id    string
@@ -103,8 +100,6 @@ type deletion struct {
 	unknown bool
 	// undeletions is the snapshot's count when the user was asked.
 	undeletions uint64
-	// undeletedBy is the latest time that the last of those can have had.
-	undeletedBy time.Time
 	// sandbox is set if the ID is a sandbox's, and is as the user was shown it.
 	sandbox *api.Sandbox
 }
@@ -135,22 +130,10 @@ func (d deletion) remove(ctx context.Context, r *remote, how client.Deletion) er
 	return r.object(reply, map[string]any{"snapshot": d.id})
 }
 
-// evenIfTrashed reads a snapshot by its name or its ID. The ID may be that of one in the trash.
-func (r *remote) evenIfTrashed(ctx context.Context, arg string) (*api.GetSnapshotResponse, error) {
-	if client.IsName(arg) {
-		s, chain, err := r.Snapshot(ctx, arg)
-		if err != nil || s.Undeletions == 0 {
-			return &api.GetSnapshotResponse{Snapshot: s, Chain: chain}, err
-		}
-		arg = s.Id // Only the next read has the undeletion's age.
-	}
-	return r.Raw().GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: arg, OrTrashed: true})
-}
-
 const isUnknown = "never existed, was deleted long ago, or is not yours to read"
 
-func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string, error) {
-	found, err := r.evenIfTrashed(ctx, arg)
+func planDeletion(ctx context.Context, r *remote, order *deletionOrder, arg string) (deletion, string, error) {
+	found, err := order.readSnapshot(ctx, r, arg)
 	switch isID := !client.IsName(arg); {
 	case isID && errors.Is(err, api.SnapshotDeleted):
 		return deletion{id: arg}, arg + ", which is gone already", nil
@@ -159,7 +142,6 @@ func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string,
 	case err != nil:
 		return deletion{}, "", err
 	}
-	undeletedBy := time.Now().Add(-time.Duration(found.UndeletedAgoMs) * time.Millisecond)
 	s := found.Snapshot
 	for _, l := range found.Chain {
 		s.Size = s.Size + l.Spec.GetSize()
@@ -170,7 +152,7 @@ func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string,
 	if client.IsName(arg) && !slices.Contains(names, arg) { // It has just moved, which the deletion must notice.
 		names = append(names, arg)
 	}
-	return deletion{id: s.Id, names: names, namespace: s.Namespace, undeletions: s.Undeletions, undeletedBy: undeletedBy}, describeSnapshot(s, names), err
+	return deletion{id: s.Id, names: names, namespace: s.Namespace, undeletions: s.Undeletions}, describeSnapshot(s, names), err
 }
 
 func describeSnapshot(s *api.Snapshot, names []string) string {

@@ -87,6 +87,8 @@ type Shard struct {
 	Batches *Batches
 	// Suspects may be nil.
 	Suspects Suspects
+	// Monotonic reads the arbiter's monotonic clock. If it is nil, an age in a reply is as of its decision.
+	Monotonic func() time.Duration
 	// Sleep is clock.Sleep. If it is nil, no publish waits for its snapshot's date.
 	Sleep func(context.Context, time.Duration) bool
 	// Rest is that of the shard's tasks. It is nil if the shard never sleeps.

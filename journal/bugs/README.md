@@ -37,7 +37,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | After a reboot, the advised `--no-vm` dropped a data file called `state` beside one called `memory`, and zeroed that. | Fixed | `TestARescueKeepsADataFileCalledStateBesideAMemoryFile`, `TestARescueDropsNoStateThatMayBeData`, `TestARescueThatFailsKeepsTheStateForTheNext` in `internal/agent` | A `state` of no known format needs `--as-is`, and room for a copy. | [Journal](../../journal/bugs/a-rescue-guessed-from-names.md) |
 | Lost data | If a flush failed as a checkpoint ended, a reboot recovered files that were older than that checkpoint. | Fixed | `TestNoCheckpointIsAcknowledgedAheadOfAFlushThatFails`, `TestATokenKeepsItsSnapshotThoughTheFlushFails` in `internal/agent/volume` | A checkpoint fails, though it is published, if the disk takes neither the flush nor the record. One `stat` after a checkpoint with a token. | [Journal](../../journal/bugs/a-failed-flush-was-ignored-after-a-publish.md) |
 | Lost data | A snapshot is confirmed on a damaged layer in the seconds after a reader has reported it. | Open | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` in `test` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
-| Lost data | A purge that is held up on its way undoes an undeletion. | Open | `TestAPurgeWithASlowFirstTryUndoesNoUndeletion` in `test` |  | [Journal](../../journal/bugs/a-held-up-purge-undoes-an-undeletion.md) |
+| Lost data | A purge that is held up on its way undoes an undeletion. | Fixed in part | `TestAPurgeWithASlowFirstTryUndoesNoUndeletion`, `TestAHeldUpCommandUndoesNoUndeletionOfASandbox` and `TestABrieflyHeldUpRmUndoesNoUndeletionOfASandboxWithNoCheckpoint` in `test` | A deletion just after another client's undeletion can be refused. | [Journal](../../journal/bugs/a-held-up-purge-undoes-an-undeletion.md) |
 | Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
 | Lost data | The host's `sync` and `sync -f` do not sync a volume. | Open | `TestASyncOfTheWholeMountKeepsItsWrites` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
 | Lost data | After a file was removed on a full state disk, a reboot made all of its volume's synced writes unusable. | Fixed | `TestACutThatTheLogHasNoRoomForLosesNoFlushedWrite` in `internal/agent/overlay` | Another sync and a flush, only on a full disk. | [Journal](../../journal/bugs/a-removal-on-a-full-disk-cost-all-synced-writes.md) |
@@ -298,6 +298,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | Each volume's first 64 MiB can take all the room that is kept for captures. | Fixed | `TestManySmallWritersLeaveRoomToCaptureAVM` in `internal/agent` | Such writes get `ENOSPC` sooner, and take a `statfs` for each 4 MiB. | [Journal](../../journal/bugs/small-writers-took-the-room-for-captures.md) |
 | Hang | In Python and TypeScript, a `prune` of a large namespace always times out. | Fixed | `TestAPruneOutlastsTheListingOfALargeNamespace` in `test/sdk` | With no timeout set, such a call to a cluster that is down fails after 90 s, and not 30. | [Journal](../../journal/bugs/the-sdks-gave-up-on-a-long-prune.md) |
 | Hang | After a salvage of a restore that 1eaaa134 had just begun, `gc accept-loss` waits for ever. | Fixed | `TestADropThatASalvageInheritedWithNoVersionEnds` in `internal/shard` |  | [Journal](../../journal/bugs/a-salvaged-restore-never-finished-dropping.md) |
+| Hang | Python and TypeScript gave up on slow calls that wait for every shard, such as `SetRetention`. | Fixed | `TestCallsThatWaitForEveryShardAreNotGivenUp` and `TestTheSDKsAgreeOnWhichCallsAreLong` in `test/sdk` | These calls now try for 90 s. | [Journal](../../journal/bugs/the-sdks-disagreed-about-long-calls.md) |
+| Hang | A sealed Go `Draft` keeps getting `token_expired` once its `Publish` has. | Open | `TestASealedDraftIsPublishedAfterItsUnusedTokenHasExpired` in `test` |  | [Journal](../../journal/bugs/a-sealed-draft-keeps-an-expired-token.md) |
 | Leak | A leader whose clock is far ahead leaves a link's small row until that date. | Open | `TestASealUnderAFastClockDatesNoTokenFarAhead` in `internal/shard` |  | [Journal](../../journal/bugs/a-fast-clock-dated-a-links-token-far-ahead.md) |
 | Leak | Each checkpoint with a wrong `--firecracker-dir` left another copy of the VM's memory there. | Fixed | `TestCheckpointsWithAWrongDirectoryDoNotFillIt` in `internal/agent` | None | [Journal](../../journal/bugs/a-wrong-directory-filled-with-copies-of-memory.md) |
 | Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Fixed | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test`, `TestAHoldThatIsTakenAfterTheListingSparesItsHolder` in `internal/shard` | 400 new containers an hour, and not 500. A new table, and a new call between shards. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
@@ -310,6 +312,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | A late upload of a layer that was open for over an hour waits for the full scan. | Open | `TestALateUploadOfALayerThatWasLongOpenIsFoundSoon` in `internal/collector` |  | [Journal](../../journal/bugs/a-deleted-layer-can-be-uploaded-again.md) |
 | Leak | After a recovery, deletion waits for an agent whose state directory was deleted. | Open | `TestDeletionDoesNotWaitForTheTicketOfADeletedStateDirectory` in `internal/agent` |  | [Journal](../../journal/bugs/a-deleted-state-directory-leaves-its-ticket.md) |
 | Leak | A pin that a proxy has repeated can leave a hold. | Open | `TestAPinThatAProxyHasRepeatedLeavesNoHold` in `client` |  | [Journal](../../journal/bugs/a-proxy-repeats-a-pin.md) |
+| Leak | After a shard has had no leader, its expiries run late until one leader has lasted for a token window. | Open | `TestExpiriesCatchUpThoughLeadersKeepChanging` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/expiries-lag-after-an-outage.md) |
 | Leak | A saved volume stayed for good if a shard was away while its host booted. | Fixed | `TestASavedVolumeIsDroppedOnceTheCatalogAnswersAfterAReboot` in `internal/agent` | The catalog is asked every ten seconds about each volume whose checkpoint is unconfirmed or gone. | [Journal](../../journal/bugs/a-saved-volume-stayed-after-a-silent-boot.md) |
 | Leak | Under grants, a checkpoint by the previous version could not be confirmed after a reboot or a fence. | Fixed | `TestARebootDropsASavedVolumeThatHasNoReceiptWhereHostsNeedGrants` in `internal/agent` | A server that finds such a volume reads its journal once more. | [Journal](../../journal/bugs/an-older-checkpoint-could-not-be-confirmed.md) |
 | Leak | A node with `memory_full` still takes new sandboxes. | Fixed | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test` | Sandboxes, names and an empty namespace's rule can get `catalog_full`. | [Journal](../../journal/bugs/one-tenant-filled-the-rows.md) |

@@ -17,4 +17,4 @@ It took the count of undeletions from its first read, however late that was answ
 
 It refuses a snapshot whose undeletion may have come more than a second after the command began. An undeletion within that second counts as the earlier of the two. Otherwise a distant caller's `undelete` could make its own next `rm` fail.
 
-Deletions of sandboxes also begin with a read, and were not tried.
+[A later fix](a-held-up-purge-undoes-an-undeletion.md) removed that second, and covered sandboxes.

@@ -24,4 +24,11 @@ That fix was undone, because it lost data. A Python program purged a snapshot fr
 
 The read can be late just as the deletion can. Judging a repeated read by the undeletion's age would bring the same refusal back, one call earlier. A caller avoids it by giving `undeletions`.
 
-A first try that is slow, but is answered with no retry, still counts from its arrival.
+## What is left, and why
+
+A client now [remembers its own undeletions](a-held-up-purge-undoes-an-undeletion.md#the-fix), so a program that undeletes and then deletes needs no age. The refusal is left for an undeletion by another client, or by another run of the command line.
+Once that is older than the precision of the store's clock, a second or two, the node's and the store's clocks show it.
+
+No safe fix exists within that time. Take two histories. In one, the undeletion comes a millisecond before the deletion begins. In the other it comes a millisecond after, while the deletion is on its way.
+The leader then dies, and its monotonic clock with it. The caller has sent the same bytes, and the stored rows differ only in a wall-clock time. With that clock 2 ms off, they do not differ at all.
+The second history must be refused, or data is lost, so the first is too. Only a caller that knew the count before it began can tell them apart, and it can pass `undeletions`.

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -61,36 +62,70 @@ func TestSDKsUseTheTrash(t *testing.T) {
 }
 
 func TestAPurgeThatWasCutOffUndoesNoUndeletion(t *testing.T) {
+	undeleteDuringPurges(t, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusBadGateway) })
+}
+
+func TestAPurgeThatWasHeldUpUndoesNoUndeletion(t *testing.T) {
+	undeleteDuringPurges(t, func(w http.ResponseWriter, r *http.Request, node http.Handler) { node.ServeHTTP(w, r) })
+}
+
+// undeleteDuringPurges undeletes a snapshot while the first request of each SDK's purge is on its way, and then has that request served.
+func undeleteDuringPurges(t *testing.T, serve func(http.ResponseWriter, *http.Request, http.Handler)) {
 	for _, language := range []string{"go", "python", "typescript"} {
 		t.Run(language, func(t *testing.T) {
-			var whileCutOff atomic.Pointer[func()]
-			front := frontOf(t, []string{"GetSnapshot", "DeleteSnapshot"}, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
-				if meanwhile := whileCutOff.Swap(nil); meanwhile != nil {
+			var onItsWay atomic.Pointer[func()]
+			try, c, snapshot := startWithFront(t, language, frontOf(t, []string{"GetSnapshot", "DeleteSnapshot"}, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+				if meanwhile := onItsWay.Swap(nil); meanwhile != nil {
 					(*meanwhile)()
-					w.WriteHeader(http.StatusBadGateway)
+					serve(w, r, node)
 					return
 				}
 				node.ServeHTTP(w, r)
-			})
-			cluster := localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Front: front})
-			c, err := client.New(client.Config{Nodes: cluster.File().URLs()})
-			check(t, err)
-			defer c.Close(t.Context())
-			sdk := install(t, language).start(t, settings{nodes: cluster.File().URLs()})
-			snapshot := publishBeyondFirstShard(t, c)
+			}))
 			for undeletions := range uint64(2) {
-				_, err = c.Delete(t.Context(), snapshot, client.Deletion{TrashFor: time.Hour, Undeletions: &undeletions})
+				_, err := c.Delete(t.Context(), snapshot, client.Deletion{TrashFor: time.Hour, Undeletions: &undeletions})
 				check(t, err)
-				whileCutOff.Store(new(func() {
+				onItsWay.Store(new(func() {
 					if _, err := c.Undelete(t.Context(), snapshot); err != nil {
 						t.Error(err)
 					}
 				}))
-				_, err = sdk.try(command{Op: "purge_snapshot", Snapshot: snapshot})
+				_, err = try(command{Op: "purge_snapshot", Snapshot: snapshot})
 				wantError(t, err, "snapshot_undeleted")
 				_, _, err = c.Snapshot(t.Context(), snapshot)
 				check(t, err)
 			}
+		})
+	}
+}
+
+// startWithFront returns an SDK, another client and a snapshot, on a cluster whose nodes have a front.
+func startWithFront(t *testing.T, language string, front func(name, listen string) (string, error)) (try func(command) (result, error), _ *client.Client, snapshot string) {
+	cluster := localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Front: front})
+	c, err := client.New(client.Config{Nodes: cluster.File().URLs()})
+	check(t, err)
+	t.Cleanup(func() { c.Close(t.Context()) })
+	return install(t, language).start(t, settings{nodes: cluster.File().URLs()}).try, c, publishBeyondFirstShard(t, c)
+}
+
+// The reads are slow here, so an undeletion's age cannot show that it came just before the purge.
+func TestAPurgeFollowsItsClientsOwnUndeletionAtOnce(t *testing.T) {
+	for _, language := range []string{"go", "python", "typescript"} {
+		t.Run(language, func(t *testing.T) {
+			try, _, snapshot := startWithFront(t, language, frontOf(t, []string{"GetSnapshot"}, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+				reply := httptest.NewRecorder()
+				node.ServeHTTP(reply, r)
+				time.Sleep(200 * time.Millisecond)
+				maps.Copy(w.Header(), reply.Header())
+				w.WriteHeader(reply.Code)
+				_, _ = reply.Body.WriteTo(w) // A caller that has left tries again.
+			}))
+			for _, op := range []string{"trash_snapshot", "undelete_snapshot", "purge_snapshot"} {
+				_, err := try(command{Op: op, Snapshot: snapshot, Number: time.Hour.Milliseconds()})
+				check(t, err)
+			}
+			_, err := try(command{Op: "undelete_snapshot", Snapshot: snapshot})
+			wantError(t, err, "snapshot_deleted")
 		})
 	}
 }

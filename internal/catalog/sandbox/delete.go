@@ -132,6 +132,7 @@ func Undelete(tx *catalog.Tx, req Change, generation uint64) (schema.Sandbox, er
 		if _, inUse := named(&tx.View, box.Name); inUse {
 			return box.ID, schema.SandboxExists
 		}
+		tx.State.Cache.Undeleted(box.ID.Serial, tx.Env.Uptime)
 		update(tx, &box, func() {
 			depose(tx, &box)
 			box.Stage = schema.SandboxLive

@@ -61,11 +61,11 @@ func (m *Cache) Outlived(snapshot, hold uint64) bool {
 	return hold >= max(m.began, *Slot(m.deletedAt[:], snapshot))
 }
 
-// Undeleted notes the uptime at which a snapshot was undeleted.
-func (m *Cache) Undeleted(snapshot uint64, uptime int64) { *Slot(m.undeletedAt[:], snapshot) = uptime }
+// Undeleted notes the uptime at which a snapshot or a sandbox was undeleted.
+func (m *Cache) Undeleted(serial uint64, uptime int64) { *Slot(m.undeletedAt[:], serial) = uptime }
 
-// UndeletedBy returns an uptime after which a snapshot has not been undeleted.
-func (m *Cache) UndeletedBy(snapshot uint64) int64 { return *Slot(m.undeletedAt[:], snapshot) }
+// UndeletedBy returns an uptime after which a snapshot or a sandbox has not been undeleted.
+func (m *Cache) UndeletedBy(serial uint64) int64 { return *Slot(m.undeletedAt[:], serial) }
 
 // A ShardLoad is how a shard is doing. It affects only placement, so it may be wrong.
 type ShardLoad struct {

@@ -1,10 +1,13 @@
 package retention
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/lab/knownbug"
 )
@@ -35,6 +38,27 @@ func TestAnUndeletionsAgeIsNeverTooLong(t *testing.T) {
 	n.begin()
 	c.pass(time.Second)
 	wantAtLeast(999)
+}
+
+// slowCommits takes a second over each commit.
+type slowCommits struct{ *testNode }
+
+func (n slowCommits) Do(ctx context.Context, priority arbiter.Priority, decide func(*catalog.Tx)) error {
+	defer func() { n.cluster.now += 1000 }()
+	return n.testNode.Do(ctx, priority, decide)
+}
+
+// A caller compares the age with the time at which the reply arrives.
+func TestAnUndeletionsAgeIncludesTheWaitForItsRead(t *testing.T) {
+	c, ctx := newTestCluster(t, 1), t.Context()
+	n := c.nodes[0]
+	id := must(c.publish(n, "", 0, &api.PublishRequest{})).Id
+	must(n.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id, TrashForMs: time.Hour.Milliseconds()}))
+	must(n.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: id}))
+	n.Arbiter, n.Shard.Monotonic = slowCommits{n}, n.Monotonic
+	if age := must(n.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id, OrTrashed: true})).UndeletedAgoMs; age != 1000 {
+		t.Errorf("1000 ms after the undeletion, its age is %d", age)
+	}
 }
 
 // The store's clock says nothing here, as if it were behind the nodes'.

@@ -24,7 +24,7 @@ export interface ClusterOptions {
   authority?: string;
   /** The path of a file from `tidemark certs issue`. The default is in TIDEMARK_CREDENTIAL. */
   credential?: string;
-  /** How long a call keeps trying. The default is 30 s, and 90 s for a call that reads a whole namespace. */
+  /** How long a call keeps trying. The default is 30 s, and 90 s for a call that reads a whole namespace or waits for every shard. */
   timeoutMs?: number;
   /**
    * With this, bare pins, adds and releases do not wait for the bucket, and so go on while it is down. It is off
@@ -79,6 +79,8 @@ export interface NameOptions extends TokenOptions {
 const promptRefusalMs = 1000;
 const settingPatienceMs = 5000;
 const eventPollIntervalMs = 1000;
+const ageReads = 5; // A slow reply makes an undeletion seem later than it was, and never earlier.
+const mostOwnUndeletions = 4096;
 
 /**
  * A client of a cluster's nodes. Each call is repeated, on one node after another and
@@ -92,6 +94,7 @@ export class Cluster {
   readonly hosts: Hosts;
   readonly #transport: Transport;
   readonly #apiKey: string | undefined;
+  readonly #ownUndeletions = new Map<string, bigint>();
 
   /** It does not wait for the cluster. */
   constructor(options: ClusterOptions = {}) {
@@ -154,19 +157,29 @@ export class Cluster {
       trashForMs: milliseconds(options.trashForMs) || undefined,
       trashMode: options.purge ? "TRASH_MODE_PURGE" : undefined,
       names: options.names?.slice(),
-      undeletions: options.undeletions ?? 0n,
+      undeletions: options.undeletions ?? this.#ownUndeletions.get(id) ?? 0n,
     };
     try {
       return await this.#deleteCiting(request, options);
     } catch (refusal) {
       if (options.undeletions !== undefined || !hasReason(refusal, "snapshot_undeleted")) throw refusal;
+      const undeletions = await this.#undeletionsBefore(id, began, options);
+      if (undeletions === undefined) throw refusal;
+      return this.#deleteCiting({ ...request, undeletions }, options);
+    }
+  }
+
+  /** Returns a snapshot's count, or nothing if its last undeletion may have come since its deletion began. */
+  async #undeletionsBefore(id: string, began: number, options: CallOptions): Promise<bigint | undefined> {
+    for (let reads = 0; reads < ageReads; reads++) {
       const found = await this.repository.getSnapshot({ snapshot: id, orTrashed: true }, options).catch((error: unknown): undefined => {
         if (!hasReason(error, "snapshot_deleted")) throw error;
       });
-      // An earlier try of this very call may be what was undone.
-      if (found && refusal.repeated && found.undeletedAgoMs <= performance.now() - began) throw refusal;
-      return this.#deleteCiting({ ...request, undeletions: found?.snapshot?.undeletions ?? 0n }, options);
+      if (!found) return 0n;
+      const count = present(found.snapshot).undeletions;
+      if (count === 0n || found.undeletedAgoMs > performance.now() - began) return count;
     }
+    return undefined;
   }
 
   /** Sends a deletion so that no late try can take effect once the call has been refused. */
@@ -178,10 +191,15 @@ export class Cluster {
 
   /** Brings a snapshot back from the trash, with those of its `formerNames` that are free. */
   async undeleteSnapshot(id: string, options?: CallOptions): Promise<messages.Snapshot> {
-    const found = present((await this.repository.getSnapshot({ snapshot: id, orTrashed: true }, options)).snapshot);
-    if (!found.deleted) return found;
-    const reply = await this.repository.undeleteSnapshot({ snapshot: id, undeletions: found.undeletions, names: found.formerNames }, options);
-    return { ...present(reply.snapshot), formerNames: found.formerNames };
+    let found = present((await this.repository.getSnapshot({ snapshot: id, orTrashed: true }, options)).snapshot);
+    if (found.deleted) {
+      const reply = await this.repository.undeleteSnapshot({ snapshot: id, undeletions: found.undeletions, names: found.formerNames }, options);
+      found = { ...present(reply.snapshot), formerNames: found.formerNames };
+    }
+    // An age is too coarse to show that this undeletion came before a deletion that follows it at once.
+    if (this.#ownUndeletions.size >= mostOwnUndeletions) this.#ownUndeletions.clear();
+    this.#ownUndeletions.set(id, found.undeletions);
+    return found;
   }
 
   /** Keeps each snapshot that is deleted from a namespace in the trash for at least this long. Only an admin may shorten that. */

@@ -719,7 +719,7 @@ export interface GetSnapshotResponse {
   chain: Layer[];
   /** `only_if_intact` was set, and the node has made that check */
   intact: boolean;
-  /** with `or_trashed`: at least this much time has passed since its last undeletion, if any */
+  /** with `or_trashed`: at least this much time has passed since its last undeletion, alone or with its sandbox, if any */
   undeletedAgoMs: number;
 }
 

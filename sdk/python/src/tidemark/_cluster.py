@@ -29,6 +29,8 @@ _MAX_IN_FLIGHT = 64
 _PROMPT_REFUSAL = 1.0
 _SETTING_PATIENCE = 5.0
 _EVENT_POLL_INTERVAL = 1.0
+_AGE_READS = 5  # A slow reply makes an undeletion seem later than it was, and never earlier.
+_MOST_OWN_UNDELETIONS = 4096
 _BYTE_ORDER_MARK = "\ufeff"  # A text from a file that was saved on Windows may begin with it.
 
 
@@ -36,7 +38,7 @@ class Cluster:
     """A client of a cluster's nodes. It is safe to use from many threads.
 
     Each call is repeated, on one node after another and under one token, until its
-    answer is final or `timeout` seconds have passed. The default is 30, and 90 for a call that reads a whole namespace.
+    answer is final or `timeout` seconds have passed. The default is 30, and 90 for a call that reads a whole namespace or waits for every shard.
     """
 
     def __init__(
@@ -72,6 +74,7 @@ class Cluster:
             _grants.split_key(api_key)
         tls = _tls_context(authority or os.environ.get("TIDEMARK_AUTHORITY"), credential)
         self._api_key = api_key
+        self._own_undeletions: dict[str, int] = {}
         endpoints = [NodeEndpoint(url, tls, api_key) for url in urls]
         self._transport = Transport(endpoints, timeout, try_timeout=_TRY_TIMEOUT, max_in_flight=_MAX_IN_FLIGHT, early_answers=early_answers)
         self.repository = services.RepositoryService(self._transport)
@@ -140,21 +143,29 @@ class Cluster:
             trash_for_ms=milliseconds(trash_for),
             trash_mode="TRASH_MODE_PURGE" if purge else "TRASH_MODE_UNSPECIFIED",
             names=list(names),
-            undeletions=undeletions or 0,
+            undeletions=self._own_undeletions.get(snapshot_id, 0) if undeletions is None else undeletions,
         )
         try:
             return self._delete_citing(request)
-        except SnapshotUndeletedError as refusal:
+        except SnapshotUndeletedError:
             if undeletions is not None:
                 raise
+            undeletions = self._undeletions_before(snapshot_id, began)
+            if undeletions is None:
+                raise
+        return self._delete_citing(replace(request, undeletions=undeletions))
+
+    def _undeletions_before(self, snapshot_id: str, began: float) -> int | None:
+        """Returns a snapshot's count, or None if its last undeletion may have come since its deletion began."""
+        for _ in range(_AGE_READS):
             try:
                 found = self.repository.get_snapshot(messages.GetSnapshotRequest(snapshot=snapshot_id, or_trashed=True))
             except SnapshotDeletedError:
-                return self._delete_citing(request)
-            # An earlier try of this very call may be what was undone.
-            if refusal.repeated and found.undeleted_ago_ms <= (time.monotonic() - began) * 1000:
-                raise
-        return self._delete_citing(replace(request, undeletions=present(found.snapshot).undeletions))
+                return 0
+            count = present(found.snapshot).undeletions
+            if count == 0 or found.undeleted_ago_ms > (time.monotonic() - began) * 1000:
+                return count
+        return None
 
     def _delete_citing(self, request: messages.DeleteSnapshotRequest) -> messages.DeleteSnapshotResponse:
         """Sends a deletion so that no late try can take effect once the call has been refused."""
@@ -166,11 +177,14 @@ class Cluster:
     def undelete_snapshot(self, snapshot_id: str) -> messages.Snapshot:
         """Brings a snapshot back from the trash, with those of its `former_names` that are free."""
         found = present(self.repository.get_snapshot(messages.GetSnapshotRequest(snapshot=snapshot_id, or_trashed=True)).snapshot)
-        if not found.deleted:
-            return found
-        request = messages.UndeleteSnapshotRequest(snapshot=snapshot_id, undeletions=found.undeletions, names=found.former_names)
-        reply = self.repository.undelete_snapshot(request)
-        return replace(present(reply.snapshot), former_names=found.former_names)
+        if found.deleted:
+            request = messages.UndeleteSnapshotRequest(snapshot=snapshot_id, undeletions=found.undeletions, names=found.former_names)
+            found = replace(present(self.repository.undelete_snapshot(request).snapshot), former_names=found.former_names)
+        # An age is too coarse to show that this undeletion came before a deletion that follows it at once.
+        if len(self._own_undeletions) >= _MOST_OWN_UNDELETIONS:
+            self._own_undeletions.clear()
+        self._own_undeletions[snapshot_id] = found.undeletions
+        return found
 
     def set_trash(self, namespace: str, least: timedelta | None, *, token: str | None = None) -> None:
         """Keeps each snapshot that is deleted from a namespace in the trash for at least this long. Only an admin may shorten that."""

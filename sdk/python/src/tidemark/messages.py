@@ -759,7 +759,7 @@ class GetSnapshotResponse:
     intact: bool = False
     """`only_if_intact` was set, and the node has made that check"""
     undeleted_ago_ms: int = 0
-    """with `or_trashed`: at least this much time has passed since its last undeletion, if any"""
+    """with `or_trashed`: at least this much time has passed since its last undeletion, alone or with its sandbox, if any"""
 
 
 @dataclass(frozen=True, kw_only=True)
