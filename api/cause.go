@@ -18,6 +18,7 @@ const (
 	// HoldInDoubt means that the hold's shard has answered, and may have lost the hold.
 	HoldInDoubt Cause = "hold_in_doubt"
 	// MissingLayer means that a layer of the chain is missing or damaged, and has not been given up.
+	// Or a reader has said so, and the layer is being read.
 	MissingLayer Cause = "missing_layer"
 	// UnreadableLayers means that the store fails to send some layers, although it answers otherwise. That
 	// proves no loss, but it may last until an operator acts.

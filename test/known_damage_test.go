@@ -101,7 +101,6 @@ func TestACopyReportsTheDamageOfItsSource(t *testing.T) {
 }
 
 func TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage(t *testing.T) {
-	bug := knownbug.Open(t, "confirmed-on-a-suspect-layer")
 	w := alteredStore(t, config.Collector{}, func(*http.Response) {})
 	parent := w.cli(0, "push", "--no-encryption", "disk="+w.file(noise(1<<20)))
 	damaged := w.chain(parent)[0]
@@ -110,7 +109,55 @@ func TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage(t *testing.T) {
 	w.cli(5, "restore", parent, w.TempDir())
 	child, err := draft.Publish(w.within(3*time.Second), "", nil)
 	if err == nil {
-		bug.Fatalf("%s is confirmed, and cannot be read", child.Id)
+		t.Fatalf("%s is confirmed, and cannot be read", child.Id)
 	}
 	w.wantError(err, api.Unavailable)
+}
+
+func TestASaveOnAnotherShardWaitsForTheVerdictOnAReport(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 2, time.Hour))
+	template := w.publish("", 1)
+	writer := w.openSandbox(w.host, w.newSandbox(template, 1).Name, 0)
+	draft := w.add(writer.save(template.Head).Head, randomLayers(1)...)
+	w.damageAndReport(template.layers[0])
+	_, err := draft.Publish(w.within(2*time.Second), "", nil)
+	w.wantError(err, api.Unavailable)
+}
+
+func (w *world) report(l *api.Layer) {
+	_, err := w.sdk.Raw().GetLayer(w.ctx, &api.GetLayerRequest{Layer: l.Id, Suspect: true})
+	w.check(err)
+}
+
+func (w *world) damageAndReport(l *api.Layer) {
+	w.flipBitBeforeEnd(l, 1)
+	w.report(l)
+}
+
+func TestSavesGoOnAfterAFalseReport(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 2, time.Hour))
+	template := w.publish("", 1)
+	for shard := range 2 {
+		writer := w.openSandbox(w.host, w.newSandbox(template, shard).Name, 0)
+		w.report(template.layers[0])
+		writer.save(template.Head)
+		writer.close()
+	}
+}
+
+func TestAReportOfDamageOutlivesItsLeader(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "confirmed-on-a-suspect-layer")
+	w := enter(t, startCluster(t, 1, 1, time.Hour))
+	parent := w.publish("", 1)
+	draft := w.add(parent.Head, randomLayers(1)...)
+	w.damageAndReport(parent.layers[0])
+	node := w.cluster.Nodes()[0]
+	node.Kill()
+	w.check(node.Start())
+	if child, err := draft.Publish(w.within(20*time.Second), "", nil); err == nil {
+		bug.Fatalf("%s is confirmed, and cannot be read", child.Id)
+	}
 }

@@ -11,7 +11,7 @@ import (
 type Hearsay struct {
 	// SaidToBeLost is whether another shard, or the store in its place, has just failed to vouch for a layer of the chain.
 	SaidToBeLost bool
-	// LostElsewhere, if set, reports whether another shard has said that a layer of a chain is missing.
+	// LostElsewhere, if set, reports whether another shard, or a reader, has said that a layer of a chain is missing.
 	LostElsewhere func(v *schema.View, head ids.Layer) bool
 }
 

@@ -197,7 +197,8 @@ func (s *Scrubber) Tasks() []task.Task {
 	tasks := []task.Task{
 		{Name: "read damaged layers again", Step: (&reread{Scrubber: s}).step},
 		{Name: "try unreadable layers again", Step: s.retryUnreadable},
-		{Name: "read suspected layers", Step: s.readSuspect, Notifier: s.suspects.newNotifier()},
+		{Name: "read suspected layers", Step: s.readSuspect, Notifier: s.suspects.newNotifier(answering)},
+		{Name: "read suspected layers that hang", Step: s.readSilentSuspect, Notifier: s.suspects.newNotifier(silent)},
 	}
 	if rate := s.Config.ScrubLayers; rate > 0 {
 		pass := &scrub{Scrubber: s, read: s.Reader.ReadTails, part: 1 - wholeShare, cost: func(schema.Layer) float64 { return 1 / rate }}

@@ -2,8 +2,6 @@ package collector
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/task"
@@ -12,40 +10,24 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// maxSuspects bounds the list. A reader that goes on failing reports its layer again.
-const maxSuspects = 1024
+// A reader's word proves nothing, since its own network may be at fault. So a report records no loss. It
+// has the node read the layer, and makes saves on top of that layer wait for the verdict (lab/model/suspect.go).
 
-// suspects lists the layers that readers have failed to read. A reader's word proves nothing, since its
-// own network may be at fault, so it only decides which layers the node reads next.
-type suspects struct {
-	mu     sync.Mutex
-	probes []*probe
-	added  task.Notifier // of the first one only, so that more reports do not quicken the pace
-}
-
-func (s *suspects) newNotifier() task.Notifier {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.added = task.NewNotifier()
-	return s.added
-}
+// shortTry bounds a try at a suspect on which the store has not been silent. The next try goes on from there.
+const shortTry = 3 * time.Second
 
 // Suspect has a layer read whole soon.
 func (s *Scrubber) Suspect(id ids.Layer) {
-	layer, isWorthReading, _ := s.lookUpSuspect(id)
-	if !isWorthReading {
-		return
-	}
-	s.suspects.mu.Lock()
-	defer s.suspects.mu.Unlock()
-	if len(s.suspects.probes) == 0 {
-		s.suspects.added.Notify()
-	}
-	known := slices.ContainsFunc(s.suspects.probes, func(p *probe) bool { return p.layer.ID == id })
-	if !known && len(s.suspects.probes) < maxSuspects {
-		s.suspects.probes = append(s.suspects.probes, &probe{layer: layer})
+	if layer, isWorthReading, _ := s.lookUpSuspect(id); isWorthReading {
+		s.suspects.add(layer)
 	}
 }
+
+// HasSuspects reports whether HoldsUpSaves can be true of any layer. It takes no lock.
+func (s *Scrubber) HasSuspects() bool { return s.suspects.any.Load() }
+
+// HoldsUpSaves reports whether a save on top of a layer must wait for the node's verdict, and notes when the first did.
+func (s *Scrubber) HoldsUpSaves(id ids.Layer) bool { return s.suspects.holdsUpSaves(id) }
 
 func (s *Scrubber) lookUpSuspect(id ids.Layer) (_ schema.Layer, isWorthReading bool, _ error) {
 	view := s.Arbiter.Committed()
@@ -54,48 +36,52 @@ func (s *Scrubber) lookUpSuspect(id ids.Layer) (_ schema.Layer, isWorthReading b
 	return layer, isStored && !recovery.Damaged(view.View, id), view.Err()
 }
 
-func (s *suspects) first() *probe {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.probes) == 0 {
-		return nil
-	}
-	return s.probes[0]
-}
-
-// next moves the first layer to the end if it stays, and otherwise drops it. It returns how many are left.
-func (s *suspects) next(stays bool) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if stays {
-		s.probes = append(s.probes, s.probes[0])
-	}
-	s.probes = s.probes[1:]
-	return len(s.probes)
-}
-
-// readSuspect makes one try at each suspect in turn, so that a large layer holds up no other.
+// readSuspect makes one short try at each suspect in turn, so that a large layer holds up no other.
 func (s *Scrubber) readSuspect(ctx context.Context) (time.Duration, error) {
-	p := s.suspects.first()
-	if p == nil {
+	return s.trySuspect(ctx, answering, shortTry)
+}
+
+// readSilentSuspect is a task of its own, so that an object that hangs holds up no verdict on the others.
+func (s *Scrubber) readSilentSuspect(ctx context.Context) (time.Duration, error) {
+	return s.trySuspect(ctx, silent, readTimeout)
+}
+
+func (s *Scrubber) trySuspect(ctx context.Context, q suspectQueue, timeout time.Duration) (time.Duration, error) {
+	l, waiting := s.suspects.beginTurn(q)
+	if waiting == 0 {
 		return task.Idle(ctx, idleInterval), nil
 	}
+	if l == nil {
+		return pauseAmong(waiting), nil
+	}
+	p := &l.probe
 	_, isWorthReading, err := s.lookUpSuspect(p.layer.ID)
 	if err != nil {
 		return 0, err
 	}
-	// A layer leaves the list one pause after its verdict, so repeated reports cannot keep the node reading.
-	isOpen := isWorthReading && !p.done()
-	if isOpen {
-		s.try(ctx, s.Reader.ReadAll, []*probe{p})
+	denials := p.denials
+	if isWorthReading {
+		reading, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		s.try(reading, s.Reader.ReadAll, []*probe{p})
 		if err := s.reportLost(ctx, p); err != nil {
 			p.denials-- // so that it is tried again
 			return 0, err
 		}
 	}
-	if p.unreadable() {
+	if p.unreadable() && !p.intact { // Silence is no verdict, so the layer stays a suspect too.
 		s.unreadable.add(*p, s.Reader.ReadAll)
 	}
-	left := s.suspects.next(isOpen)
-	return max(denialInterval/time.Duration(max(left, 1)), pollInterval), nil
+	hasVerdict := p.intact || p.lost() || !isWorthReading
+	isStillReading := !hasVerdict && p.denials == denials && p.unanswered == 0
+	waiting = s.suspects.endTurn(l, hasVerdict)
+	if isStillReading {
+		return pollInterval, nil
+	}
+	return pauseAmong(waiting), nil
+}
+
+// pauseAmong returns the pause that gives each of some suspects one turn in denialInterval.
+func pauseAmong(suspects int) time.Duration {
+	return max(denialInterval/time.Duration(max(suspects, 1)), pollInterval)
 }

@@ -94,11 +94,18 @@ func (s *Shard) ReportLosses(ctx context.Context, req *api.ReportLossesRequest) 
 	return &api.ReportLossesResponse{}, err
 }
 
-// ConfirmLosses returns those of some layers of this shard that are still missing, or have been dropped.
+// ConfirmLosses returns those of some layers of this shard that are still missing, have been dropped, or await a verdict.
 func (s *Shard) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
 	asked, err := parseLayers(req.Layers)
 	if err != nil {
 		return nil, err
+	}
+	// This comes before the read, which then sees the finding of a suspect that has just had its verdict.
+	var suspected []ids.Layer
+	for _, id := range asked {
+		if s.awaitsVerdict(id) {
+			suspected = append(suspected, id)
+		}
 	}
 	return peek(ctx, s, func(view catalog.Committed) (*api.ConfirmLossesResponse, error) {
 		state := view.State()
@@ -108,7 +115,7 @@ func (s *Shard) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest
 		lost := slices.DeleteFunc(asked, func(id ids.Layer) bool {
 			dropped := hasDropped && view.IsDropped(id.Serial)
 			missing := hasMissing && view.Has(schema.MissingKey(id))
-			return !dropped && !missing
+			return !dropped && !missing && !slices.Contains(suspected, id)
 		})
 		return &api.ConfirmLossesResponse{Layers: formatLayers(lost)}, nil
 	})

@@ -81,7 +81,7 @@ func (s *Shard) RollBackSandbox(ctx context.Context, req *api.RollBackSandboxReq
 
 // askAboutCheckpoint asks the other shards about a checkpoint's chain, as a publish does. If there is no such checkpoint, the decision says so.
 func (s *Shard) askAboutCheckpoint(ctx context.Context, box string, sequence uint64) catalog.Hearsay {
-	others := catalog.Hearsay{LostElsewhere: s.lostElsewhere}
+	others := catalog.Hearsay{LostElsewhere: s.reportedLost}
 	id, err := ids.ParseSandbox(box)
 	if err != nil {
 		return others

@@ -85,7 +85,7 @@ type Shard struct {
 	SideBySide task.Runner
 	// Batches may be nil. Each publish then asks its own questions.
 	Batches *Batches
-	// Suspects may be nil.
+	// Suspects may be nil. No save then waits for a reported layer.
 	Suspects Suspects
 	// Monotonic reads the arbiter's monotonic clock. If it is nil, an age in a reply is as of its decision.
 	Monotonic func() time.Duration

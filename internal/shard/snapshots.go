@@ -65,7 +65,7 @@ func (c *publishCall) Prepare(ctx context.Context) error {
 		return err
 	}
 	publish.Key = key
-	publish.LostElsewhere = s.lostElsewhere
+	publish.LostElsewhere = s.reportedLost
 	permit, denied := authorise(ctx, s, s.Grants.Publish, req)
 	applyPermit(&publish.Request, permit, denied)
 	publish.Sequencer, err = s.sequencer(checkpoint, req, publish.Holder, permit)

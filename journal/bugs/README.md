@@ -31,12 +31,13 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
+| Lost data | A report of damage holds up no save after a change of leader, while its shard is silent, or just after a false report of that layer. | Open | `TestAReportOfDamageOutlivesItsLeader` in `test` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
+| Lost data | A snapshot was confirmed on a damaged layer in the seconds after a reader had reported it. | Fixed | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` and `TestASaveOnAnotherShardWaitsForTheVerdictOnAReport` in `test`; `TestAHangingSuspectHoldsUpOnlyItsOwnSaves` in `internal/collector` | Saves on a reported layer wait until a node has read it whole. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Slight | A store that answered everything with `NoSuchKey` was taken for a copy. | Fixed | `TestAPeerWhoseStoreDeniesEveryKeyHasNoVote` in `internal/store` | None. | [Journal](../../journal/bugs/a-broken-store-was-taken-for-a-copy.md) |
 | Lost data | Expiries, rules by age and `prune` deleted a sandbox's last whole checkpoint while nobody knew that its head was lost. | Fixed | `TestAnExpiryNoticesADamagedHeadAndSparesTheCheckpointBefore` in `test`; `TestTheLastWholeCheckpointOutlivesUnnoticedDamage` in `internal/tenancy/retention` | A node downloads about once each layer of a sandbox whose checkpoints go by age. | [Journal](../../journal/bugs/checkpoints-expired-before-a-lost-head-was-noticed.md) |
 | Lost data | The example's rescue dropped data files that were named like a VM's. | Fixed | `TestARescueKeepsDataFilesThatAreNamedLikeAVMs` in `internal/agent` | One field in a listing. | [Journal](../../journal/bugs/a-rescue-dropped-files-named-like-a-vms.md) |
 | Lost data | After a reboot, the advised `--no-vm` dropped a data file called `state` beside one called `memory`, and zeroed that. | Fixed | `TestARescueKeepsADataFileCalledStateBesideAMemoryFile`, `TestARescueDropsNoStateThatMayBeData`, `TestARescueThatFailsKeepsTheStateForTheNext` in `internal/agent` | A `state` of no known format needs `--as-is`, and room for a copy. | [Journal](../../journal/bugs/a-rescue-guessed-from-names.md) |
 | Lost data | If a flush failed as a checkpoint ended, a reboot recovered files that were older than that checkpoint. | Fixed | `TestNoCheckpointIsAcknowledgedAheadOfAFlushThatFails`, `TestATokenKeepsItsSnapshotThoughTheFlushFails` in `internal/agent/volume` | A checkpoint fails, though it is published, if the disk takes neither the flush nor the record. One `stat` after a checkpoint with a token. | [Journal](../../journal/bugs/a-failed-flush-was-ignored-after-a-publish.md) |
-| Lost data | A snapshot is confirmed on a damaged layer in the seconds after a reader has reported it. | Open | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` in `test` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Lost data | A purge that is held up on its way undoes an undeletion. | Fixed in part | `TestAPurgeWithASlowFirstTryUndoesNoUndeletion`, `TestAHeldUpCommandUndoesNoUndeletionOfASandbox` and `TestABrieflyHeldUpRmUndoesNoUndeletionOfASandboxWithNoCheckpoint` in `test` | A deletion just after another client's undeletion can be refused. | [Journal](../../journal/bugs/a-held-up-purge-undoes-an-undeletion.md) |
 | Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
 | Lost data | The host's `sync` and `sync -f` do not sync a volume. | Open | `TestASyncOfTheWholeMountKeepsItsWrites` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |

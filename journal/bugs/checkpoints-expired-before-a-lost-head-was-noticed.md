@@ -24,7 +24,7 @@ Each checkpoint has its own request to the store, and each namespace's checkpoin
 
 ## What failed
 
-The first fix read the head instead, with the check that a successor gets. A tester (a model) broke it in two ways.
+[The first fix](../../lab/alternatives/read-the-head-before-expiry.patch), a patch against ebeea344, read the head instead, with the check that a successor gets. A tester (a model) broke it in two ways.
 
 | | Reading the head | Reading the next checkpoint |
 |---|---|---|

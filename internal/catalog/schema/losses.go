@@ -8,7 +8,7 @@ import (
 )
 
 // ErrMissing is not a final answer, because the object may be seen again.
-var ErrMissing = errors.New("a layer of this chain is missing or damaged; see tidemark status")
+var ErrMissing = errors.New("a layer of this chain is missing or damaged, or a reader has said so and it is being checked; see tidemark status")
 
 // Losses counts the findings that wait for an operator.
 type Losses struct {
