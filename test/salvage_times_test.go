@@ -58,3 +58,24 @@ func TestAddingAShardHidesNoEarlierTime(t *testing.T) {
 	w.host = w.register(t.Name(), "first")
 	w.restore(kept)
 }
+
+func TestBackupListShowsTheHoleOfALostSegment(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 1, time.Hour))
+	w.listedTime()
+	for before := len(w.segmentFiles("0")); len(w.segmentFiles("0")) < before+4; {
+		w.publish("", 1)
+	}
+	w.killAll()
+	// The first time is the start of the logs.
+	holes := func() int {
+		return len(strings.Fields(w.cli(0, "backup", "list", "--config", w.cluster.Nodes()[0].Config))) - 1
+	}
+	w.expect(holes() == 0, "a whole log to have a hole")
+	segments, aside := w.segmentFiles("0"), filepath.Join(t.TempDir(), "aside")
+	for _, segment := range segments[len(segments)-4 : len(segments)-1] { // No head need name the last yet.
+		w.check(os.Rename(segment, aside))
+		w.expect(holes() == 1, "backup list to hide a lost segment")
+		w.check(os.Rename(aside, segment))
+	}
+}

@@ -83,6 +83,7 @@ type search struct {
 	headDamage error
 	savedHeads map[uint64]string // by lineage
 	bases      []string          // in order
+	segments   []string          // in order
 	// dates has the earliest time that is known for each base. A listing's is no proof that a base
 	// is too late, since a copy of the bucket gives every object a new time.
 	dates  map[string]int64
@@ -207,6 +208,8 @@ func (s *search) add(object s3.Object) {
 	case s.head != nil && lineage > s.head.Lineage: // no head has ever named it
 	case bucketlog.IsSavedHead(object.Key):
 		s.savedHeads[lineage] = object.Key
+	case bucketlog.IsSegment(object.Key):
+		s.segments = append(s.segments, object.Key)
 	case bucketlog.IsBase(object.Key):
 		s.bases = append(s.bases, object.Key)
 		s.date(object.Key, object.Written)

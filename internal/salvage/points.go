@@ -23,7 +23,7 @@ type Point struct {
 	What string
 }
 
-// Points lists them, oldest first. It reports no damage, and dates a base that it cannot read by the listing.
+// Points lists them, oldest first. Of damage it reports only holes, and it dates a base that it cannot read by the listing.
 func Points(ctx context.Context, layers *store.Layers, keys bucketlog.Keys) (points []Point, _ error) {
 	backups, err := backup.List(ctx, layers)
 	if err != nil {
@@ -79,10 +79,16 @@ func pointsOfLogs(ctx context.Context, layers *store.Layers, keys bucketlog.Keys
 		if !needsNoBase && oldest.usableFrom.After(reach) {
 			reach = oldest.usableFrom
 		}
-		for _, base := range bases[1:] {
-			if !base.bySalvage {
-				holes = append(holes, Point{base.usableFrom, fmt.Sprintf("the end of a hole in the log of shard %d; a time in that hole takes the shard back to its start", id)})
+		var ends []time.Time
+		for i, base := range bases {
+			if i > 0 && !base.bySalvage {
+				ends = append(ends, base.usableFrom)
 			}
+			ends = append(ends, base.mended...)
+		}
+		slices.SortFunc(ends, time.Time.Compare)
+		for _, end := range slices.CompactFunc(ends, func(a, b time.Time) bool { return a.Unix() == b.Unix() }) {
+			holes = append(holes, Point{end, fmt.Sprintf("the end of a hole in the log of shard %d; a time in that hole takes the shard back to its start", id)})
 		}
 	}
 	return reach, holes, nil
@@ -94,11 +100,11 @@ type oldestBase struct {
 	usableFrom     time.Time
 	beginsLog      bool // the shard never had an earlier one
 	bySalvage      bool
+	mended         []time.Time // the end of the hole of each segment that its lineage has lost
 }
 
 // oldestBases returns one for each lineage, in order.
 func (l Log) oldestBases(ctx context.Context) (bases []oldestBase, _ error) {
-	const precision = time.Second // of a listing's times
 	s := newSearch(l, nil, Query{})
 	if err := s.survey(ctx); err != nil {
 		return nil, err
@@ -125,11 +131,23 @@ func (l Log) oldestBases(ctx context.Context) (bases []oldestBase, _ error) {
 			for _, named := range head.Bases {
 				s.date(named.Name, named.Taken)
 			}
+			lost, err := s.lostSegments(ctx, head, base.At.Index)
+			if err != nil {
+				return nil, err
+			}
+			for _, segment := range lost {
+				found.mended = append(found.mended, s.mendedAt(lineage, segment))
+			}
 		}
-		found.usableFrom = time.UnixMilli(s.dates[name]).Add(precision)
+		found.usableFrom = s.usableFrom(name)
 		bases = append(bases, found)
 	}
 	return bases, nil
+}
+
+func (s *search) usableFrom(base string) time.Time {
+	const precision = time.Second // of a listing's times
+	return time.UnixMilli(s.dates[base]).Add(precision)
 }
 
 // stateIn reads a base as far as its state. That is zero if the base is damaged.
