@@ -61,7 +61,8 @@ class Scheduler:
 
     def _open(self, box: Sandbox, host: str, *, take_over: int = 0) -> str:
         volume = self._volume(box, host)
-        if volume and not writes(volume, box):
+        # The caller's reading of the sandbox may be older than the volume.
+        if volume and not writes(volume, self.sandboxes.get(box.id)):
             self._retire(volume, box, host)  # A host has come back with a volume that was deposed meanwhile.
             volume = None
         if not volume:
@@ -95,18 +96,28 @@ class Scheduler:
         failures = []
         for volume in self.agents[host].list_volumes():
             if volume.info.sandbox:
-                box = None
-                with contextlib.suppress(errors.NotFoundError):
-                    box = self.sandboxes.get(volume.info.sandbox.id)
                 try:
+                    box = None
+                    with contextlib.suppress(errors.NotFoundError):
+                        box = self.sandboxes.get(volume.info.sandbox.id)
                     if box and writes(volume, box):
                         volume.extend(self.cluster.sign_grant(host, namespace=box.namespace))
-                    else:
+                    elif box or self._reads_namespace_of(volume):
                         self._retire(volume, box, host)
                 except TidemarkError as error:  # The other volumes still need their grants.
                     failures.append(f"{volume.name}: {error}")
         if failures:
             sys.exit("\n".join(failures))
+
+    def _reads_namespace_of(self, volume: Volume) -> bool:
+        """A sandbox that the key cannot read is not found either, and may be running."""
+        if not volume.info.terms or not volume.info.terms.namespace:
+            return False
+        try:
+            self.cluster.get_namespace(volume.info.terms.namespace)
+        except errors.PermissionDeniedError:
+            return False
+        return True
 
     def _retire(self, volume: Volume, box: Sandbox | None, host: str) -> None:
         """Closes a deposed volume. What a reboot has left of a sandbox that still exists becomes NAME.recovered-GENERATION."""

@@ -43,16 +43,22 @@ func TestASweepAfterARebootSavesOnlyTheSandboxesThatExist(t *testing.T) {
 
 // exampleSweep returns a function that runs the example scheduler's sweep on a host.
 func exampleSweep(h host, authority string) func() {
+	python := examplePython(h, authority)
+	return func() { python("../../examples/scheduler/scheduler.py", "sweep", "web-17") }
+}
+
+// examplePython returns a function that runs Python with the example scheduler's variables.
+func examplePython(h host, authority string) func(args ...string) {
 	w := h.w
 	key := strings.Fields(w.run("api-key", "create", "example", "--write", "ml", "--read", "default", "--sign-grants"))
-	return func() {
-		sweep := exec.CommandContext(w.ctx, "python3", "-B", "../../examples/scheduler/scheduler.py", "sweep", "web-17")
-		sweep.Env = []string{
-			"PYTHONPATH=../../sdk/python/src", "TIDEMARK_AGENTS=web-17=" + h.Socket(), "TIDEMARK_API_KEY=" + key[len(key)-1],
+	return func(args ...string) {
+		cmd := exec.CommandContext(w.ctx, "python3", append([]string{"-B"}, args...)...)
+		cmd.Env = []string{
+			"PYTHONPATH=../../sdk/python/src:../../examples/scheduler", "TIDEMARK_AGENTS=web-17=" + h.Socket(), "TIDEMARK_API_KEY=" + key[len(key)-1],
 			"TIDEMARK_NODE=" + strings.Join(w.cluster.File().URLs(), ","), "TIDEMARK_AUTHORITY=" + authority,
 		}
-		if output, err := sweep.CombinedOutput(); err != nil {
-			w.Fatalf("the sweep got %v: %s", err, output)
+		if output, err := cmd.CombinedOutput(); err != nil {
+			w.Fatalf("Python got %v: %s", err, output)
 		}
 	}
 }
