@@ -53,7 +53,7 @@ func (v *Volume) rescueImage() error {
 		defer c.Release()
 	}
 	chains = slices.DeleteFunc(chains, func(c *chain) bool { return c.problem() != nil })
-	cited, err := holdsOf(ctx, chains...)
+	cited, err := settledHoldsOf(ctx, chains...)
 	if err != nil || len(cited) == 0 {
 		return err
 	}

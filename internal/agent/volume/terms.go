@@ -136,13 +136,23 @@ func (v *Volume) checkLabels(labels map[string]string) error {
 
 // settleExtension keeps a checkpoint from citing a lost hold whose successor has the terms. The caller must hold the lock Volume.publishing.
 func (v *Volume) settleExtension(ctx context.Context) error {
-	if v.extension == nil {
-		return nil
+	_, err := settledHoldsOf(ctx, v.extension)
+	return err
+}
+
+// settledHoldsOf is holdsOf, but first waits until no hold can be lost and come back under another ID.
+func settledHoldsOf(ctx context.Context, chains ...*chain) ([]string, error) {
+	if _, err := holdsOf(ctx, chains...); err != nil {
+		return nil, err
 	}
-	if _, err := holdsOf(ctx, v.extension); err != nil || v.extension.draft == nil {
-		return err
+	for _, c := range chains {
+		if c != nil && c.draft != nil {
+			if err := c.draft.Settle(ctx); err != nil {
+				return nil, err
+			}
+		}
 	}
-	return v.extension.draft.Settle(ctx)
+	return holdsOf(ctx, chains...)
 }
 
 // setExtension takes over the caller's use of a chain, which may be nil, and releases the one before.
@@ -240,20 +250,20 @@ func (h *holds) useGrant(ctx context.Context, grant string, claim func(context.C
 
 // pin holds a snapshot's chain with the authority that o gives, and opens it.
 func (h *holds) pin(ctx context.Context, snapshot string, o OpenOptions) (*chain, error) {
-	var cited []string
+	var chains []*chain
 	if o.ForkOf != nil {
-		chains, latest, err := o.ForkOf.retainChains()
+		retained, latest, err := o.ForkOf.retainChains()
 		if err != nil {
 			return nil, err
 		}
-		snapshot = cmp.Or(snapshot, latest)
+		chains, snapshot = retained, cmp.Or(snapshot, latest)
 		for _, c := range chains {
 			defer c.Release()
 		}
-		cited, err = holdsOf(ctx, chains...)
-		if err != nil {
-			return nil, err
-		}
+	}
+	cited, err := holdsOf(ctx, chains...)
+	if err != nil {
+		return nil, err
 	}
 	ctx, cancel := within(ctx, h.tasks.ctx)
 	defer cancel()
@@ -263,14 +273,23 @@ func (h *holds) pin(ctx context.Context, snapshot string, o OpenOptions) (*chain
 	pin := func() (*chain, error) {
 		return h.holdChain(ctx, (*chain).admit, func(host *client.Host) (*client.Hold, error) { return host.Citing(cited...).Pin(ctx, snapshot) })
 	}
-	if o.ForkOf != nil { // Its hold inherits the terms of its original.
-		c, err := pin()
-		if errors.Is(err, api.NotGranted) {
-			return h.pinAsOpened(ctx, o.ForkOf, snapshot, cited, err)
-		}
-		return c, err
+	if o.ForkOf == nil {
+		return h.pins.get(ctx, pinTarget{snapshot, o.Memory}, pin)
 	}
-	return h.pins.get(ctx, pinTarget{snapshot, o.Memory}, pin)
+	for { // A fork's hold inherits the terms of its original.
+		c, refusal := pin()
+		if errors.Is(refusal, api.NotGranted) {
+			c, refusal = h.pinAsOpened(ctx, o.ForkOf, snapshot, cited, refusal)
+		}
+		if !errors.Is(refusal, api.NotGranted) {
+			return c, refusal
+		}
+		// Settling waits for the bucket, so only a refusal is worth it.
+		refused := cited
+		if cited, err = settledHoldsOf(ctx, chains...); err != nil || slices.Equal(cited, refused) {
+			return nil, cmp.Or(err, refusal)
+		}
+	}
 }
 
 // pinAsOpened is for a fork that was refused the snapshot on which its original was opened. A sandbox's grant and a renewal name no
