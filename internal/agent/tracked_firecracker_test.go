@@ -30,11 +30,12 @@ type standInProcess struct {
 	pid   int
 }
 
-func (h host) launchStandIn() standInProcess {
+func (h host) launchStandIn(inherited ...*os.File) standInProcess {
 	socket := fmt.Sprint(filepath.Dir(h.State), "/fc", rand.Uint32())
 	cmd := exec.CommandContext(h.w.ctx, os.Args[0])
 	cmd.Env = append(os.Environ(), standInVariable+"="+socket)
 	cmd.Stderr = h.w.Output()
+	cmd.ExtraFiles = inherited
 	_, err := cmd.StdinPipe()
 	h.w.check(err)
 	h.w.check(cmd.Start())

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -12,19 +13,21 @@ import (
 // before pausing, resuming or killing anything. Forks map one memory file and may have no disk, so a process's files
 // decide only where no VMM was started or attached through the agent.
 func (a *agent) checkVMM(ctx context.Context, v *volume.Volume, pid int) error {
-	open := a.fs.VolumesOpenIn(pid)
-	if len(open) > 0 && !open[v] {
-		return fmt.Errorf("process %d has the disks of another volume, so its VM runs in another volume than %s", pid, v.Name())
-	}
 	own, err := a.registeredVMM(ctx, v)
 	if err != nil {
 		return err
 	}
-	if own == 0 && open[v] {
+	open := a.fs.VolumesOpenIn(pid)
+	_, hasOwnFile := open[v]
+	if own == 0 && hasOwnFile {
 		return nil
 	}
-	if own == 0 {
-		own = a.fs.RunningFirecracker(v)
+	own = cmp.Or(own, a.fs.RunningFirecracker(v))
+	for _, writes := range open {
+		// A volume's own VM may share a read-only drive that is in another.
+		if !hasOwnFile && (writes || own != pid) {
+			return fmt.Errorf("process %d has the disks of another volume, so its VM runs in another volume than %s", pid, v.Name())
+		}
 	}
 	if own == 0 {
 		return a.checkUnclaimed(ctx, v, pid)

@@ -39,6 +39,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | After a reboot, the advised `--no-vm` dropped a data file called `state` beside one called `memory`, and zeroed that. | Fixed | `TestARescueKeepsADataFileCalledStateBesideAMemoryFile`, `TestARescueDropsNoStateThatMayBeData`, `TestARescueThatFailsKeepsTheStateForTheNext` in `internal/agent` | A `state` of no known format needs `--as-is`, and room for a copy. | [Journal](../../journal/bugs/a-rescue-guessed-from-names.md) |
 | Lost data | If a flush failed as a checkpoint ended, a reboot recovered files that were older than that checkpoint. | Fixed | `TestNoCheckpointIsAcknowledgedAheadOfAFlushThatFails`, `TestATokenKeepsItsSnapshotThoughTheFlushFails` in `internal/agent/volume` | A checkpoint fails, though it is published, if the disk takes neither the flush nor the record. One `stat` after a checkpoint with a token. | [Journal](../../journal/bugs/a-failed-flush-was-ignored-after-a-publish.md) |
 | Lost data | A purge that is held up on its way undoes an undeletion. | Fixed in part | `TestAPurgeWithASlowFirstTryUndoesNoUndeletion`, `TestAHeldUpCommandUndoesNoUndeletionOfASandbox` and `TestABrieflyHeldUpRmUndoesNoUndeletionOfASandboxWithNoCheckpoint` in `test` | A deletion just after another client's undeletion can be refused. | [Journal](../../journal/bugs/a-held-up-purge-undoes-an-undeletion.md) |
+| Lost data | The example scheduler discarded live writers that it could not read, or had read too early. | Fixed | `TestASweepLeavesTheSandboxesThatItsKeyCannotRead` and `TestAnOvertakenRunDiscardsNoWriter` in `internal/agent` | None. | [Journal](../../journal/bugs/the-example-scheduler-discarded-live-writers.md) |
+| Lost data | A tool that read a VM's state hid its Firecracker, whose drive was then not synced. | Fixed | `TestAToolThatReadsAVMsStateDoesNotHideItsFirecracker` in `internal/agent` | None. | [Journal](../../journal/bugs/a-tool-hid-a-running-firecracker.md) |
 | Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
 | Lost data | The host's `sync` and `sync -f` do not sync a volume. | Open | `TestASyncOfTheWholeMountKeepsItsWrites` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
 | Lost data | After a file was removed on a full state disk, a reboot made all of its volume's synced writes unusable. | Fixed | `TestACutThatTheLogHasNoRoomForLosesNoFlushedWrite` in `internal/agent/overlay` | Another sync and a flush, only on a full disk. | [Journal](../../journal/bugs/a-removal-on-a-full-disk-cost-all-synced-writes.md) |
@@ -119,6 +121,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A revert was missed against a node that had been cut off. | Fixed | `TestALapseIsFoundAgainstANodeThatWasCutOffDuringAnEarlierOne` and `TestALapseIsFoundAgainstANodeThatOnlyOthersHadReached` in `internal/engine/raft/cluster/gossip` | A roster has an uptime for each live node. One long pause of a VM may count as several lapses. | [Journal](../../journal/bugs/a-revert-was-missed-against-a-cut-off-node.md) |
 | Lost data | The automatic fence of such a holder ended a new hold. | Fixed | None. That fence was undone. | The leak is back. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
 | Lost data | A command's own fence of its holder ended a new hold. | Fixed | `TestACommandThatEndsSparesANewHoldOfItsHolder` in `test` | Such a holder counts for a minute more, and stays if its last report is lost. | [Journal](../../journal/bugs/a-command-fenced-its-holder-by-a-listing.md) |
+| Wrong answer | After a recovery, a fork of a volume that had just been extended got `not_granted`. | Fixed | `TestAForkIsGrantedAfterItsOriginalsExtensionWasLost` in `internal/agent` | None. | [Journal](../../journal/bugs/a-fork-cited-a-lost-extension.md) |
 | Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Fixed in part | `TestAQEMUThatItsOwnerStopsDuringACaptureStaysStopped`, `TestAFirecrackerThatItsOwnerPausesDuringACaptureStaysPaused`, `TestTheOwnersPauseDuringACaptureIsKept` in `internal/agent` | The owner's requests wait during a capture. Firecracker's API is traced during the pause. | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
 | Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  | [Journal](../../journal/bugs/one-token-serves-two-shards.md) |
 | Wrong answer | With PostgreSQL, a node that reaches no leader says that it is ready. | Open | `TestANodeThatReachesNoLeaderIsNotReady` in `internal/server` |  | [Journal](../../journal/bugs/a-node-that-is-cut-off-says-it-is-ready.md) |
@@ -225,6 +228,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | A template's false block sum put its bytes into a file that a descendant had written. | Fixed | `TestAnAncestorsFalseSumChangesNoWrittenBlock` in `layer` | A merge decompresses and hashes the chunks that it copies whole. Not measured. | [Journal](../../journal/bugs/a-false-sum-replaced-written-bytes.md) |
 | Hole | `certs revoke` confirms a mistyped ID that nobody has. | Fixed | `TestTheRevocationOfACertificateThatNobodyHasIsRefused` in `test` | It needs `issued.txt` or `--unlisted` to exit with 0. | [Journal](../../journal/bugs/a-mistyped-revocation-was-confirmed.md) |
 | Hole | A starting node called peers that it knew to be revoked. | Fixed | `TestAStartingNodeCallsNoPeerThatItKnowsToBeRevoked` in `internal/node` | None. | [Journal](../../journal/bugs/a-starting-node-called-revoked-peers.md) |
+| Hang | A VM whose only drive was a read-only file of another volume could not be saved. | Fixed | `TestAVMMayShareAReadOnlyFileOfAnotherVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-read-only-drive-kept-a-vm-from-being-saved.md) |
 | Hang | A capture that outgrew the state disk failed the writes of every guest, and left their QEMUs stopped. | Fixed | `TestACaptureThatOutgrowsTheDiskLeavesGuestsRoomToWrite` in `internal/agent` | A capture that barely fits is offloaded. | [Journal](../../journal/bugs/an-offload-took-the-guests-room.md) |
 | Hang | Running VMs are lost if both of the agent's processes are killed without systemd. | Open | `TestAVMsMemorySurvivesAKillOfBothProcesses` in `internal/agent` |  | [Journal](../../journal/bugs/a-kill-of-both-processes-ends-running-vms.md) |
 | Hang | A second reboot blocked the example's rescue for good. | Fixed | `TestARescueLeavesAnEarlierOnesSandboxAlone` in `internal/agent` | The same work can be in two sandboxes. | [Journal](../../journal/bugs/a-second-reboot-blocked-a-rescue.md) |
@@ -334,6 +338,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | An outage of the bucket just after an upgrade can leave objects that only an operator can delete. | Fixed | `TestAnOutageKeepsNoBlockBelowTheFloor` in `internal/catalog/recovery`, and `TestUpgrades` in `lab/sim` |  | [Journal](../../journal/bugs/an-outage-kept-a-block-below-the-floor.md) |
 | Slight | An idle shard kept its log past `log.keep`. | Fixed | `TestAnIdleShardForgetsItsOldEntries` in `internal/shipper` | An idle shard writes at most one small segment for each base. | [Journal](../../journal/bugs/an-idle-shard-keeps-its-log.md) |
 | Slight | A stale disk hid salvage's warning about revocations. | Fixed | `TestASalvageWithADiskWarnsOfRevocationsToo` in `test` | Every salvage prints the warning. | [Journal](../../journal/bugs/a-stale-disk-hides-the-warning-about-revocations.md) |
+| Slight | `backup list` showed no hole for a lost segment. | Fixed | `TestBackupListShowsTheHoleOfALostSegment` in `test` | It reads a few segments. | [Journal](../../journal/bugs/backup-list-hid-a-lost-segment.md) |
 | Slight | A repeated fork is refused once its original is deleted. | Fixed | `TestAForkIsRepeatedAfterItsOriginalHasGone` in `test` | A new fork's row names its original. | [Journal](../../journal/bugs/a-repeated-creation-needed-its-source.md) |
 | Slight | Under Yama, a QEMU with `-daemonize` could not start unless it was root. | Fixed | `TestAQEMUThatGoesIntoTheBackgroundStaysADescendantWhileItStarts` in `internal/agent` | Such a `volume qemu` passes no signal on while QEMU starts. | [Journal](../../journal/bugs/yama-kept-a-daemonized-qemu-from-starting.md) |
 | Slight | Checkpoints fail once a volume's folder in the state directory is deleted. | Fixed | `TestAVolumeIsSavedAfterItsFolderWasDeleted` in `internal/agent` |  | [Journal](../../journal/bugs/a-deleted-folder-stopped-checkpoints.md) |

@@ -85,6 +85,8 @@ type FS struct {
 	// losesRequests says that the kernel cannot resend the requests of a server that dies.
 	losesRequests bool
 
+	notingFirecrackers sync.Mutex
+
 	nodes sync.Map // node IDs to *directory, *file or *image
 
 	mu          sync.Mutex

@@ -7,46 +7,14 @@ import (
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
 // A Firecracker loads a snapshot without asking the agent. It reads the state, maps the memory, and
 // opens the drives, all before the guest runs. So the agent refuses one of those opens if the volume
 // has changed, since the mapped memory is then older than the other files.
-
-// firecrackerKey is the key of a note that says that a Firecracker has opened a file of a volume.
-// Its value is from identifyProcess, for the last one that did.
-func firecrackerKey(v *volume.Volume) string { return fmt.Sprint(v.ID(), ".firecracker") }
-
-// HasHadFirecracker reports whether a Firecracker has ever opened a writable file of a volume.
-func (fs *FS) HasHadFirecracker(v *volume.Volume) bool {
-	return fs.o.Notes.get(firecrackerKey(v)) != ""
-}
-
-// ReserveForFirecracker records that a Firecracker runs on a volume, even if it opens none of its files. It refuses a second one.
-func (fs *FS) ReserveForFirecracker(v *volume.Volume, pid int) error {
-	process := identifyProcess(pid)
-	if fs.isFirecrackerRunning(v) && fs.o.Notes.get(firecrackerKey(v)) != process {
-		return api.Errorf(api.AlreadyExists, "a Firecracker is running on volume %s; for another VM, open another volume", v.Name())
-	}
-	return fs.o.Notes.replace(firecrackerKey(v), process)
-}
-
-func (fs *FS) isFirecrackerRunning(v *volume.Volume) bool { return fs.RunningFirecracker(v) != 0 }
-
-// RunningFirecracker returns the process of the last Firecracker that opened a file of a volume, or 0 unless that still runs.
-func (fs *FS) RunningFirecracker(v *volume.Volume) int {
-	noted := fs.o.Notes.get(firecrackerKey(v))
-	var pid int
-	if _, err := fmt.Sscan(noted, &pid); err != nil || noted != identifyProcess(pid) {
-		return 0
-	}
-	return pid
-}
 
 // These are the keys of notes that say that WatchState was called, and that a process has read the state.
 func stateWatchedKey(v *volume.Volume) string { return fmt.Sprint(v.ID(), ".state-watched") }
@@ -70,20 +38,6 @@ func (fs *FS) noteRead(f *file) {
 	}
 }
 
-// identifyProcess returns a running process's ID and the time of its start, or "exited".
-func identifyProcess(pid int) string {
-	const exited = "exited"
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return exited
-	}
-	stat, err := process.Stat()
-	if err != nil || stat.State == "Z" {
-		return exited
-	}
-	return fmt.Sprint(pid, stat.Starttime)
-}
-
 // admit decides whether a process may open a file. Its pid is 0 if it is hidden from the agent.
 func (fs *FS) admit(f *file, pid int, flags uint32) fuse.Status {
 	v := f.directory.volume
@@ -92,7 +46,8 @@ func (fs *FS) admit(f *file, pid int, flags uint32) fuse.Status {
 		f.directory.drives.forget()
 	}
 	if isRecognised {
-		err := fs.o.Notes.replace(firecrackerKey(v), identifyProcess(pid))
+		onlyReads := flags&unix.O_ACCMODE == unix.O_RDONLY && f.name != fs.o.StateFile
+		err := fs.noteFirecracker(v, pid, onlyReads)
 		if err != nil {
 			return fs.fileStatus(f, err)
 		}

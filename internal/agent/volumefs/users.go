@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
@@ -14,8 +15,8 @@ import (
 // The functions in this file find out how a VMM uses a volume without touching the mount, for
 // which the server would have to wait on an isolated thread.
 
-// VolumesOpenIn returns the volumes of which a process has a writable file open.
-// It is empty if the process cannot be inspected.
+// VolumesOpenIn returns the volumes of which a process has a writable file open, and whether it has
+// opened any of those for writing. It is empty if the process cannot be inspected.
 func (fs *FS) VolumesOpenIn(pid int) map[*volume.Volume]bool {
 	volumes := map[*volume.Volume]bool{}
 	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", pid))
@@ -26,7 +27,10 @@ func (fs *FS) VolumesOpenIn(pid int) map[*volume.Volume]bool {
 		_, _ = fmt.Sscan(rest, &inode) // no node has the ID 0
 		// Node IDs are long hashes, so the inodes of other file systems do not match them.
 		if f, isFile := fs.node(inode).(*file); isFile {
-			volumes[f.directory.volume] = true
+			_, rest, _ := strings.Cut(string(info), "\nflags:")
+			flags := unix.O_RDWR // unless it says otherwise
+			_, _ = fmt.Sscanf(rest, "%o", &flags)
+			volumes[f.directory.volume] = volumes[f.directory.volume] || flags&unix.O_ACCMODE != unix.O_RDONLY
 		}
 	}
 	return volumes
@@ -63,7 +67,7 @@ func (fs *FS) DescribeUse(v *volume.Volume) string {
 	if fs.isSoleImageOpen(d) && !fs.imageHasOnlyLostHandles(d) {
 		return fmt.Sprintf("a process has %s open or mapped", fs.imagePath(d))
 	}
-	if fs.isFirecrackerRunning(v) {
+	if fs.RunningFirecracker(v) != 0 {
 		return "its Firecracker is running"
 	}
 	return ""

@@ -3,6 +3,7 @@ package volumefs
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -62,13 +63,13 @@ func (fs *FS) mayLackFlushes(d *directory) bool {
 	if k.allFlush {
 		return false
 	}
-	pid := fs.RunningFirecracker(d.volume)
-	if pid == 0 {
-		return false
+	writers := slices.DeleteFunc(fs.openersOf(d.volume), func(o opener) bool { return o.onlyReads })
+	if len(writers) != 1 {
+		return len(writers) > 0 // the answer of one would say nothing of the others
 	}
 	if !k.isKnown && !k.isAsking && time.Since(k.asked) >= askingPause {
 		k.isAsking, k.asked = true, time.Now()
-		go fs.askAboutDrives(d, pid, k.opens)
+		go fs.askAboutDrives(d, writers[0].pid, k.opens)
 	}
 	return true
 }
