@@ -116,11 +116,12 @@ func TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage(t *testing.T) {
 
 func TestASaveOnAnotherShardWaitsForTheVerdictOnAReport(t *testing.T) {
 	t.Parallel()
-	w := enter(t, startCluster(t, 1, 2, time.Hour))
+	w := enter(t, startUnwatchedCluster(t, 2, time.Hour))
 	template := w.publish("", 1)
 	writer := w.openSandbox(w.host, w.newSandbox(template, 1).Name, 0)
 	draft := w.add(writer.save(template.Head).Head, randomLayers(1)...)
-	w.damageAndReport(template.layers[0])
+	w.loseTopLayer(template.Snapshot) // If its shard is slow to answer, the store is asked, which would miss a flipped bit.
+	w.report(template.layers[0])
 	_, err := draft.Publish(w.within(2*time.Second), "", nil)
 	w.wantError(err, api.Unavailable)
 }
@@ -128,11 +129,6 @@ func TestASaveOnAnotherShardWaitsForTheVerdictOnAReport(t *testing.T) {
 func (w *world) report(l *api.Layer) {
 	_, err := w.sdk.Raw().GetLayer(w.ctx, &api.GetLayerRequest{Layer: l.Id, Suspect: true})
 	w.check(err)
-}
-
-func (w *world) damageAndReport(l *api.Layer) {
-	w.flipBitBeforeEnd(l, 1)
-	w.report(l)
 }
 
 func TestSavesGoOnAfterAFalseReport(t *testing.T) {
@@ -153,7 +149,8 @@ func TestAReportOfDamageOutlivesItsLeader(t *testing.T) {
 	w := enter(t, startCluster(t, 1, 1, time.Hour))
 	parent := w.publish("", 1)
 	draft := w.add(parent.Head, randomLayers(1)...)
-	w.damageAndReport(parent.layers[0])
+	w.flipBitBeforeEnd(parent.layers[0], 1)
+	w.report(parent.layers[0])
 	node := w.cluster.Nodes()[0]
 	node.Kill()
 	w.check(node.Start())

@@ -6,11 +6,21 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
+
+// startUnwatchedCluster starts one node that has no scrub, and seldom scans the bucket.
+func startUnwatchedCluster(t *testing.T, shards int, tokenWindow time.Duration) *local.Cluster {
+	return localtest.Start(t, local.Options{Nodes: 1, Shards: shards, Configure: func(_ int, c *config.Node) {
+		c.Collector = config.Collector{TokenWindow: tokenWindow, MarkRest: time.Hour, ReconcileRest: time.Hour, RetentionRest: time.Second}
+	}})
+}
 
 func TestAnExpiryNoticesADamagedHeadAndSparesTheCheckpointBefore(t *testing.T) {
 	t.Parallel()
-	w := enter(t, startCluster(t, 1, 1, 5*time.Second)) // It has no scrub.
+	w := enter(t, startUnwatchedCluster(t, 1, 5*time.Second))
 	box := w.newSandbox(w.publish("", 1), 0)
 	writer := w.openSandbox(w.host, box.Name, 0)
 	w.cli(0, "gc", "pause")
