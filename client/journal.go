@@ -39,6 +39,8 @@ type Journal struct {
 	recovering sync.Mutex
 	inherited  map[string][]byte // the entries that Recover has not yet handled, by token
 	takenOver  bool
+	// added has the hold of each inherited AddLayers whose answer was not settled, by token.
+	added map[string]string
 
 	// These are set by KeepDoubtful, KeepPublishes, KeepWriters and OnRelease, or are nil.
 	isPublishing func(owner string) bool
@@ -83,6 +85,7 @@ func (c *Client) OpenJournal(ctx context.Context, path string) (*Journal, error)
 	if err := j.ledger.load(); err != nil {
 		return nil, fmt.Errorf("reading the journal: %w", errors.Join(err, j.Close()))
 	}
+	j.added = j.ledger.addedHolds()
 	return j, nil
 }
 
@@ -434,6 +437,12 @@ func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
 			return doubtful, err
 		}
 	}
+	mayBeRead := keep && n.entry.Hold != ""
+	if !mayBeRead && (err == nil || grantedNothing(err)) {
+		if err := n.releaseForwarded(ctx, h.hold.GetId()); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case err == nil && h.hold.GetReleased(), grantedNothing(err):
 		n.end()
@@ -479,6 +488,18 @@ func (n *note) recoverForgotten(ctx context.Context, keep bool, repeated *held) 
 		return nil, err
 	}
 	return doubtful, nil
+}
+
+// releaseForwarded ends the first hold of an AddLayers whose repeat has not reached that hold's shard. A shard that has
+// lost its forward decides the token afresh, and knows nothing of that hold. The repeat's hold is "" after a refusal.
+func (n *note) releaseForwarded(ctx context.Context, repeated string) error {
+	first := n.j.added[n.token]
+	firstShard, _ := ids.ShardOf(first)
+	if shard, granted := ids.ShardOf(repeated); first == "" || granted && shard == firstShard {
+		return nil
+	}
+	n.releasing(first)
+	return n.j.c.releaseByID(ctx, n, first)
 }
 
 // grantedNothing reports whether err is a final refusal, which proves that the token has no hold.

@@ -117,6 +117,19 @@ func (l *ledger) answerTo(token string) *answer {
 	return l.answers[token]
 }
 
+// addedHolds returns the hold of each AddLayers that it has an answer to, by token.
+func (l *ledger) addedHolds() map[string]string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	holds := map[string]string{}
+	for _, a := range l.answers {
+		if a.Add != nil || a.Successor != "" {
+			holds[a.Token] = a.Hold
+		}
+	}
+	return holds
+}
+
 // waitsWithoutTicket is true for a journal, whose requests must not make an operator necessary after a crash (H1).
 func (l *ledger) waitsWithoutTicket() bool { return l.file != nil && l.c.rpc.IssuesTickets() }
 
@@ -176,7 +189,10 @@ func requestGrant[Resp granted](ctx context.Context, l *ledger, req grantRequest
 	if resp.GetHold().GetReleased() || isFinal(err) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.forget(first.key()) // Nobody will release its successor.
+		// A successor that the token no longer leads to stays, for note.releaseForwarded.
+		if a := l.answers[first.key()]; a == nil || a.Successor == "" || a.Successor == resp.GetHold().GetId() {
+			l.forget(first.key())
+		}
 	}
 	return resp, err
 }

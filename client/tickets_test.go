@@ -37,9 +37,14 @@ type doubter struct {
 var ticketHolder = ids.Holder{Number: 7}
 
 func startDoubter(t *testing.T) *doubter {
+	return startDoubterAs(t, func(d *doubter) api.RepositoryServiceHandler { return d })
+}
+
+// startDoubterAs lets a test replace some of the doubter's calls.
+func startDoubterAs(t *testing.T, extend func(*doubter) api.RepositoryServiceHandler) *doubter {
 	t.Parallel()
 	d := &doubter{t: t, path: filepath.Join(t.TempDir(), "journal")}
-	_, service := api.NewRepositoryServiceHandler(d)
+	_, service := api.NewRepositoryServiceHandler(extend(d))
 	server := httptest.NewServer(service)
 	t.Cleanup(server.Close)
 	d.url = server.URL

@@ -38,6 +38,14 @@ The same commands ran again in the same way. The runs waited 30, 14 and 3 s for 
 
 So these fixes add nothing that shows here. Each commit held 24,000 in only its last run. The new one's backlog grew in the other two.
 
+At 61b201be only the first command ran, three times each.
+
+| Milliseconds, in each run | cb26539d | 61b201be |
+|---|---|---|
+| A pin's p99 | 10.7, 10.4, 10.8 | 10.0, 12.0, 11.2 |
+| The slowest pin | 27, 94, 18 | **105, 124, 101** |
+| A publish's p50 | 112, 112, 113 | 120, 121, 123 |
+
 ## A real VM
 
 `benchvm -rounds 2 long` ran beside `benchvm -rounds 1 resume`, on cb26539d and b1949c4d in turn, three times each.

@@ -305,6 +305,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | After a salvage of a restore that 1eaaa134 had just begun, `gc accept-loss` waits for ever. | Fixed | `TestADropThatASalvageInheritedWithNoVersionEnds` in `internal/shard` |  | [Journal](../../journal/bugs/a-salvaged-restore-never-finished-dropping.md) |
 | Hang | Python and TypeScript gave up on slow calls that wait for every shard, such as `SetRetention`. | Fixed | `TestCallsThatWaitForEveryShardAreNotGivenUp` and `TestTheSDKsAgreeOnWhichCallsAreLong` in `test/sdk` | These calls now try for 90 s. | [Journal](../../journal/bugs/the-sdks-disagreed-about-long-calls.md) |
 | Hang | A sealed Go `Draft` keeps getting `token_expired` once its `Publish` has. | Open | `TestASealedDraftIsPublishedAfterItsUnusedTokenHasExpired` in `test` |  | [Journal](../../journal/bugs/a-sealed-draft-keeps-an-expired-token.md) |
+| Leak | A shard that loses a forward leaves a hold on the other shard. | Fixed in part | `TestRecoverReleasesAShippedAddWhoseForwardWasLost` in `client` | None. | [Journal](../../journal/bugs/a-lost-forward-leaves-a-hold.md) |
 | Leak | A leader whose clock is far ahead leaves a link's small row until that date. | Open | `TestASealUnderAFastClockDatesNoTokenFarAhead` in `internal/shard` |  | [Journal](../../journal/bugs/a-fast-clock-dated-a-links-token-far-ahead.md) |
 | Leak | Each checkpoint with a wrong `--firecracker-dir` left another copy of the VM's memory there. | Fixed | `TestCheckpointsWithAWrongDirectoryDoNotFillIt` in `internal/agent` | None | [Journal](../../journal/bugs/a-wrong-directory-filled-with-copies-of-memory.md) |
 | Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Fixed | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test`, `TestAHoldThatIsTakenAfterTheListingSparesItsHolder` in `internal/shard` | 400 new containers an hour, and not 500. A new table, and a new call between shards. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
