@@ -40,7 +40,7 @@ func (r *Router) readiness(rejoined func() error) http.HandlerFunc {
 }
 
 // useful returns nil if one of the shards that this node leads is serving. A node that leads none
-// only has to know of some leader to relay to. So the failure of a single shard cannot make every
+// only has to know of some leader that it can relay to. So the failure of a single shard cannot make every
 // node unready and take them all out of a load balancer.
 func (r *Router) useful() error {
 	var notServing error
@@ -57,12 +57,18 @@ func (r *Router) useful() error {
 			notServing = fmt.Errorf("this node leads shard %d, which is not serving: %w", id, err)
 		case leader == r.config.URL:
 			notServing = fmt.Errorf("this node leads shard %d, which has not started; see the node's log", id)
-		case leader != "":
+		case leader != "" && !r.cannotReach(leader):
 			canRelay = true
 		}
 	}
 	if notServing == nil && !canRelay {
-		return errors.New("this node knows of no shard that has a leader")
+		return errors.New("this node knows of no shard that has a leader which it can reach")
 	}
 	return notServing
+}
+
+// cannotReach is for PostgreSQL, whose leases name a leader even to a node that is cut off from it.
+func (r *Router) cannotReach(url string) bool {
+	pinging, pings := r.engine.(interface{ CannotReach(url string) bool })
+	return pings && pinging.CannotReach(url)
 }

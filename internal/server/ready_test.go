@@ -5,7 +5,6 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -13,9 +12,9 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
+	"github.com/tidemark/tidemark/internal/engine/postgres"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // leaders is an engine that only knows who leads each shard.
@@ -53,20 +52,21 @@ func TestReadinessNeedsOneShardAndNoCommit(t *testing.T) {
 	}
 }
 
-// PostgreSQL's leases name a leader even to a node that is cut off from it.
+// pingingLeaders is like PostgreSQL's engine, whose leases name a leader even to a node that is cut off from it.
+type pingingLeaders struct{ leaders }
+
+func (pingingLeaders) CannotReach(url string) bool { return url == "cut off" }
+
+var _ interface{ CannotReach(url string) bool } = (*postgres.Engine)(nil)
+
 func TestANodeThatReachesNoLeaderIsNotReady(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "ready-though-cut-off")
-	cutOff := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
-	defer cutOff.Close()
-	r := NewRouter(config.Node{URL: "self"}, "repository", leaders{urls: []string{cutOff.URL}}, nil)
-	if _, err := r.Peers().CountShards(t.Context(), &api.CountShardsRequest{}); api.ReasonOf(err) != api.Unavailable {
-		t.Fatalf("a call got %v", err)
-	}
-	reply := httptest.NewRecorder()
-	r.readiness(func() error { return nil })(reply, httptest.NewRequest("GET", "/readyz", nil))
-	if reply.Code == http.StatusOK {
-		bug.Errorf("the node is ready, and can serve no call")
+	for second, want := range map[string]int{"cut off": http.StatusServiceUnavailable, "": http.StatusServiceUnavailable, "other": http.StatusOK} {
+		r := &Router{config: config.Node{URL: "self"}, engine: pingingLeaders{leaders{urls: []string{"cut off", second}}}}
+		reply := httptest.NewRecorder()
+		r.readiness(func() error { return nil })(reply, httptest.NewRequest("GET", "/readyz", nil))
+		if reply.Code != want {
+			t.Errorf("with %q as the second shard's leader: got %d %s", second, reply.Code, reply.Body)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,9 @@ const (
 	askWhetherCutOff = `SELECT coalesce(bool_and(coalesce($1 = ANY(u.urls), false)), false)
 		FROM tidemark.nodes n LEFT JOIN tidemark.unreached u ON u.observer = n.url WHERE n.url <> $1`
 )
+
+// CannotReach reports whether another node has for a while answered no ping of this one, although it renews its leases.
+func (e *Engine) CannotReach(url string) bool { return slices.Contains(*e.unreached.Load(), url) }
 
 // cutOffImpairment returns how unfit this node is while no other node reaches it.
 func (e *Engine) cutOffImpairment() cluster.Impairment {
