@@ -33,6 +33,9 @@ const (
 	codeStale  = "TM002"
 )
 
+// codeNoPrivilege is PostgreSQL's insufficient_privilege.
+const codeNoPrivilege = "42501"
+
 func hasCode(err error, code string) bool {
 	e, ok := errors.AsType[*pgconn.PgError](err)
 	return ok && e.Code == code

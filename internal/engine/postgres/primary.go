@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -117,6 +118,43 @@ func (e *Engine) settleOn(conn *pgx.Conn) {
 	e.Log.Warn("leaving a primary that cannot commit for one that can", "to", conn.PgConn().Conn().RemoteAddr())
 	e.oldPrimary.Store(last)
 	e.pool.Reset()
+}
+
+// findPrimary is followPrimary for a recovery, which has no loop of probes, and whose database may have no schema yet.
+// It leaves the engine's next connections on a server that can commit.
+func (e *Engine) findPrimary(ctx context.Context) error {
+	const tries = 10
+	avoid := e.avoided()
+	var failure error
+	for failed := 0; failed < tries; {
+		conn, err := e.connectAvoiding(ctx, avoid)
+		if err != nil && avoid != "" {
+			avoid = "" // it may be the only primary, and merely slow
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("connecting to PostgreSQL: %w", err)
+		}
+		server := serverOf(conn.PgConn())
+		failure = probeWithoutSchema(ctx, conn)
+		hangUp(conn)
+		if failure == nil || hasCode(failure, codeNoPrivilege) { // A role that may make no temporary table cannot tell.
+			e.oldPrimary.Store(&avoid)
+			e.pool.Reset()
+			return nil
+		}
+		avoid = server
+		failed++
+	}
+	return fmt.Errorf("no primary in postgres.url can commit; check that its standbys are up, and that it is not read-only: %w", failure)
+}
+
+// probeWithoutSchema leaves nothing behind. It changes the system's tables, so its commit waits for the standbys.
+func probeWithoutSchema(ctx context.Context, conn *pgx.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := conn.Exec(ctx, `CREATE TEMPORARY TABLE tidemark_probe () ON COMMIT DROP`)
+	return err
 }
 
 // connectAvoiding tries the last host and then the URL's others, and remembers the one that works.

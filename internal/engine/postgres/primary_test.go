@@ -41,3 +41,15 @@ func TestNodesLeaveAnOldPrimaryThatIsReadOnly(t *testing.T) {
 		}
 	}
 }
+
+// The old primary is first in the URL, and has lost its standbys.
+func TestARecoveryPassesAnOldPrimaryThatStillRuns(t *testing.T) {
+	d := startDatabase(t)
+	d.failOver()
+	promoted := d.connect(d.standbys[0])
+	d.exec(promoted, `CREATE TABLE the_new_primary_commits ()`)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	d.check(d.open(d.withAllHosts("a", 1)).Recover(ctx, Recovery{}))
+	d.exec(promoted, `TABLE tidemark.repository`)
+}

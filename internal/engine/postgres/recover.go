@@ -55,6 +55,9 @@ func (e *Engine) Close() { e.pool.Close() }
 
 // Lost returns the shards that a recovery would load. It changes nothing.
 func (e *Engine) Lost(ctx context.Context, r Recovery) (shards []ids.Shard, _ error) {
+	if err := e.findPrimary(ctx); err != nil {
+		return nil, err
+	}
 	lost, err := e.findLost(ctx, r)
 	for _, s := range lost {
 		shards = append(shards, s.Shard)
@@ -105,6 +108,9 @@ func (e *Engine) isInGroup(ctx context.Context, id ids.Shard, group uint64) (boo
 
 // Recover carries out a recovery. Nodes may be running on the database meanwhile.
 func (e *Engine) Recover(ctx context.Context, r Recovery) error {
+	if err := e.findPrimary(ctx); err != nil {
+		return err
+	}
 	conn, err := e.connect(ctx, "recovery", nil)
 	if err != nil {
 		return err
