@@ -42,6 +42,8 @@ func checkSandbox(v *schema.View, box schema.Sandbox) string {
 		return fmt.Sprintf("two sandboxes have the name %v", box.Name)
 	case box.Stage == schema.SandboxPurging || box.Head.Serial == 0:
 		return ""
+	case box.Stage == schema.SandboxTrashed && box.Lost: // Its loss was accepted, and it has been deleted. If it is undeleted, status names it.
+		return ""
 	case box.Sequence == 0:
 		if base, _ := v.LayerOrLink(box.Base.Row); base.State != schema.Sealed || !v.HasReference(box.Reference()) {
 			return fmt.Sprintf("the sandbox %v has lost its base; delete it", box.Name)
