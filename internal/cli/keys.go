@@ -72,7 +72,7 @@ func (k *keyChange) rotate(ctx context.Context, layers *store.Layers, c config.N
 	if err := k.requireOnNodes(ctx, c, masters[len(masters)-1]); err != nil {
 		return err
 	}
-	return keyring.Rotate(ctx, layers, c.MasterKey)
+	return keyring.Rotate(ctx, store.PatientKeyring{Layers: layers}, c.MasterKey)
 }
 
 // addRoot adds a root key unless the keyring has lost one, with which the new one would conflict.
@@ -88,7 +88,7 @@ func (k *keyChange) addRoot(ctx context.Context, layers *store.Layers, c config.
 	if err != nil {
 		return err
 	}
-	return keyring.AddRoot(ctx, layers, c.MasterKey)
+	return keyring.AddRoot(ctx, store.PatientKeyring{Layers: layers}, c.MasterKey)
 }
 
 // requireOnNodes fails if a running node lacks a master key, and so could not learn of another root key.

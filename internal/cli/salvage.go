@@ -104,7 +104,7 @@ func (r *remote) salvage(cmd *cobra.Command, o salvage.Options) error {
 		o.Revoked = append(o.Revoked, auth.RevokedIn(disk.NodeDir)...)
 	}
 	o.RevokedHere = auth.RevokedIn(o.Node.Dir)
-	keys, err := keyring.ReadWithCopies(ctx, o.Store, o.Node.MasterKey, nodeDirs)
+	keys, err := keyring.ReadWithCopies(ctx, store.PatientKeyring{Layers: o.Store}, o.Node.MasterKey, nodeDirs)
 	if err != nil {
 		return fmt.Errorf("opening the keyring: %w; see docs/how-to/encryption.md", err)
 	}

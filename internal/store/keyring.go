@@ -38,6 +38,21 @@ func (l *Layers) WriteKeyring(ctx context.Context, data []byte, version string) 
 	return err
 }
 
+// PatientKeyring is Layers for a command, which has only one run in which to write the keyring.
+type PatientKeyring struct{ *Layers }
+
+// WriteKeyring repeats the write. Each try has the same bytes and the same condition, so at most one takes effect.
+func (p PatientKeyring) WriteKeyring(ctx context.Context, data []byte, version string) error {
+	err := Patiently(ctx, func() error { return p.Layers.WriteKeyring(ctx, data, version) })
+	if err == nil {
+		return nil
+	}
+	if stored, _, unread := p.ReadKeyring(ctx); unread == nil && bytes.Equal(stored, data) { // The reply to a try was lost.
+		return nil
+	}
+	return err
+}
+
 // ClaimRootKey claims the number of a new root key, and fails if an earlier call has.
 func (l *Layers) ClaimRootKey(ctx context.Context, number int) error {
 	name := fmt.Sprint("roots/", number)

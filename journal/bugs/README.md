@@ -124,7 +124,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | After a recovery, a fork of a volume that had just been extended got `not_granted`. | Fixed | `TestAForkIsGrantedAfterItsOriginalsExtensionWasLost` in `internal/agent` | None. | [Journal](../../journal/bugs/a-fork-cited-a-lost-extension.md) |
 | Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Fixed in part | `TestAQEMUThatItsOwnerStopsDuringACaptureStaysStopped`, `TestAFirecrackerThatItsOwnerPausesDuringACaptureStaysPaused`, `TestTheOwnersPauseDuringACaptureIsKept` in `internal/agent` | The owner's requests wait during a capture. Firecracker's API is traced during the pause. | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
 | Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  | [Journal](../../journal/bugs/one-token-serves-two-shards.md) |
-| Wrong answer | With PostgreSQL, a node that reaches no leader says that it is ready. | Open | `TestANodeThatReachesNoLeaderIsNotReady` in `internal/server` |  | [Journal](../../journal/bugs/a-node-that-is-cut-off-says-it-is-ready.md) |
+| Wrong answer | With PostgreSQL, a node that reaches no leader said that it was ready. | Fixed | `TestANodeThatReachesNoLeaderIsNotReady` in `internal/server` | None. | [Journal](../../journal/bugs/a-node-that-is-cut-off-says-it-is-ready.md) |
 | Wrong answer | A late `SetName` that was not begun, from a fast clock, replaces a name that came back. | Open | `TestALateSwapFromAFastClockLeavesANameThatCameBack` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/a-late-swap-replaces-a-name-that-came-back.md) |
 | Wrong answer | A repeated checkpoint with no `id` saves a later volume of its name. | Open | `TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain` in `internal/agent` |  | [Journal](../../journal/bugs/a-checkpoints-token-reaches-a-later-volume.md) |
 | Wrong answer | After a reboot, the advised `--as-is` saved a VMM's `state` beside a newer disk if no file was called `memory`. | Fixed | `TestARescueLeavesNoOutdatedVMToResume` in `internal/agent` | The file is renamed even if the VM was saved after the last write. | [Journal](../../journal/bugs/a-rescue-guessed-from-names.md) |
@@ -295,6 +295,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | No grant reached the deleted template of a fenced host's sandbox. | Fixed | `TestAFencedHostsSandboxIsSavedThoughItsTemplateIsDeleted` in `internal/agent` |  | [Journal](../../journal/bugs/recovered-volumes-could-not-be-saved.md) |
 | Hang | Three imports at once could fill an agent's state disk. It came with the fix for slow registries. | Fixed | `TestImportsTogetherLeaveHalfOfTheStateDisk` in `internal/agent` | On a small disk, an import may have to be repeated. | [Journal](../../journal/bugs/three-imports-filled-the-state-disk.md) |
 | Hang | The local store exited when it ran out of descriptors. | Fixed | `TestTheStoreOutlastsALackOfDescriptors` in `internal/store/localstore` | Such a shortage ends the store's open connections, and clients repeat their requests. | [Journal](../../journal/bugs/the-local-store-exited-without-descriptors.md) |
+| Hang | `recover --config` hung on an old primary that still ran. | Fixed | `TestARecoveryPassesAnOldPrimaryThatStillRuns` in `internal/engine/postgres` | A recovery commits two temporary tables, and fails after 30 s if no primary can commit. | [Journal](../../journal/bugs/a-recovery-hung-on-an-old-primary.md) |
 | Hang | With grants, an overload halved what was served, and outlasted its cause. | Fixed | `TestACallerThatIsAloneIsNeverSlowed` and `TestRefusedCallsDoNotKeepACallerSlowed` in `internal/server/fair` |  | [Journal](../../journal/bugs/the-governor-kept-an-overload-going.md) |
 | Hang | While a further bucket hangs only on writes, each pin takes 10 s or more. | Fixed | `TestAFurtherBucketThatTakesNoWritesIsSentNoMoreRecords` in `test`, `TestABucketThatHangsGetsOnlyItsShareOfARoundsTime` in `internal/store` | After a failed write, seals and deletions wait about 2 s longer. Each leader still waits for 5 s once. | [Journal](../../journal/bugs/a-further-bucket-that-hung-on-writes.md) |
 | Hang | While a further bucket is down, a change of leader stops `AddLayers` under `wait_for_store = "never"`. | Fixed | `TestLayersAreAddedAfterAChangeOfLeaderWhileAFurtherBucketIsDown` in `test` | None. | [Journal](../../journal/bugs/a-new-leader-without-a-further-bucket-added-nothing.md) |
@@ -339,6 +340,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | An outage of the bucket just after an upgrade can leave objects that only an operator can delete. | Fixed | `TestAnOutageKeepsNoBlockBelowTheFloor` in `internal/catalog/recovery`, and `TestUpgrades` in `lab/sim` |  | [Journal](../../journal/bugs/an-outage-kept-a-block-below-the-floor.md) |
 | Slight | An idle shard kept its log past `log.keep`. | Fixed | `TestAnIdleShardForgetsItsOldEntries` in `internal/shipper` | An idle shard writes at most one small segment for each base. | [Journal](../../journal/bugs/an-idle-shard-keeps-its-log.md) |
 | Slight | A stale disk hid salvage's warning about revocations. | Fixed | `TestASalvageWithADiskWarnsOfRevocationsToo` in `test` | Every salvage prints the warning. | [Journal](../../journal/bugs/a-stale-disk-hides-the-warning-about-revocations.md) |
+| Slight | `fsck` raised an alarm for a lost sandbox that was in the trash. | Fixed | `TestALostSandboxInTheTrashRaisesNoAlarm` in `test` | None. | [Journal](../../journal/bugs/fsck-raised-an-alarm-for-a-deleted-sandbox.md) |
+| Slight | One fault of the store blocked `keys add-root` until an object was deleted by hand. | Fixed | `TestAddingARootKeyOutlastsAFaultOfTheStore` in `test` | None. | [Journal](../../journal/bugs/one-fault-blocked-adding-a-root-key.md) |
 | Slight | `backup list` showed no hole for a lost segment. | Fixed | `TestBackupListShowsTheHoleOfALostSegment` in `test` | It reads a few segments. | [Journal](../../journal/bugs/backup-list-hid-a-lost-segment.md) |
 | Slight | A repeated fork is refused once its original is deleted. | Fixed | `TestAForkIsRepeatedAfterItsOriginalHasGone` in `test` | A new fork's row names its original. | [Journal](../../journal/bugs/a-repeated-creation-needed-its-source.md) |
 | Slight | Under Yama, a QEMU with `-daemonize` could not start unless it was root. | Fixed | `TestAQEMUThatGoesIntoTheBackgroundStaysADescendantWhileItStarts` in `internal/agent` | Such a `volume qemu` passes no signal on while QEMU starts. | [Journal](../../journal/bugs/yama-kept-a-daemonized-qemu-from-starting.md) |
