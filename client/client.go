@@ -261,7 +261,8 @@ func (c *Client) Close(ctx context.Context) error {
 
 const pageSize = 1000
 
-// pages iterates over the items of a paginated listing. It stops after it has yielded an error.
+// pages iterates over the items of a paginated listing. It stops after it has yielded an error. Items that
+// come with an error are yielded before it, since they may report work that was done.
 func pages[T any](fetch func(token string) ([]*T, string, error)) iter.Seq2[*T, error] {
 	return func(yield func(*T, error) bool) {
 		for token := ""; ; {

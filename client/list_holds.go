@@ -19,7 +19,10 @@ func (h *Host) Holds(ctx context.Context) iter.Seq2[*api.Hold, error] {
 func (h *Host) HoldPages(ctx context.Context) iter.Seq2[*api.ListHoldsResponse, error] {
 	return pages(func(token string) ([]*api.ListHoldsResponse, string, error) {
 		page, err := h.pageOfHolds(ctx, token)
-		return []*api.ListHoldsResponse{page}, page.GetNextPageToken(), err
+		if err != nil {
+			return nil, "", err
+		}
+		return []*api.ListHoldsResponse{page}, page.NextPageToken, nil
 	})
 }
 
