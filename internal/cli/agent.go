@@ -188,8 +188,8 @@ func (s *byteSize) Type() string   { return "size" }
 
 func (s *byteSize) Set(text string) error {
 	size, err := humanize.ParseBytes(text)
-	if err != nil || int64(size) < 0 {
-		return fmt.Errorf("%q is not a size like 512MiB", text)
+	if err != nil || int64(size) < 0 || strings.Contains(text, ",") { // The library drops commas, and reads 1,5GiB as 15 GiB.
+		return fmt.Errorf("%q is not a size like 512MiB or 1.5GiB", text)
 	}
 	*s = byteSize(size)
 	return nil

@@ -7,6 +7,26 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// A comma may be a decimal point or may separate thousands, so 1,500GiB has two meanings.
+func TestASizeWithACommaIsRefused(t *testing.T) {
+	quota := limitFlag{name: "bytes"}
+	var size byteSize
+	for _, text := range []string{"1,5GiB", "1,500GiB", "1,000"} {
+		if size.Set(text) == nil {
+			t.Errorf("the size %s is read as %d", text, size)
+		}
+		if limit, err := quota.parse(text); err == nil {
+			t.Errorf("the quota %s is read as %d", text, *limit)
+		}
+	}
+	if err := size.Set("1.5GiB"); err != nil || size != 3<<29 {
+		t.Errorf("the size 1.5GiB is read as %d (%v)", size, err)
+	}
+	if limit, err := quota.parse("1.5GiB"); err != nil || *limit != 3<<29 {
+		t.Errorf("the quota 1.5GiB is misread (%v)", err)
+	}
+}
+
 // A number such as 010 is ten, and no value of a label is dropped. Either slip would make a rule delete more.
 func TestFlagsMeanWhatTheySay(t *testing.T) {
 	var keep *int32

@@ -50,7 +50,9 @@ func (l limitFlag) parse(text string) (*int64, error) {
 	}
 	n, err := strconv.ParseUint(text, 10, 64)
 	if l.name == "bytes" {
-		n, err = humanize.ParseBytes(text)
+		var size byteSize
+		err = size.Set(text)
+		n = uint64(size)
 	}
 	if err != nil || n > math.MaxInt64 {
 		return nil, fmt.Errorf(`%w: --%s takes an amount, "none" or "default"`, ErrUsage, l.name)
