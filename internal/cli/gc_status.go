@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -23,17 +22,16 @@ the command fails. The nodes may have been replaced, or a pause may still be los
 	}
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		r.heading("SHARD", "LAYERS", "SIZE", "SNAPSHOTS", "HOLDS", "PROPOSED", "CONDEMNED", "OLDEST", "RECLAIMED", "MARKS", "COLLECTOR")
-		shards, err := onEveryShard(ctx, r, func(shard uint32) (*api.GetCollectorResponse, error) {
-			return r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard, Confirm: true})
+		_, err := onEveryShard(ctx, r, func(shard uint32) (*api.GetCollectorResponse, error) {
+			c, err := r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard, Confirm: true})
+			if why := c.GetUnconfirmed(); why != "" {
+				err = fmt.Errorf("the bucket has not confirmed this answer, which may be out of date or be undone (%s); see tidemark status", why)
+			}
+			return c, err
 		}, func(c *api.GetCollectorResponse) []any {
 			oldest := time.Duration(c.OldestCondemnedMs) * time.Millisecond
 			return []any{c.Layers, byteCount(c.Bytes), c.Snapshots, c.Holds, c.Proposed, c.Condemned, oldest, byteCount(c.DeletedBytes), c.FullMarks, collectorState(c)}
 		})
-		for shard, c := range shards {
-			if why := c.GetUnconfirmed(); why != "" {
-				err = errors.Join(err, fmt.Errorf("shard %d: the bucket has not confirmed this answer, which may be out of date or be undone (%s); see tidemark status", shard, why))
-			}
-		}
 		return err
 	})
 	gcGroup.AddCommand(cmd)

@@ -39,6 +39,9 @@ there is any, it exits with 1.`,
 		if len(status.Shards) > 0 && status.Shards[0].Error == "" && !slices.ContainsFunc(status.Shards, stoppedByRecord) {
 			troubles = append(troubles, r.suspectTable(ctx, status.Shards[0].Collector))
 		}
+		if errors.Join(troubles...) == nil {
+			troubles = append(troubles, r.checkAllShown(ctx, len(status.Shards)))
+		}
 		if err := errors.Join(troubles...); err != nil {
 			return fmt.Errorf("this needs attention:\n%v", err)
 		}
@@ -46,6 +49,18 @@ there is any, it exits with 1.`,
 		return nil
 	})
 	root.AddCommand(cmd)
+}
+
+// checkAllShown returns an error unless the node that has answered knows of every shard.
+func (r *remote) checkAllShown(ctx context.Context, shown int) error {
+	if shown == 0 {
+		return errors.New("the node that has answered does not know the shards yet; if that lasts, check that the nodes reach PostgreSQL's primary")
+	}
+	all, err := completeCount(ctx, r, shown)
+	if err == nil && all > shown {
+		return fmt.Errorf("the node that has answered knows %d of the %d shards; if that lasts, check that the nodes reach each other", shown, all)
+	}
+	return err
 }
 
 // stoppedByRecord reports whether a shard may refuse calls until an operator acts, so
