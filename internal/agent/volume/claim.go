@@ -75,6 +75,25 @@ func (h *holds) claimWith(ctx context.Context, grant string, ask func(context.Co
 	return r.kept, nil
 }
 
+// openClaimed is openHeld for a grant's hold. If the open is worth repeating, the hold waits to be claimed again.
+func (h *holds) openClaimed(ctx context.Context, kept client.Kept) (*chain, error) {
+	c := h.pinnedChain(kept.Owner, kept.Hold)
+	err := c.readSizes(ctx, (*chain).admit)
+	if err == nil {
+		return c, nil
+	}
+	c.users.Add(-1) // From here on, no read that is left over replaces the hold.
+	mayRepeat := ctx.Err() != nil || api.ReasonOf(err).Retryable()
+	if mayRepeat && c.hold.Load() == kept.Hold {
+		if r, isNew := h.grantRequestOf(kept.Owner); isNew {
+			h.answer(kept.Owner, r, kept, nil)
+			return nil, err
+		}
+	}
+	h.release(c)
+	return nil, err
+}
+
 func askForHold(ctx context.Context, host *client.Host) (kept client.Kept, err error) {
 	if snapshot := host.GrantedSnapshot(); snapshot == "" {
 		kept.Draft, err = host.Begin(ctx)

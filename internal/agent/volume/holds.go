@@ -313,18 +313,32 @@ type opener func(*chain, context.Context) (*cache.Chain, error)
 
 // openHeld opens the chain of a new hold, and releases the hold if that fails.
 func (h *holds) openHeld(ctx context.Context, open opener, owner string, hold *client.Hold) (*chain, error) {
+	c := h.pinnedChain(owner, hold)
+	if err := c.readSizes(ctx, open); err != nil {
+		c.Release()
+		return nil, err
+	}
+	return c, nil
+}
+
+// pinnedChain returns the chain of a new hold. Call readSizes next.
+func (h *holds) pinnedChain(owner string, hold *client.Hold) *chain {
 	c := h.newChain(chainRecord{Owner: owner, Layers: withoutURLs(hold.Chain()), Key: hold.EncryptionKey(), Sizes: map[string]int64{}})
 	c.pinned = hold
 	c.inherit(client.Kept{Hold: hold})
+	return c
+}
+
+// readSizes opens a new chain, and notes the sizes of its files.
+func (c *chain) readSizes(ctx context.Context, open opener) error {
 	opened, err := open(c, ctx)
 	if err != nil {
-		c.Release()
-		return nil, err
+		return err
 	}
 	for _, image := range opened.Layers().Images() {
 		c.record.Sizes[image.Name] = image.Size
 	}
-	return c, nil
+	return nil
 }
 
 // addLayer begins a chain that has one layer above some others.

@@ -325,5 +325,5 @@ func (h *holds) pinOnGrant(ctx context.Context, snapshot, grant string) (*chain,
 	if err != nil {
 		return nil, err
 	}
-	return h.openHeld(ctx, (*chain).admit, kept.Owner, kept.Hold)
+	return h.openClaimed(ctx, kept)
 }
