@@ -206,6 +206,9 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | `gc status` said paused while the collector ran. | Fixed | `TestTheCollectorIsNotShownAsPausedUnlessTheBucketConfirmsIt` in `test` | While the bucket is down, `gc status` takes up to 3 s and exits with 1, and `DryRunMark` fails. | [Journal](../../journal/bugs/gc-status-showed-a-pause-that-had-ended.md) |
 | Wrong answer | The scrub hid a full bucket. | Fixed | `TestTheScrubDoesNotHideAFullBucket` in `internal/store` | None. | [Journal](../../journal/bugs/the-scrub-hid-a-full-bucket.md) |
 | Wrong answer | A full bucket deleted the times to go back to. | Fixed | `TestAFullBucketKeepsTheTimesToGoBackTo` in `internal/shipper` | In a bucket that stays full and busy, the log uses up the ballast sooner, and pins and restores then wait for room. | [Journal](../../journal/bugs/a-full-bucket-deleted-the-times-to-go-back-to.md) |
+| Wrong answer | A size such as `1,5GiB` is read as 15 GiB. | Fixed | `TestASizeWithACommaIsRefused` in `internal/cli` | `1,024MiB` is refused too. | [Journal](../../journal/bugs/a-comma-in-a-size-was-dropped.md) |
+| Wrong answer | `status` says that all is well with no shards, and `fsck`, `backup take`, `audit` and `gc` leave out the shards that their node has not heard of. | Fixed | `TestCommandsCoverTheShardsThatTheirNodeHasNotHeardOf` and `TestStatusIsNotWellIfItsNodeHasNotHeardOfEveryShard` in `test` | One more call for each of those commands. | [Journal](../../journal/bugs/commands-believed-one-nodes-count-of-shards.md) |
+| Wrong answer | The repeat of an open with a snapshot's grant gets a final `not_granted` if the first try was cut short while it read indexes. | Fixed | `TestAGrantOutlivesAnOpenThatIsCutShortWhileItReadsIndexes` in `internal/agent` | The hold of such an open lasts for another 30 s if nobody repeats it. | [Journal](../../journal/bugs/an-interrupted-open-used-up-its-grant.md) |
 | Wrong answer | A volume whose writes a reboot had taken was closed as if it were saved. | Fixed | `TestAVolumeThatARebootHasRobbedOfWritesIsNotClosedAsIfSaved` in `internal/agent` | Such a close needs `--discard`. | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
 | Wrong answer | During the upgrade from cb26539d, `node may-stop` allows a stop that takes a grown cluster's majority. | Fixed | `TestWithoutAListOfVotersEachSilentNodeMayBeOne` in `internal/cli` | When a node of cb26539d answers, a silent node counts as a voter even if it is none. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
 | Wrong answer | A repeated `Publish` of a Go `Draft` made a second snapshot, once the first was deleted and its token had expired. | Fixed | `TestARepeatedPublishBringsNoDeletedSnapshotBack` in `test` | A Draft whose layers are sealed keeps an expired token. | [Journal](../../journal/bugs/a-repeated-publish-made-a-second-snapshot.md) |
@@ -303,6 +306,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | A capture that does not fit fills the state disk, so no volume of the host can be saved. | Fixed | `TestACaptureThatDoesNotFitLeavesOtherVolumesAWayToBeSaved` in `internal/agent` | A capture fails up to 8 MiB and 0.4% of the unsaved bytes sooner. | [Journal](../../journal/bugs/a-failed-capture-took-the-last-block.md) |
 | Hang | Each volume's first 64 MiB can take all the room that is kept for captures. | Fixed | `TestManySmallWritersLeaveRoomToCaptureAVM` in `internal/agent` | Such writes get `ENOSPC` sooner, and take a `statfs` for each 4 MiB. | [Journal](../../journal/bugs/small-writers-took-the-room-for-captures.md) |
 | Hang | In Python and TypeScript, a `prune` of a large namespace always times out. | Fixed | `TestAPruneOutlastsTheListingOfALargeNamespace` in `test/sdk` | With no timeout set, such a call to a cluster that is down fails after 90 s, and not 30. | [Journal](../../journal/bugs/the-sdks-gave-up-on-a-long-prune.md) |
+| Hang | `fence HOLDER` and `holds` panic if the listing of holds fails, as it always does for a scheduler's key. | Fixed | `TestARefusedListingOfHoldsYieldsOnlyItsError` in `client` | None. | [Journal](../../journal/bugs/a-refused-listing-of-holds-crashed-fence.md) |
 | Hang | After a salvage of a restore that 1eaaa134 had just begun, `gc accept-loss` waits for ever. | Fixed | `TestADropThatASalvageInheritedWithNoVersionEnds` in `internal/shard` |  | [Journal](../../journal/bugs/a-salvaged-restore-never-finished-dropping.md) |
 | Hang | Python and TypeScript gave up on slow calls that wait for every shard, such as `SetRetention`. | Fixed | `TestCallsThatWaitForEveryShardAreNotGivenUp` and `TestTheSDKsAgreeOnWhichCallsAreLong` in `test/sdk` | These calls now try for 90 s. | [Journal](../../journal/bugs/the-sdks-disagreed-about-long-calls.md) |
 | Hang | A sealed Go `Draft` keeps getting `token_expired` once its `Publish` has. | Open | `TestASealedDraftIsPublishedAfterItsUnusedTokenHasExpired` in `test` |  | [Journal](../../journal/bugs/a-sealed-draft-keeps-an-expired-token.md) |
@@ -392,6 +396,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | After `gc accept-loss`, `gc resume` could be refused for a layer that was back. | Fixed | `TestAcceptLossSparesALayerThatWasPutBack` in `test`, which shows it only by chance |  | [Journal](../../journal/bugs/a-layer-that-was-back-still-stopped-a-resume.md) |
 | Slight | An import is refused as too large because the cache has filled the state disk. | Fixed | `TestTheCacheGivesWayToAnImport` in `internal/agent` | Imports evict the cache. | [Journal](../../journal/bugs/the-cache-kept-room-from-imports.md) |
 | Slight | `gc status` failed at a failover, and blamed the bucket. | Fixed | `TestAChangeOfLeaderIsNotShownAsAnUnconfirmedCollector` in `test` | None. | [Journal](../../journal/bugs/gc-status-failed-at-a-failover.md) |
+| Slight | During an upgrade from cb26539d, `DeleteNamespace` can leave named snapshots as `changed`, although nobody has changed them. | Open | `TestAPageOfTheLastReleaseDeletesANamedSnapshot` in `test` | Nothing is lost, and a second deletion removes them. | [Journal](../../journal/bugs/an-old-page-leaves-named-snapshots.md) |
 | Slight | A push exited with 1 when the store froze for a minute. | Fixed | `TestTheCheckOfAnIndexWaitsForAFrozenStore` in `volume/cache` |  | [Journal](../../journal/bugs/a-push-gave-up-on-a-frozen-store.md) |
 | Slight | A second rotation by the guide leaves the retired master key on every node. | Fixed | `TestTheRotationGuideNamesTheLineOfTheOldKey` in `test` |  | [Journal](../../journal/bugs/a-second-rotation-kept-the-retired-key.md) |
 | Slight | `status` can report an object as unaccounted for after it was deleted. | Fixed | `TestAnObjectThatWentAfterItsListingIsNotUnaccountedFor` in `internal/collector` | Eight listings for an object that has no row, and whose HEAD fails. | [Journal](../../journal/bugs/a-deleted-object-was-unaccounted-for.md) |
