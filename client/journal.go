@@ -160,6 +160,9 @@ func (j *Journal) TakeOver() {
 // snapshot. Such a Draft protects nothing, and must still be released. Call this before Recover.
 func (j *Journal) KeepPublishes(isPublishing func(owner string) bool) { j.isPublishing = isPublishing }
 
+// Sync makes the journal's receipts outlast a power cut. It is for a holder that needs its layers after a reboot.
+func (j *Journal) Sync() error { return j.file.Sync() }
+
 // Close unlocks the journal, and removes its file if no hold or ticket is left in it.
 // Close the Client first, so that the releases under way are noted, and the tickets are handed back.
 func (j *Journal) Close() error {
@@ -211,7 +214,8 @@ type Kept struct {
 func (j *Journal) Recover(ctx context.Context, running func(owner string) bool) ([]Kept, error) {
 	j.recovering.Lock()
 	defer j.recovering.Unlock()
-	j.ledger.resolveForeign(j.takenOver)
+	j.ledger.resolveForeign(j.takenOver, j.inherited)
+	defer j.ledger.resolveForeign(j.takenOver, j.inherited)
 	tokens := slices.Sorted(maps.Keys(j.inherited))
 	found := make([]*Kept, len(tokens))
 	failures := make([]error, len(tokens))
@@ -408,6 +412,11 @@ func (n *note) end() {
 func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
 	if n.entry.Repository != n.j.repository {
 		return nil, fmt.Errorf("the journal is from repository %s, and this is %s", n.entry.Repository, n.j.repository)
+	}
+	if keep {
+		if err := n.j.ledger.restoreForeignPin(ctx, n.token); err != nil {
+			return nil, err
+		}
 	}
 	kept, h, err := n.repeat(route.Repeating(ctx))
 	if keep && api.ReasonOf(err).Retryable() {

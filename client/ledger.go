@@ -123,22 +123,38 @@ func (l *ledger) adopt(e ledgerEntry) {
 	}
 }
 
-// resolveForeign adopts the entries that load has put aside, or else forgets them.
-func (l *ledger) resolveForeign(takenOver bool) {
+// resolveForeign adopts the entries that load has put aside, or else forgets them. It keeps, for
+// restoreForeignPin, the answers to the requests that are not recovered yet.
+func (l *ledger) resolveForeign(takenOver bool, unrecovered map[string][]byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for key, e := range l.foreign {
-		if takenOver {
+		switch {
+		case takenOver:
 			l.write(key, e)
 			l.adopt(e)
-		} else if key != groupsKey {
+		case e.Answer != nil && unrecovered[e.Answer.Token] != nil:
+			continue
+		case key != groupsKey:
 			l.erase(key)
 		}
+		delete(l.foreign, key)
 	}
-	clear(l.foreign)
 }
 
-// write does not sync. Only a power cut can lose the entry, and after one nothing uses the journal's holds.
+// restoreForeignPin presents the receipt of a pin from another file or boot, whose shard may have lost it (B11). That
+// vouches for nothing, and can only keep more, so a copy of the journal may do it too.
+func (l *ledger) restoreForeignPin(ctx context.Context, token string) error {
+	l.mu.Lock()
+	a := l.foreign[answerPrefix+token].Answer
+	l.mu.Unlock()
+	if a == nil || a.Released || a.Add != nil {
+		return nil
+	}
+	return l.settle(ctx, a)
+}
+
+// write does not sync. Only a power cut can lose the entry, and a holder whose data outlasts one calls Journal.Sync.
 func (l *ledger) write(key string, e ledgerEntry) {
 	if l.file != nil {
 		e.Repository = l.repository

@@ -103,7 +103,7 @@ func (j *Journal) WithoutEarlyGrants() {
 func (j *Journal) ReturnTickets(ctx context.Context) error {
 	j.recovering.Lock()
 	if j.takenOver {
-		j.ledger.resolveForeign(true)
+		j.ledger.resolveForeign(true, j.inherited)
 	}
 	j.recovering.Unlock()
 	return j.ledger.returnTickets(ctx)

@@ -241,8 +241,9 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 		return err
 	}
 	go func() {
-		a.manager.AwaitRecoveredHolds(background)
-		a.life.FenceEarlier(background)
+		if err := a.manager.AwaitRecoveredHolds(background); err == nil {
+			a.life.FenceEarlier(background)
+		}
 	}()
 	a.notes, err = volumefs.LoadNotes(a.notesDir(), a.manager.Volumes())
 	if err != nil {

@@ -150,6 +150,7 @@ func (v *Volume) Sync() error {
 	if err := v.checkWrites(); err != nil {
 		return v.noteIfRefusal(err)
 	}
+	v.syncReceipt()
 	return v.noteIfRefusal(v.overlay.Flush())
 }
 

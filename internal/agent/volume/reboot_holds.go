@@ -4,32 +4,57 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/waits"
 )
 
-// AwaitRecoveredHolds waits until each recovered volume has its new holds, has been refused them, or is closed. The
-// earlier boot must not be fenced before that, because its holds may be all that keeps the layers under the synced writes.
-func (m *Manager) AwaitRecoveredHolds(ctx context.Context) {
+// refusalPause is how long a recovered volume that has been refused a hold waits before it asks again.
+const refusalPause = 5 * time.Second
+
+// AwaitRecoveredHolds waits until each recovered volume has its new holds, or is closed. The earlier boot must not be fenced before
+// that, even after a refusal, because its holds or its ticket may be all that keeps the layers under the synced writes.
+// It fails if ctx ends or the Manager is closed first.
+func (m *Manager) AwaitRecoveredHolds(ctx context.Context) error {
+	var all sync.WaitGroup
+	for _, v := range m.Volumes() {
+		if v.IsRecovered() {
+			all.Go(func() { v.awaitHolds(ctx) })
+		}
+	}
+	all.Wait()
+	return cmp.Or(ctx.Err(), m.tasks.ctx.Err())
+}
+
+func (v *Volume) awaitHolds(ctx context.Context) {
+	ctx, cancel := within(ctx, v.ctx)
+	defer cancel()
 	wait := waits.For("new holds for the volumes of the last boot")
 	defer wait.End()
-	for _, v := range m.Volumes() {
-		if !v.IsRecovered() {
-			continue
+	var pause backoff.Backoff
+	for {
+		err := v.holdChains(ctx)
+		if err == nil || pause.Wait(ctx) != nil {
+			return
 		}
-		ctx, cancel := within(ctx, v.ctx)
-		var pause backoff.Backoff
-		for {
-			err := v.holdChains(ctx)
-			if !api.ReasonOf(err).Retryable() || pause.Wait(ctx) != nil {
-				break
-			}
-			wait.Failed(err)
+		wait.Failed(err)
+		if !api.ReasonOf(err).Retryable() {
+			clock.Sleep(ctx, refusalPause)
 		}
-		cancel()
+	}
+}
+
+// syncReceipt makes the receipt of the volume's hold outlast a power cut, as its synced writes will. If
+// that fails, the next call tries again, and meanwhile the boot's ticket keeps the layers.
+func (v *Volume) syncReceipt() {
+	h := v.m.holds
+	if !v.hasSyncedReceipt.Load() && isClosed(h.journalOpen) {
+		v.hasSyncedReceipt.Store(h.journal.Sync() == nil)
 	}
 }
 

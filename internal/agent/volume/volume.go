@@ -34,8 +34,10 @@ type Volume struct {
 	unknown  bool             // it is broken, and nothing says which chains it needs
 	synced   atomic.Uint64    // a generation whose directory is known to outlast a power cut
 	syncing  sync.Mutex       // held while synced is raised
-	refused  atomic.Bool      // see TakeRefusal
-	leaving  atomic.Bool      // see NoteLeaving
+
+	hasSyncedReceipt atomic.Bool // see syncReceipt
+	refused          atomic.Bool // see TakeRefusal
+	leaving          atomic.Bool // see NoteLeaving
 
 	offloader atomic.Pointer[offloader] // set during a capture
 
