@@ -91,7 +91,7 @@ func (c *Client) withdrawCopy(ctx context.Context, reason error, id, twin string
 }
 
 // moveNamesAndDelete asks for the deletion first. The node checks the copy before it looks for names,
-// so api.SnapshotNamed means that the copy is fit to take them. It returns the names that it has moved.
+// so api.SnapshotNamed means that the copy is fit to take them. It returns the names that it may have moved.
 func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string, sameFiles bool) (_ *api.DeleteSnapshotResponse, moved []string, _ error) {
 	var pause backoff.Backoff
 	for tries := 0; ; tries++ {
@@ -109,7 +109,7 @@ func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string
 			}
 			err = c.moveName(ctx, name.Name, old, replacement, true)
 			switch {
-			case err == nil:
+			case err == nil, errors.Is(err, api.TokenExpired): // An expired request may have moved it. If not, the next round does.
 				moved = append(moved, name.Name)
 			case errors.Is(err, api.PermissionDenied):
 				return nil, moved, fmt.Errorf("%w: %w", api.SnapshotNamed, err)

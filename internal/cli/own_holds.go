@@ -75,7 +75,7 @@ func (r *remote) ownHolder(ctx context.Context, dir string) (*client.Host, error
 // interrupted explains a refusal that is about something of the run's own. It hides the reason, whose exit
 // code would say that what the user has named does not exist, or that asking again will not help.
 func interrupted(refusal error) error {
-	return fmt.Errorf("%v; if a salvage has interrupted the command, run it again", refusal)
+	return fmt.Errorf("%v; if a salvage or an outage has interrupted the command, run it again", refusal)
 }
 
 // startJournal makes this run's journal.

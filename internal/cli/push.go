@@ -186,7 +186,7 @@ func push(ctx context.Context, host *client.Host, o files.PushOptions, send push
 	case errors.Is(err, api.SnapshotDeleted):
 		err = fmt.Errorf("%w; if you hold its chain, give that hold or its layer as --parent", err)
 	case api.UnknownSandbox.In(err):
-	case errors.Is(err, api.NotFound) && hasParent.Load():
+	case errors.Is(err, api.NotFound) && hasParent.Load(), errors.Is(err, api.TokenExpired):
 		err = interrupted(err)
 	}
 	return snapshot, err

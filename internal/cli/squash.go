@@ -53,6 +53,9 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 			failed = r.published(squashed)
 		}
 		err = hold.ReleaseAfter(ctx, errors.Join(failed, err))
+		if errors.Is(err, api.TokenExpired) {
+			return interrupted(err)
+		}
 		// The squash's own holder, layer or copy may be what was not found.
 		if errors.Is(err, api.NotFound) && !r.isGone(ctx, hold.Snapshot()) && !r.isGone(ctx, o.Onto) {
 			return interrupted(err)

@@ -398,6 +398,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | An import is refused as too large because the cache has filled the state disk. | Fixed | `TestTheCacheGivesWayToAnImport` in `internal/agent` | Imports evict the cache. | [Journal](../../journal/bugs/the-cache-kept-room-from-imports.md) |
 | Slight | `gc status` failed at a failover, and blamed the bucket. | Fixed | `TestAChangeOfLeaderIsNotShownAsAnUnconfirmedCollector` in `test` | None. | [Journal](../../journal/bugs/gc-status-failed-at-a-failover.md) |
 | Slight | During an upgrade from cb26539d, `DeleteNamespace` can leave named snapshots as `changed`, although nobody has changed them. | Open | `TestAPageOfTheLastReleaseDeletesANamedSnapshot` in `test` | Nothing is lost, and a second deletion removes them. | [Journal](../../journal/bugs/an-old-page-leaves-named-snapshots.md) |
+| Slight | After an outage longer than the token window, a checkpoint, `push` or `squash` that has waited exits with 4, although a repeat works. A squash can leave both snapshots. | Fixed | `TestACheckpointOutlastsTheExpiryOfTheAgentsOwnTokens` in `internal/agent`, `TestPushAndSquashGetOverTheExpiryOfTheirOwnTokens` in `test` | None. | [Journal](../../journal/bugs/own-tokens-expired-in-an-outage.md) |
 | Slight | A push exited with 1 when the store froze for a minute. | Fixed | `TestTheCheckOfAnIndexWaitsForAFrozenStore` in `volume/cache` |  | [Journal](../../journal/bugs/a-push-gave-up-on-a-frozen-store.md) |
 | Slight | A second rotation by the guide leaves the retired master key on every node. | Fixed | `TestTheRotationGuideNamesTheLineOfTheOldKey` in `test` |  | [Journal](../../journal/bugs/a-second-rotation-kept-the-retired-key.md) |
 | Slight | `status` can report an object as unaccounted for after it was deleted. | Fixed | `TestAnObjectThatWentAfterItsListingIsNotUnaccountedFor` in `internal/collector` | Eight listings for an object that has no row, and whose HEAD fails. | [Journal](../../journal/bugs/a-deleted-object-was-unaccounted-for.md) |

@@ -96,7 +96,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if !v.extendsBase(next) && !next.rescued {
 		options.Follows = v.base.head()
 	}
-	snapshot, err := v.finish(ctx, options)
+	snapshot, err := v.finish(ctx, options, true)
 	if v.next != nil {
 		v.finishInBackground()
 	} else if err == nil && !o.Last {
@@ -161,9 +161,10 @@ func (v *Volume) setRecord(record volumeRecord) {
 }
 
 // finish takes steps 3 to 5. It leaves v.next set if they must be tried again, and then returns an error.
-// It returns the snapshot if the caller may hear of it.
-func (v *Volume) finish(ctx context.Context, o client.PublishOptions) (*api.Snapshot, error) {
-	snapshot, unheld, err := v.publishNext(ctx, o)
+// It returns the snapshot if the caller may hear of it. With isAwaited, the checkpoint's caller is still there,
+// so a request that has expired unused is replaced by a new one.
+func (v *Volume) finish(ctx context.Context, o client.PublishOptions, isAwaited bool) (*api.Snapshot, error) {
+	snapshot, unheld, err := v.publishNext(ctx, o, isAwaited)
 	if err != nil {
 		return nil, err
 	}
@@ -189,11 +190,14 @@ func (v *Volume) finish(ctx context.Context, o client.PublishOptions) (*api.Snap
 //
 // After any doubt it repeats the publish, whose answer is final. A catalog that has gone back in time
 // refuses that, or makes another snapshot, which is checked in its turn.
-func (v *Volume) publishNext(ctx context.Context, o client.PublishOptions) (snapshot *api.Snapshot, unheld, err error) {
+func (v *Volume) publishNext(ctx context.Context, o client.PublishOptions, isAwaited bool) (snapshot *api.Snapshot, unheld, err error) {
 	next := v.next.chain
 	var doubted *api.Snapshot
 	for {
 		snapshot, err = next.draft.PublishWith(ctx, o)
+		if isAwaited && errors.Is(err, api.TokenExpired) { // The draft takes a new token only if the old one has made nothing.
+			snapshot, err = next.draft.PublishWith(ctx, o)
+		}
 		if err == nil || errors.Is(err, client.ErrDeleted) {
 			v.noteSequence(next.draft)
 		}
@@ -374,7 +378,7 @@ func (v *Volume) finishEarlier(ctx context.Context) error {
 	}
 	sent := draft.PublishRequest()
 	ttl := time.Duration(sent.TtlMs) * time.Millisecond
-	_, err := v.finish(ctx, client.PublishOptions{Namespace: sent.Namespace, Labels: sent.Labels, Follows: sent.Follows, TTL: ttl, Checkpoint: sent.Checkpoint})
+	_, err := v.finish(ctx, client.PublishOptions{Namespace: sent.Namespace, Labels: sent.Labels, Follows: sent.Follows, TTL: ttl, Checkpoint: sent.Checkpoint}, false)
 	if v.next != nil {
 		return err
 	}

@@ -57,6 +57,9 @@ func (v *Volume) uploadThroughRenewals(ctx context.Context, generation uint64, o
 	for {
 		v.lent.give()
 		next, omits, err = v.upload(ctx, generation, o)
+		if errors.Is(err, api.TokenExpired) { // Its request has waited through a long outage, and the next has a new token.
+			next, omits, err = v.upload(ctx, generation, o)
+		}
 		_ = v.lent.take(context.Background()) // Extend gives it back when its own context ends
 		isRenewed = v.promoteRenewal()
 		if !isRenewed || !errors.Is(err, api.GrantLapsed) {
