@@ -9,42 +9,30 @@ import (
 	"time"
 )
 
-// beginStalledOffload returns once a capture that outgrows a state disk of 32 MiB waits for the store. The disk also has the volume "neighbour".
-func beginStalledOffload(t *testing.T) (h host, finish func()) {
-	w := newWorld(t, 1)
-	const size = 36 * mib
-	h = w.startHostOnSmallDisk(32 * mib)
-	h.create("neighbour", map[string]int64{"disk": 16 * mib})
-	h.create("vm", map[string]int64{"memory": size})
-	f := h.startBusyFirecracker(noise(size))
-	hasBegun, resume := w.stallNextUpload()
-	checkpoint := h.beginCommand("checkpoint", "vm", "--firecracker", f.socket)
-	w.eventually("the offload has begun", hasBegun)
-	return h, func() {
-		resume()
-		w.check(checkpoint.await())
-		w.wantSnapshot(string(bytes.TrimSpace(checkpoint.data)), files{"memory": f.memory, "state": f.devices})
+func TestAGuestWaitsForTheRoomThatACaptureHasTaken(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"UntilItIsOffloaded": 36 * mib, "UntilItIsUploaded": 28 * mib} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			h := w.startHostOnSmallDisk(32 * mib)
+			h.create("neighbour", map[string]int64{"disk": 16 * mib})
+			h.create("vm", map[string]int64{"memory": int64(size)})
+			f := h.startBusyFirecracker(noise(size))
+			hasBegun, resume := w.stallNextUpload()
+			checkpoint := h.beginCommand("checkpoint", "vm", "--firecracker", f.socket)
+			w.eventually("the upload has begun", hasBegun)
+			disk := noise(8 * mib)
+			write := w.begin("the guest's write", func() ([]byte, error) { return nil, os.WriteFile(h.Path("neighbour", "disk"), disk, 0o600) })
+			write.endsWithin(10 * moment)
+			resume()
+			w.check(checkpoint.await())
+			if err := write.await(); err != nil {
+				t.Fatalf("another guest's write got %v", err)
+			}
+			w.wantFile(h.Path("neighbour", "disk"), disk)
+			w.wantSnapshot(string(bytes.TrimSpace(checkpoint.data)), files{"memory": f.memory, "state": f.devices})
+		})
 	}
-}
-
-func TestACaptureThatOutgrowsTheDiskLeavesGuestsRoomToWrite(t *testing.T) {
-	h, finish := beginStalledOffload(t)
-	if err := os.WriteFile(h.Path("neighbour", "disk"), noise(mib), 0o600); err != nil {
-		t.Errorf("during the offload, another guest's write got %v", err)
-	}
-	finish()
-}
-
-func TestAGuestWaitsForTheRoomThatAnOffloadIsMaking(t *testing.T) {
-	h, finish := beginStalledOffload(t)
-	disk := noise(8 * mib)
-	write := h.w.begin("the guest's write", func() ([]byte, error) { return nil, os.WriteFile(h.Path("neighbour", "disk"), disk, 0o600) })
-	write.endsWithin(10 * moment)
-	finish()
-	if err := write.await(); err != nil {
-		t.Fatalf("another guest's write got %v", err)
-	}
-	h.w.wantFile(h.Path("neighbour", "disk"), disk)
 }
 
 // stopQEMUBesideAnotherVolume returns a QEMU of the volume "vm" that has stopped for lack of room. The volume "other" has that room.

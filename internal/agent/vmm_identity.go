@@ -19,8 +19,11 @@ func (a *agent) checkVMM(ctx context.Context, v *volume.Volume, pid int) error {
 	}
 	open := a.fs.VolumesOpenIn(pid)
 	_, hasOwnFile := open[v]
-	if own == 0 && hasOwnFile {
+	if own == 0 && open[v] {
 		return nil
+	}
+	if own == 0 && hasOwnFile { // It may only share a read-only drive.
+		return a.checkUnclaimed(ctx, v, pid, func(other *volume.Volume) bool { return open[other] })
 	}
 	own = cmp.Or(own, a.fs.RunningFirecracker(v))
 	for _, writes := range open {
@@ -30,7 +33,7 @@ func (a *agent) checkVMM(ctx context.Context, v *volume.Volume, pid int) error {
 		}
 	}
 	if own == 0 {
-		return a.checkUnclaimed(ctx, v, pid)
+		return a.checkUnclaimed(ctx, v, pid, func(other *volume.Volume) bool { return a.fs.RunningFirecracker(other) == pid })
 	}
 	if own != pid {
 		return fmt.Errorf("the VMM of volume %s is process %d, but that socket leads to process %d; is it the socket of another volume?", v.Name(), own, pid)
@@ -38,8 +41,8 @@ func (a *agent) checkVMM(ctx context.Context, v *volume.Volume, pid int) error {
 	return nil
 }
 
-// checkUnclaimed returns an error if a process is the VMM of another volume than v.
-func (a *agent) checkUnclaimed(ctx context.Context, v *volume.Volume, pid int) error {
+// checkUnclaimed returns an error if a process is the VMM of another volume than v: if it is registered there, or its files show that.
+func (a *agent) checkUnclaimed(ctx context.Context, v *volume.Volume, pid int, filesShow func(*volume.Volume) bool) error {
 	if pid == 0 {
 		return nil // the check of its drives refuses a process that the agent cannot see
 	}
@@ -48,7 +51,7 @@ func (a *agent) checkUnclaimed(ctx context.Context, v *volume.Volume, pid int) e
 		if err != nil {
 			return err
 		}
-		isTheirs := theirs == pid || a.fs.RunningFirecracker(other) == pid
+		isTheirs := theirs == pid || filesShow(other)
 		if isTheirs && other != v {
 			return fmt.Errorf("process %d is the VMM of another volume, %s, and not that of %s", pid, other.Name(), v.Name())
 		}

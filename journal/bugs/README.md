@@ -122,6 +122,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A revert was missed against a node that had been cut off. | Fixed | `TestALapseIsFoundAgainstANodeThatWasCutOffDuringAnEarlierOne` and `TestALapseIsFoundAgainstANodeThatOnlyOthersHadReached` in `internal/engine/raft/cluster/gossip` | A roster has an uptime for each live node. One long pause of a VM may count as several lapses. | [Journal](../../journal/bugs/a-revert-was-missed-against-a-cut-off-node.md) |
 | Lost data | The automatic fence of such a holder ended a new hold. | Fixed | None. That fence was undone. | The leak is back. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
 | Lost data | A command's own fence of its holder ended a new hold. | Fixed | `TestACommandThatEndsSparesANewHoldOfItsHolder` in `test` | Such a holder counts for a minute more, and stays if its last report is lost. | [Journal](../../journal/bugs/a-command-fenced-its-holder-by-a-listing.md) |
+| Wrong answer | A VM that shared a volume's read-only drive was saved as that volume's, and killed. | Fixed | `TestAVMThatSharesAVolumesDriveIsNotTakenForItsOwn` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Wrong answer | After a recovery, a fork of a volume that had just been extended got `not_granted`. | Fixed | `TestAForkIsGrantedAfterItsOriginalsExtensionWasLost` in `internal/agent` | None. | [Journal](../../journal/bugs/a-fork-cited-a-lost-extension.md) |
 | Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Fixed in part | `TestAQEMUThatItsOwnerStopsDuringACaptureStaysStopped`, `TestAFirecrackerThatItsOwnerPausesDuringACaptureStaysPaused`, `TestTheOwnersPauseDuringACaptureIsKept` in `internal/agent` | The owner's requests wait during a capture. Firecracker's API is traced during the pause. | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
 | Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  | [Journal](../../journal/bugs/one-token-serves-two-shards.md) |
@@ -232,8 +233,9 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | A template's false block sum put its bytes into a file that a descendant had written. | Fixed | `TestAnAncestorsFalseSumChangesNoWrittenBlock` in `layer` | A merge decompresses and hashes the chunks that it copies whole. Not measured. | [Journal](../../journal/bugs/a-false-sum-replaced-written-bytes.md) |
 | Hole | `certs revoke` confirms a mistyped ID that nobody has. | Fixed | `TestTheRevocationOfACertificateThatNobodyHasIsRefused` in `test` | It needs `issued.txt` or `--unlisted` to exit with 0. | [Journal](../../journal/bugs/a-mistyped-revocation-was-confirmed.md) |
 | Hole | A starting node called peers that it knew to be revoked. | Fixed | `TestAStartingNodeCallsNoPeerThatItKnowsToBeRevoked` in `internal/node` | None. | [Journal](../../journal/bugs/a-starting-node-called-revoked-peers.md) |
+| Hang | A volume was closed under a VM that shared its read-only drive. | Fixed | `TestAVolumeIsNotClosedUnderAVMThatSharesItsDrive` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Hang | A VM whose only drive was a read-only file of another volume could not be saved. | Fixed | `TestAVMMayShareAReadOnlyFileOfAnotherVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-read-only-drive-kept-a-vm-from-being-saved.md) |
-| Hang | A capture that outgrew the state disk failed the writes of every guest, and left their QEMUs stopped. | Fixed | `TestACaptureThatOutgrowsTheDiskLeavesGuestsRoomToWrite` in `internal/agent` | A capture that barely fits is offloaded. | [Journal](../../journal/bugs/an-offload-took-the-guests-room.md) |
+| Hang | A capture that outgrew the state disk failed the writes of every guest, and left their QEMUs stopped. | Fixed | `TestAGuestWaitsForTheRoomThatACaptureHasTaken` in `internal/agent` | On a full disk, guests' writes wait. | [Journal](../../journal/bugs/an-offload-took-the-guests-room.md) |
 | Hang | Running VMs are lost if both of the agent's processes are killed without systemd. | Open | `TestAVMsMemorySurvivesAKillOfBothProcesses` in `internal/agent` |  | [Journal](../../journal/bugs/a-kill-of-both-processes-ends-running-vms.md) |
 | Hang | A second reboot blocked the example's rescue for good. | Fixed | `TestARescueLeavesAnEarlierOnesSandboxAlone` in `internal/agent` | The same work can be in two sandboxes. | [Journal](../../journal/bugs/a-second-reboot-blocked-a-rescue.md) |
 | Hang | A failed scheduled checkpoint waited a whole interval, and a schedule took labels that no snapshot can have. | Fixed | `TestAFailedScheduledCheckpointIsTriedAgainWithinItsInterval`, `TestAScheduleIsRefusedLabelsThatNoSnapshotCanHave` in `internal/agent` | A schedule that keeps failing tries at least every five minutes, and each try may pause its VM. | [Journal](../../journal/bugs/a-failed-schedule-waited-a-whole-interval.md) |

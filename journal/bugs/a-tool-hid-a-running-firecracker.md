@@ -22,3 +22,5 @@ One note named the last process that passed for a Firecracker and had opened a f
 
 The note has each such process that still runs, so a newcomer hides nobody. Of those that only read, it keeps the last, since thousands of VMs may share one read-only drive.
 Keeping the first living process was not built: a VM that shares a drive would then hide the volume's own. The note of an earlier server reads as a list of one.
+
+A tester found that a VM which had once read a volume's kernel then stayed in the note for life, and made that volume's suspension fail. A reader with no open file now leaves the note when another Firecracker enters it.

@@ -4,7 +4,7 @@
 - **Found by:** A tester (a model).
 - **Tests:** `internal/agent/neighbours_of_captures_test.go`
 
-- **Cost:** A capture that would leave less than a quarter of its size is now offloaded, although it fits. Each guest's write loads one counter, and makes a closure.
+- **Cost:** On a full disk, guests' writes stand still until a capture has given its room back. Each write makes one closure.
 
 ## How it showed
 
@@ -18,14 +18,17 @@ And only a volume's own checkpoint resumed its QEMU, although the room is shared
 
 ## Fix
 
-A capture gives way before it reaches the guests' room. A write that is refused all the same waits for a running offload, which has a time limit. Any checkpoint resumes each QEMU that was refused.
+A write that a capture has left no room waits for that capture's offload or upload, the latter for two minutes at most. Any checkpoint resumes each QEMU that was refused.
+
+**The first fix had a capture give way,** by offloading once it left guests less than a quarter of its size. It is [`captures-give-way.patch`](../../lab/alternatives/captures-give-way.patch). A tester found that it hurt captures which fit.
+One of 110 MiB under a quota of 170 MiB could never be saved, since an offload counts twice. And an outage of the store stopped such a VM for 15 to 85 s, in place of 0.1 s.
 
 | Option, not built | Why not |
 |---|---|
 | A fixed headroom | On a disk with less than that, a capture that fits would be offloaded in up to 256 pieces. |
 | A guest's refusal starts the offload | It does not know into which checkpoint the capture writes, and a later freeze would wait behind that one. |
-| Guests wait for every upload | That has no limit in an outage, and a VMM that waits for a write cannot be paused. |
+| Guests wait with no limit | An outage would stop them for good. |
 
 The first version resumed every refused QEMU. By reading, that included one whose `--last` checkpoint had been taken. The volume now remembers that, and a new server assumes it.
 
-Guests still get `ENOSPC` if they outgrow the headroom during the last upload, or if the store is down and the capture takes their room. Both are the documented ranks of the disk.
+Guests still get `ENOSPC` if the capture or its upload fails, or takes over two minutes. So does one that has written more since its last checkpoint than is now free. Those are the documented ranks of the disk.

@@ -19,7 +19,6 @@ type Writer struct {
 	overlay    *Overlay
 	generation uint64
 	makeRoom   func(ctx context.Context, refusal error) error // may be nil
-	giveWay    func(ctx context.Context) error                // may be nil
 }
 
 // WriterOf returns the Writer of a generation, which may be a frozen one that
@@ -32,13 +31,6 @@ func (o *Overlay) WriterOf(generation uint64) Writer {
 // It tries the change again unless that returns an error.
 func (w Writer) MakingRoom(makeRoom func(ctx context.Context, refusal error) error) Writer {
 	w.makeRoom = makeRoom
-	return w
-}
-
-// GivingWay returns a Writer for captured memory. Before a change, it calls giveWay in the same way if that memory is
-// about to take the room of guests. It makes the change unless that returns an error.
-func (w Writer) GivingWay(giveWay func(ctx context.Context) error) Writer {
-	w.giveWay = giveWay
 	return w
 }
 
@@ -135,11 +127,6 @@ func (w Writer) change(ctx context.Context, c change) error {
 	var fetchedFor *generation
 	for {
 		c.priority = w.overlay.dir.budget.priorityOf(ctx, c.name)
-		if w.giveWay != nil && c.priority != unrepeatable && w.overlay.dir.budget.disk.CrowdsGuests() {
-			if err := w.giveWay(ctx); err != nil {
-				return err
-			}
-		}
 		w.overlay.freezing.RLock()
 		v, err := w.overlay.View(w.generation)
 		if err != nil {

@@ -2,7 +2,7 @@
 // takes the room of those after it:
 //
 //  1. Records and the sums of layers, without which no room is ever freed. They are never refused; see Disk.Take.
-//  2. Captured memory; see Disk.AdmitCapture. It gives way to guests if it can; see Share.CrowdsGuests.
+//  2. Captured memory; see Disk.AdmitCapture.
 //  3. Guests' writes. Each volume has a Share, and all together leave a reserve for the kinds above.
 //  4. The chunks of layers that are being built, which can be made again; see Scratch.
 //  5. The cache, if it is on the same disk.
@@ -32,13 +32,11 @@ const (
 	sumsShare = 128
 	// cushionBytes is how early the cache gives way, because some file systems free deleted files late.
 	cushionBytes = 1 << 30
-	// Captures should leave guests one part in headroomShare of their own size, up to headroomBytes.
-	headroomShare = 4
-	headroomBytes = 1 << 30
 )
 
 var (
-	errFull            = fmt.Errorf("%w: the rest of the host's disk is kept for checkpoints; take one", syscall.ENOSPC)
+	// ErrFull refuses a guest's write because the disk is down to its reserve.
+	ErrFull            = fmt.Errorf("%w: the rest of the host's disk is kept for checkpoints; take one", syscall.ENOSPC)
 	errNoRoomToCapture = fmt.Errorf("%w: the host's disk cannot hold this capture; checkpoint other volumes first", syscall.ENOSPC)
 )
 
@@ -61,8 +59,6 @@ type Disk struct {
 	credit atomic.Int64
 	// These are how much the copies and the writes to Scratches that are under way may yet add.
 	copying, spareWrites atomic.Int64
-	// wasCrowded is what isCrowded said of the last look.
-	wasCrowded atomic.Bool
 
 	looking   sync.Mutex // held while room is made
 	scratches sync.Map   // has each *Scratch that is open
@@ -127,21 +123,13 @@ func (d *Disk) Available() int64 {
 // AdmitCapture makes room for bytes of a capture, or returns ENOSPC. What a failed capture has written stays
 // until its volume is saved, so one that took the disk's last block would keep every volume from being saved.
 func (d *Disk) AdmitCapture(bytes int64) error {
-	if !errors.Is(d.admit(bytes), errFull) {
+	if !errors.Is(d.admit(bytes), ErrFull) {
 		return nil // if the disk cannot be asked, the write itself tells
 	}
 	if l, err := d.look(); err == nil && l.free-bytes < l.floor {
 		return errNoRoomToCapture
 	}
 	return nil
-}
-
-// isCrowded reports whether captures leave guests less than their headroom, and remembers that.
-func (d *Disk) isCrowded(l look) bool {
-	wanted := l.reserve + l.step() + min(d.captured.Load()/headroomShare, headroomBytes)
-	crowded := d.available(l, wanted) < wanted
-	d.wasCrowded.Store(crowded)
-	return crowded
 }
 
 // Take makes what room it can for bytes that are about to be written, and that nothing may refuse.
@@ -183,11 +171,10 @@ func (d *Disk) makeRoom(bytes int64) error {
 	if err != nil {
 		return err
 	}
-	d.isCrowded(l)
 	spare := l.free - bytes - l.reserve
 	d.credit.Store(min(spare, l.step()))
 	if spare < 0 {
-		return errFull
+		return ErrFull
 	}
 	return nil
 }

@@ -15,8 +15,8 @@ const leastShare = 64 << 20
 // Captured memory counts as free, so that a checkpoint lowers nobody's share. It does take room, and so will the
 // next capture. So the writes since the last checkpoint began may also take only half of what really is free.
 type Share struct {
-	disk              *Disk
-	written, captured atomic.Int64
+	disk    *Disk
+	written atomic.Int64
 	// credit is how much more the last look at the disk has allowed.
 	credit atomic.Int64
 }
@@ -48,20 +48,7 @@ func (s *Share) CountWritten(bytes int64) {
 }
 
 // CountCaptured is CountWritten for the VM's memory.
-func (s *Share) CountCaptured(bytes int64) {
-	s.captured.Add(bytes)
-	s.disk.captured.Add(bytes)
-}
-
-// CrowdsGuests reports whether the volume's captured memory should move off the disk before it grows, because guests
-// would soon be refused. Less than half of the reserve is not worth moving.
-func (s *Share) CrowdsGuests() bool {
-	if !s.disk.wasCrowded.Load() {
-		return false
-	}
-	l, err := s.disk.look()
-	return err == nil && s.disk.isCrowded(l) && s.captured.Load() > l.reserve/2
-}
+func (s *Share) CountCaptured(bytes int64) { s.disk.captured.Add(bytes) }
 
 // Admit makes room for a guest's write that adds some bytes, or returns ENOSPC. recent is how much the volume
 // has added since its last checkpoint began.
@@ -112,5 +99,5 @@ func (s *Share) checkWithinLeast(l look, bytes, left int64) error {
 	if spare >= 0 {
 		return nil
 	}
-	return errFull
+	return ErrFull
 }

@@ -18,7 +18,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -108,8 +107,7 @@ type Manager struct {
 	memory  *memory
 	tasks   *tasks
 
-	overlays      overlay.Pool
-	offloadsEnded atomic.Uint64
+	overlays overlay.Pool
 
 	makingImage sync.Mutex // so that forks which are opened together share one Image
 

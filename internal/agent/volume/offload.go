@@ -5,14 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/internal/agent/room"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/layer"
 )
 
-// A VM's changed memory need not fit on the disk. When a capture leaves guests too little room, the volume offloads what it has
+// A VM's changed memory need not fit on the disk. When a capture finds no room for more, the volume offloads what it has
 // of the memory file: it stores that as a layer of no snapshot, reads the file from that chain, and frees the room.
 // Nothing that can be read changes, so the capture just goes on.
 //
@@ -27,9 +30,13 @@ const (
 	offloadRate      = 4 << 20
 	// mostOffloads bounds those of one copy of the memory. Less than that part of it is never offloaded.
 	mostOffloads = 256
+
+	// A guest's write that a capture has left no room is tried again after each roomPause, for longestWaitForRoom.
+	roomPause          = 50 * time.Millisecond
+	longestWaitForRoom = 2 * time.Minute
 )
 
-// ErrMakingRoom is returned by a write whose caller has given up waiting for an offload.
+// ErrMakingRoom is returned by a write whose caller has given up waiting for room.
 var ErrMakingRoom = errors.New("the VM's memory is being moved to the store, to make room for the rest")
 
 // An offloader makes room for one capture.
@@ -66,21 +73,9 @@ func (v *Volume) writerOf(c *Checkpoint, file string) overlay.Writer {
 	}
 	o := v.offloader.Load()
 	if o == nil || !v.isMemory(file) {
-		return v.m.waitingForOffloads(w)
+		return v.m.waitingForRoom(w)
 	}
 	seen := o.lastEnded()
-	// A capture that cannot give way goes on, since it may still fit.
-	w = w.GivingWay(func(ctx context.Context) error {
-		next := o.after(seen, c)
-		if next == nil {
-			return nil
-		}
-		if err := next.await(ctx); err != nil {
-			return err
-		}
-		seen = next
-		return nil
-	})
 	return w.MakingRoom(func(ctx context.Context, refusal error) error {
 		next := o.after(seen, c)
 		if next == nil {
@@ -100,20 +95,40 @@ func (v *Volume) writerOf(c *Checkpoint, file string) overlay.Writer {
 	})
 }
 
-// waitingForOffloads has a guest's write wait for the room that any volume's offload is making, instead of failing.
-func (m *Manager) waitingForOffloads(w overlay.Writer) overlay.Writer {
-	ended := m.offloadsEnded.Load()
+// waitingForRoom has a guest's write wait for the room that captured memory is about to give back, instead of failing.
+// A guest whose own VM is being captured waits only for offloads, because that capture may be waiting for the write.
+func (m *Manager) waitingForRoom(w overlay.Writer) overlay.Writer {
+	var refused time.Time
+	triesAgain := true // room may have been made just after the refusal
 	return w.MakingRoom(func(ctx context.Context, refusal error) error {
-		if running := m.runningOffload(); running != nil {
-			if err := running.await(ctx); err != nil {
-				return err
-			}
+		if refused.IsZero() {
+			refused = time.Now()
 		}
-		before := ended
-		if ended = m.offloadsEnded.Load(); ended == before {
+		// Such a guest never gets room.ErrFull, since it may use the reserve.
+		awaitsCapture := errors.Is(refusal, room.ErrFull) && time.Since(refused) < longestWaitForRoom && m.isSavingMemory()
+		if awaitsCapture || m.runningOffload() != nil {
+			triesAgain = true
+			if !clock.Sleep(ctx, roomPause) {
+				return fmt.Errorf("%w: %w", ErrMakingRoom, ctx.Err())
+			}
+			return nil
+		}
+		if !triesAgain {
 			return refusal
 		}
+		triesAgain = false
 		return nil
+	})
+}
+
+// isSavingMemory reports whether any VM's memory is being captured or uploaded.
+func (m *Manager) isSavingMemory() bool {
+	return slices.ContainsFunc(m.Volumes(), func(v *Volume) bool {
+		v.mu.Lock()
+		last := v.last
+		v.mu.Unlock()
+		isUploading := v.image != nil && last != nil && !isClosed(last)
+		return v.offloader.Load() != nil || isUploading && v.roomOf(v.image.file) > 0
 	})
 }
 
@@ -168,7 +183,6 @@ func (o *offloader) after(seen *offload, c *Checkpoint) *offload {
 	next := &offload{done: make(chan struct{})}
 	started := v.m.tasks.start(func() {
 		defer close(next.done)
-		defer v.m.offloadsEnded.Add(1)
 		next.err = v.offload(o.ctx, c, o.options)
 		if next.err != nil {
 			v.m.log.Warn("a VM's memory does not fit on the disk, and cannot be moved to the store", "volume", v.name, "error", next.err)

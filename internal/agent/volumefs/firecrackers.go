@@ -44,7 +44,9 @@ func (fs *FS) noteFirecracker(v *volume.Volume, pid int, onlyReads bool) error {
 	defer fs.notingFirecrackers.Unlock()
 	openers := fs.openersOf(v)
 	onlyReads = onlyReads && !slices.ContainsFunc(openers, func(o opener) bool { return o.pid == pid && !o.onlyReads })
-	openers = slices.DeleteFunc(openers, func(o opener) bool { return o.pid == pid || onlyReads && o.onlyReads })
+	openers = slices.DeleteFunc(openers, func(o opener) bool {
+		return o.pid == pid || o.onlyReads && (onlyReads || !fs.hasFileOf(o.pid, v))
+	})
 	var lines []string
 	for _, o := range append(openers, opener{pid, identifyProcess(pid), onlyReads}) {
 		if o.onlyReads {
@@ -53,6 +55,20 @@ func (fs *FS) noteFirecracker(v *volume.Volume, pid int, onlyReads bool) error {
 		lines = append(lines, o.identity)
 	}
 	return fs.o.Notes.replace(firecrackerKey(v), strings.Join(lines, "\n"))
+}
+
+func (fs *FS) hasFileOf(pid int, v *volume.Volume) bool {
+	_, isOpen := fs.VolumesOpenIn(pid)[v]
+	return isOpen
+}
+
+// hasSharedDrive reports whether any Firecracker has a file of a volume open. Only the last reader is noted, so if there has been one, it asks all processes.
+func (fs *FS) hasSharedDrive(v *volume.Volume) bool {
+	if !strings.Contains(fs.o.Notes.get(firecrackerKey(v)), readerMark) {
+		return false
+	}
+	processes, err := procfs.AllProcs()
+	return err != nil || slices.ContainsFunc(processes, func(p procfs.Proc) bool { return isFirecracker(p.PID) && fs.hasFileOf(p.PID, v) })
 }
 
 // HasHadFirecracker reports whether a Firecracker has ever opened a writable file of a volume.

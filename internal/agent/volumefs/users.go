@@ -70,6 +70,9 @@ func (fs *FS) DescribeUse(v *volume.Volume) string {
 	if fs.RunningFirecracker(v) != 0 {
 		return "its Firecracker is running"
 	}
+	if fs.hasSharedDrive(v) {
+		return "a Firecracker has one of its files open"
+	}
 	return ""
 }
 
