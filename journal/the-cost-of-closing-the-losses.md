@@ -46,6 +46,18 @@ At 61b201be only the first command ran, three times each.
 | The slowest pin | 27, 94, 18 | **105, 124, 101** |
 | A publish's p50 | 112, 112, 113 | 120, 121, 123 |
 
+## Capacity
+
+cb26539d and 9b09dde5 ran in turn, three times each. The long steps lasted 14 s, which is too short to claim a sustained rate.
+
+    taskset -c 8-31 bin/tidemark-lab bench --layers 200000 --node-cores 0-7 --store-delay 20ms --find-capacity --rate 12000 --duration 100s
+
+| References a second, in each run | cb26539d | 9b09dde5 |
+|---|---|---|
+| The highest rate that was held | 24,419; 26,901; 24,516 | 27,974; 29,606; **22,878** |
+
+Time ran out in the third run of cb26539d, and in the first and third of 9b09dde5, so those are lower bounds. The ranges overlap, and no cost shows.
+
 ## A real VM
 
 `benchvm -rounds 2 long` ran beside `benchvm -rounds 1 resume`, on cb26539d and b1949c4d in turn, three times each.
