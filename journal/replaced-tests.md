@@ -415,3 +415,8 @@ Layers that were reclaimed after the base are then missing, as the guide says. W
 
 `TestARebootedSandboxIsSavedWithoutItsVMAndUnderAnotherName` and `TestTheAdviceAfterARebootLeavesOutAnUnmappedVMThatIsOutdated` had random bytes for a VM's state, and demanded that the rescue drop them.
 [That was the bug](bugs/a-rescue-guessed-from-names.md), since such a file may be data. Their states now begin with QEMU's mark, and their demands are unchanged. `TestARescueDropsNoStateThatMayBeData` has the random bytes.
+
+## A save that only timed out
+
+`TestASaveOnAnotherShardWaitsForTheVerdictOnAReport` first flipped a bit, which a slow machine missed by asking the store instead of the shard. It then removed the object, and could pass on the store's word, on a finding, or on its own timeout.
+Now the store fails every read of the object, so no verdict can come and the store vouches for nothing. The save must be refused with `missing_layer`, and the verdict must follow once the store answers. It fails if `ConfirmLosses` leaves out suspects.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"net/http"
 	"os"
 	"testing"
@@ -114,16 +115,54 @@ func TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage(t *testing.T) {
 	w.wantError(err, api.Unavailable)
 }
 
+// wantWait repeats a request until a node refuses it for a missing layer. A timeout alone proves nothing.
+func (w *world) wantWait(what string, request func(context.Context) error) {
+	w.Helper()
+	eventually(w, what+" is told to wait", func() bool {
+		err := request(w.within(time.Second))
+		w.expect(err != nil, what+" to be confirmed before the verdict")
+		return api.MissingLayer.In(err)
+	})
+}
+
 func TestASaveOnAnotherShardWaitsForTheVerdictOnAReport(t *testing.T) {
 	t.Parallel()
-	w := enter(t, startUnwatchedCluster(t, 2, time.Hour))
+	w, faults := startWithFailingReads(t, 2, time.Hour)
 	template := w.publish("", 1)
 	writer := w.openSandbox(w.host, w.newSandbox(template, 1).Name, 0)
 	draft := w.add(writer.save(template.Head).Head, randomLayers(1)...)
-	w.loseTopLayer(template.Snapshot) // If its shard is slow to answer, the store is asked, which would miss a flipped bit.
+	publish := func(ctx context.Context) error {
+		_, err := draft.Publish(ctx, "", nil)
+		return err
+	}
+	faults.key.Store(&template.layers[0].Key) // So there is no verdict, however slow the test is.
+	w.flipBitBeforeEnd(template.layers[0], 1)
 	w.report(template.layers[0])
-	_, err := draft.Publish(w.within(2*time.Second), "", nil)
-	w.wantError(err, api.Unavailable)
+	w.wantWait("the save", publish)
+
+	faults.key.Store(nil)
+	w.awaitMissing(template.Id)
+}
+
+func TestANewSandboxWaitsForTheVerdictOnAReport(t *testing.T) {
+	t.Parallel()
+	w, faults := startWithFailingReads(t, 1, time.Hour)
+	template := w.publish("", 1)
+	sources := map[string]string{"created": template.Id, "forked": w.newSandbox(template, 0).Id}
+	faults.key.Store(&template.layers[0].Key)
+	w.report(template.layers[0])
+	create := func(ctx context.Context, name string) error {
+		_, err := w.sdk.CreateSandbox(ctx, w.namespace()+"/"+name, client.SandboxOptions{Source: sources[name]})
+		return err
+	}
+	for name := range sources {
+		w.wantWait("the "+name+" sandbox", func(ctx context.Context) error { return create(ctx, name) })
+	}
+
+	faults.key.Store(nil)
+	for name := range sources {
+		w.check(create(w.ctx, name))
+	}
 }
 
 func (w *world) report(l *api.Layer) {

@@ -211,7 +211,10 @@ func (p *pruning) deleteIfNamed(ctx context.Context, r *remote, pruned *api.Prun
 	}
 	id := pruned.Snapshot.Id
 	req := &api.DeleteSnapshotRequest{Snapshot: id, Names: p.names[id], InFavourOf: pruned.InFavourOf, Undeletions: &pruned.Snapshot.Undeletions}
-	return retention.DeletePruned(ctx, r.Raw().DeleteSnapshot, req, p.skipTrash)
+	send := func(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+		return unlessUnreadable(ctx, r.Raw().DeleteSnapshot, req)
+	}
+	return retention.DeletePruned(ctx, send, req, p.skipTrash)
 }
 
 func (p *pruning) report(r *remote, outcome string, s *api.Snapshot) error {

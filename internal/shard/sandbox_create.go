@@ -171,7 +171,7 @@ func (s *Shard) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) 
 		_, missing := s.findingIn(&tx.View, tx.State, source.Row)
 		return &api.SandboxSource{
 			Snapshot: source.Snapshot.String(), Layer: source.Layer.String(), WrappedKey: []byte(source.Key), Namespace: source.Namespace,
-			Missing: missing,
+			Missing: missing || s.reportedLost(&tx.View, source.Row),
 		}, err
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // A sandbox whose head is lost can only be rolled back, and its shard may not have noticed the loss. So an expiry, a rule by
@@ -95,13 +96,15 @@ func (s *Shard) runLaterChecks(ctx context.Context, checks []*laterCheck) {
 	}
 	defer turn.End()
 	checks = sandboxesInTurn(checks)
+	workers := min(len(checks), laterChecksAtOnce)
+	ctx = store.AmongCalls(ctx, workers)
 	var taken atomic.Int32
 	work := func() {
 		for n := int(taken.Add(1)); n <= len(checks); n = int(taken.Add(1)) {
 			checks[n-1].problem = s.readLater(ctx, checks[n-1])
 		}
 	}
-	s.SideBySide.Run(slices.Repeat([]func(){work}, min(len(checks), laterChecksAtOnce)))
+	s.SideBySide.Run(slices.Repeat([]func(){work}, workers))
 }
 
 // sandboxesInTurn puts each sandbox's first check before any second, so that one sandbox whose objects all hang cannot take every place.

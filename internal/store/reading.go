@@ -115,7 +115,18 @@ func (r *readings) forget(id ids.Layer) {
 	delete(r.byLayer, id)
 }
 
-func newCallStreams() *semaphore.Weighted { return semaphore.NewWeighted(maxCallStreams) }
+type callsKey struct{}
+
+// AmongCalls returns a context for some calls that run side by side, and together may use only one call's streams.
+// Each has an equal part, and at least one stream, so a call whose objects hang takes nothing from the others.
+func AmongCalls(ctx context.Context, calls int) context.Context {
+	return context.WithValue(ctx, callsKey{}, calls)
+}
+
+func newCallStreams(ctx context.Context) *semaphore.Weighted {
+	calls, _ := ctx.Value(callsKey{}).(int)
+	return semaphore.NewWeighted(int64(max(maxCallStreams/max(calls, 1), 1)))
+}
 
 // read hashes what is left of a layer, and returns nil if its checksum is the
 // declared one. The heads are what the store has just said about its objects.

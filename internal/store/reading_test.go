@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -101,6 +102,33 @@ func TestOneCallLeavesStreamsForOthers(t *testing.T) {
 		defer cancel()
 		if verdicts, err := layers.Verify(ctx, []schema.Layer{sealed}); !verdicts[sealed.ID] {
 			t.Errorf("the seal got %v", err)
+		}
+	})
+}
+
+func TestABatchOfCallsLeavesStreamsForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 32
+		layers, bucket := rottingLayers()
+		sealed := bucket.add(1, 50)
+		var stuck []schema.Layer
+		for serial := range uint64(8 * (calls - 1)) {
+			stuck = append(stuck, bucket.add(serial+2, 8<<10))
+		}
+		layers.guards[0].Bucket = hanging{rotting{bucket}, layers.repository.PartKey(sealed.ID, 0), time.Minute}
+		batch := AmongCalls(t.Context(), calls)
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for chain := range slices.Chunk(stuck, 8) {
+			readers.Go(func() { _, _ = layers.ReadAll(batch, chain) })
+		}
+		synctest.Wait()
+		for who, ctx := range map[string]context.Context{"another caller": t.Context(), "the batch's last call": batch} {
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			if verdicts, err := layers.ReadAll(ctx, []schema.Layer{sealed}); !verdicts[sealed.ID] {
+				t.Errorf("%s got %v", who, err)
+			}
 		}
 	})
 }

@@ -33,7 +33,7 @@ const (
 // the store denies it, because the refusal of a seal is final. Nor is any layer in a context from AfterUpload.
 func (l *Layers) Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	heads, answers := l.witnessedHeads(ctx, layers)
-	streams := newCallStreams()
+	streams := newCallStreams(ctx)
 	return l.readAndJudge(layers, answers, func(i int) error {
 		if hasChecksums(heads[i]) {
 			return nil
@@ -70,7 +70,7 @@ func (l *Layers) ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Ve
 
 func (l *Layers) readAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	heads, answers := l.heads(ctx, layers, l.head)
-	streams := newCallStreams()
+	streams := newCallStreams(ctx)
 	verdicts, err := l.readAndJudge(layers, answers, func(i int) error { return l.read(ctx, layers[i], heads[i], streams) })
 	if !errors.Is(err, ErrUnfinished) { // the caller acts on these verdicts, and will want new ones next time
 		for id := range verdicts {
@@ -84,7 +84,7 @@ func (l *Layers) readAll(ctx context.Context, layers []schema.Layer) (catalog.Ve
 // have been written since a time, in Unix milliseconds.
 func (l *Layers) VerifyNewer(ctx context.Context, layers []schema.Layer, since int64) (catalog.Verdicts, error) {
 	heads, answers := l.heads(ctx, layers, l.headOnce)
-	streams := newCallStreams()
+	streams := newCallStreams(ctx)
 	return l.readAndJudge(layers, answers, func(i int) error {
 		margin := clockWarning + max(l.bucket(layers[i].ID).ClockOffset(), 0)
 		isNewer := func(h s3.Head) bool { return h.Written == 0 || h.Written >= since-margin.Milliseconds() }

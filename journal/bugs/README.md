@@ -214,6 +214,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | A volume whose writes a reboot had taken was closed as if it were saved. | Fixed | `TestAVolumeThatARebootHasRobbedOfWritesIsNotClosedAsIfSaved` in `internal/agent` | Such a close needs `--discard`. | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
 | Wrong answer | During the upgrade from cb26539d, `node may-stop` allows a stop that takes a grown cluster's majority. | Fixed | `TestWithoutAListOfVotersEachSilentNodeMayBeOne` in `internal/cli` | When a node of cb26539d answers, a silent node counts as a voter even if it is none. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
 | Wrong answer | A repeated `Publish` of a Go `Draft` made a second snapshot, once the first was deleted and its token had expired. | Fixed | `TestARepeatedPublishBringsNoDeletedSnapshotBack` in `test` | A Draft whose layers are sealed keeps an expired token. | [Journal](../../journal/bugs/a-repeated-publish-made-a-second-snapshot.md) |
+| Wrong answer | A sandbox was created or forked on a layer that a reader had just reported. | Fixed | `TestANewSandboxWaitsForTheVerdictOnAReport` in `test` | They wait for the verdict, if the layer is on the source's shard. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Hole | Restoring a backup brought a retired master key back. | Fixed | `TestRestoringABackupBringsNoRetiredMasterKeyBack` in `test`, `TestASalvageMovesTheKeyringOnlyToAMasterKeyThatTheClusterHasUsed` in `internal/security/keyring` | A salvage refuses a file whose last master key neither the bucket nor a disk has used. | [Journal](../../journal/bugs/a-backup-brings-a-retired-master-key-back.md) |
 | Hole | Clients send their API key to a server with a revoked node's certificate. | Fixed in part | `TestAClientSendsNoKeyToARevokedNode` in `test`, `TestWhatAnSDKTellsAServerEndsWithThatServersCertificate` in `test/sdk` | New clients with an API key need upgraded nodes. One HMAC at each end of a plain request. | [Journal](../../journal/bugs/clients-believe-a-revoked-node.md) |
 | Hole | The guard of imports passes private addresses in NAT64 or 6to4 form, and reserved networks. | Fixed | `TestOnlyPublicAndAllowedOriginsPass` in `internal/image` | A registry in a reserved network needs `--import-from`. | [Journal](../../journal/bugs/the-import-guard-passed-translated-addresses.md) |
@@ -313,6 +314,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | After a salvage of a restore that 1eaaa134 had just begun, `gc accept-loss` waits for ever. | Fixed | `TestADropThatASalvageInheritedWithNoVersionEnds` in `internal/shard` |  | [Journal](../../journal/bugs/a-salvaged-restore-never-finished-dropping.md) |
 | Hang | Python and TypeScript gave up on slow calls that wait for every shard, such as `SetRetention`. | Fixed | `TestCallsThatWaitForEveryShardAreNotGivenUp` and `TestTheSDKsAgreeOnWhichCallsAreLong` in `test/sdk` | These calls now try for 90 s. | [Journal](../../journal/bugs/the-sdks-disagreed-about-long-calls.md) |
 | Hang | A sealed Go `Draft` keeps getting `token_expired` once its `Publish` has. | Open | `TestASealedDraftIsPublishedAfterItsUnusedTokenHasExpired` in `test` |  | [Journal](../../journal/bugs/a-sealed-draft-keeps-an-expired-token.md) |
+| Hang | One tenant's hanging expired checkpoints took all of a node's read streams. | Fixed | `TestABatchOfCallsLeavesStreamsForOthers` in `internal/store` | A layer in a full batch is read with two streams. | [Journal](../../journal/bugs/checkpoints-expired-before-a-lost-head-was-noticed.md) |
+| Hang | `prune --named` never gave up on an unreadable layer. | Fixed | `TestPruneGivesUpOnAnUnreadableCheckpointAfterANamedOne` in `test` | None. | [Journal](../../journal/bugs/checkpoints-expired-before-a-lost-head-was-noticed.md) |
 | Leak | A shard that loses a forward leaves a hold on the other shard. | Fixed in part | `TestRecoverReleasesAShippedAddWhoseForwardWasLost` in `client` | None. | [Journal](../../journal/bugs/a-lost-forward-leaves-a-hold.md) |
 | Leak | A leader whose clock is far ahead leaves a link's small row until that date. | Open | `TestASealUnderAFastClockDatesNoTokenFarAhead` in `internal/shard` |  | [Journal](../../journal/bugs/a-fast-clock-dated-a-links-token-far-ahead.md) |
 | Leak | Each checkpoint with a wrong `--firecracker-dir` left another copy of the VM's memory there. | Fixed | `TestCheckpointsWithAWrongDirectoryDoNotFillIt` in `internal/agent` | None | [Journal](../../journal/bugs/a-wrong-directory-filled-with-copies-of-memory.md) |
@@ -404,6 +407,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | A push exited with 1 when the store froze for a minute. | Fixed | `TestTheCheckOfAnIndexWaitsForAFrozenStore` in `volume/cache` |  | [Journal](../../journal/bugs/a-push-gave-up-on-a-frozen-store.md) |
 | Slight | A second rotation by the guide leaves the retired master key on every node. | Fixed | `TestTheRotationGuideNamesTheLineOfTheOldKey` in `test` |  | [Journal](../../journal/bugs/a-second-rotation-kept-the-retired-key.md) |
 | Slight | `status` can report an object as unaccounted for after it was deleted. | Fixed | `TestAnObjectThatWentAfterItsListingIsNotUnaccountedFor` in `internal/collector` | Eight listings for an object that has no row, and whose HEAD fails. | [Journal](../../journal/bugs/a-deleted-object-was-unaccounted-for.md) |
+| Slight | With a retired master key last in the file and a stale disk, a salvage moves the keyring back to that key. | Open | `TestAStaleDiskMovesNoKeyringBackToARetiredMasterKey` in `internal/security/keyring` |  | [Journal](../../journal/bugs/a-backup-brings-a-retired-master-key-back.md) |
 
 ## Found since 1d1ce3a
 

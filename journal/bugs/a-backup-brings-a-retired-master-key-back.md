@@ -29,5 +29,6 @@ The refusal names both ways out. The question before a salvage says when the mas
 ## Limits
 
 - A file that has only the backup's key is accepted, since the later key may be lost. If a disk shows another key, the salvage says so.
-- The file's order is the only record of which key is later.
+- The file's order is the only record of which key is later. A tester (a model) showed what that costs: with the retired key last in the file and one disk from before the rotation, a salvage moves a live keyring back to that key. Nodes that have only the present key then refuse to start. Before this fix the keyring stayed.
+  **That is open** (`TestAStaleDiskMovesNoKeyringBackToARetiredMasterKey`). With the keys' names swapped, these are the keyrings of a backup that is restored rightly with one stale disk. So a fix must refuse that too, and would still miss a salvage whose disks are all stale, or must count rotations in the keyring, which is a new format. Neither was built.
 - A bucket that is rolled back under running nodes keeps its older master key, as does one that is only given to `recover`. Once that key has left the file, the nodes report it or refuse to start.

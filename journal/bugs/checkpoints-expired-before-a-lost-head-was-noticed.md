@@ -34,6 +34,16 @@ Each checkpoint has its own request to the store, and each namespace's checkpoin
 
 Remembering which layers were read would have cut that cost too, but would trust old readings. Reading only the ends of objects would miss a flipped bit.
 
+## What the fix broke
+
+A tester (a model) found two hangs in it.
+
+**One tenant took all of a node's read streams.** A batch made 32 calls, each allowed 64 streams, so hanging layers of eight parts took all 128. On a store with no checksums, other tenants' saves then waited 13 s, once a minute.
+The calls of a batch now divide one call's streams equally (`store.AmongCalls`, `TestABatchOfCallsLeavesStreamsForOthers`). One pool for the batch was rejected, since a sandbox whose objects hang would take it from the tenant's other sandboxes.
+It costs a layer in a full batch six of its eight streams. Two batches that hang at once can still take all the node's streams, as any two calls can.
+
+**`prune --named` never gave up on an unreadable layer.** It deletes a named snapshot by a call of its own, which had not read the store before. That call now gives up as the others do (`TestPruneGivesUpOnAnUnreadableCheckpointAfterANamedOne`).
+
 ## What is left
 
 Until damage is noticed, due checkpoints before the newest whole one still go. Damage that comes after the reading can leave none whole, which no check can prevent.

@@ -44,8 +44,11 @@ A tester (a model) broke the first version in two ways.
 | One task, with 30 s for each try | Beside a hanging suspect, a false report held another tenant's save for 31 s. | A try lasts 3 s, and a suspect that gets no answer moves to a task of its own (`TestAHangingSuspectHoldsUpOnlyItsOwnSaves`). |
 | One respite for the shard, since a reporter could take a chain's layers in turn | A third tenant's true report then held up nothing, and its checkpoint was confirmed on damage. | Each layer has its own, which is long enough for a chain of 60. |
 
+Another tester (a model) found that `sandbox create` and `sandbox fork` did not wait, since `LookUpSource` knew only findings. It now counts its shard's suspects too (`TestANewSandboxWaitsForTheVerdictOnAReport`).
+
 ## What remains
 
+- A new sandbox does not wait for a suspect that is on another shard than its source. Its saves do. Asking would cost every such fork a call to each shard of its chain, and was not tried.
 - A report lives only in the leader's memory, so after a change of leader the next failed read must repeat it (`TestAReportOfDamageOutlivesItsLeader`). Closing that needs a row for each report, and so a new format. It was not tried.
 - While the layer's shard is silent, a publish on another shard asks the store for the ends of its objects, which misses a flipped bit.
 - During a layer's respite, a snapshot can be confirmed between a true report and the node's first failed read.

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestASalvageMovesTheKeyringOnlyToAMasterKeyThatTheClusterHasUsed(t *testing.T) {
@@ -60,5 +62,26 @@ func TestASalvageMovesTheKeyringOnlyToAMasterKeyThatTheClusterHasUsed(t *testing
 				}
 			}
 		})
+	}
+}
+
+func TestAStaleDiskMovesNoKeyringBackToARetiredMasterKey(t *testing.T) {
+	bug := knownbug.Open(t, "salvage-trusts-the-order-of-keys")
+	bucket := &fakeBucket{}
+	retired, present := newKey(), newKey()
+	file := masterFile(t, retired)
+	stale := newNode(t, bucket, file)
+	start(t, stale)
+	setMasters(t, file, retired, present)
+	must(t, Rotate(t.Context(), bucket, file))
+	fresh := newNode(t, bucket, masterFile(t, present))
+	start(t, fresh)
+
+	disks := []string{filepath.Dir(stale.CacheFile), filepath.Dir(fresh.CacheFile)}
+	if salvaged, err := ReadWithCopies(t.Context(), bucket, masterFile(t, present, retired), disks); err == nil {
+		must(t, salvaged.PutBack(t.Context()))
+	}
+	if _, err := Read(t.Context(), bucket, masterFile(t, present)); err != nil {
+		bug.Fatalf("the present master key gives %v", err)
 	}
 }
