@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 )
 
@@ -96,4 +98,26 @@ func TestTheLastBootIsNotFencedWhileARecoveredVolumeIsRefusedItsHold(t *testing.
 	w.check(err)
 	w.eventually("the last boot is fenced", func() bool { return w.isFenced(earlier) })
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--as-is"), content)
+}
+
+func TestARecoveredSandboxThatWasRefusedItsHoldTakesItsGrant(t *testing.T) {
+	bug := knownbug.Open(t, "recovered-sandbox-waits-for-its-fence")
+	s := newSchedulerIn(startWorld(t, 1, withGrants, withSandboxes))
+	w, h := s.w, s.host
+	grant := func() string { return s.signed(client.Grant{Sandbox: w.sandbox("ml/box").Id}, time.Hour) }
+	content := files{"disk": noise(4 * page)}
+	template := w.push(content)
+	w.run("sandbox", "create", "ml/box", template)
+	w.deleteNow(template)
+	h.volume("open", "vm", "--grant", grant())
+	h.writeAndSync(content)
+	h.KillAll()
+	w.check(os.Remove(filepath.Join(h.State, "volumes", "holds")))
+	h.boot(recoveredCard)
+	h.awaitProblem("agent_volume_at_risk")
+	_, err := h.ExtendVolume(w.ctx, &api.ExtendVolumeRequest{Name: "vm", Grant: grant()})
+	if errors.Is(err, api.SandboxTaken) {
+		bug.Fatalf("the last boot is still its writer: %v", err)
+	}
+	w.check(err)
 }

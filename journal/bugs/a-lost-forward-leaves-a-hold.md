@@ -34,3 +34,6 @@ The ledger knows the first hold only if the answer came, and only until the othe
 |---|---|
 | Have every forward wait for the bucket | That is the root. It changes which answers may be early, so it needs the model `tail`, and it would stop some creations and extensions of volumes in an outage. |
 | Keep each hold's ID in the journal | A new field, and it does not cover an answer that never came. |
+
+The audit's `TestRecoveryOfSomeShards` met the same root twice with seed 91, under `wait_for_store = "never"`. The repeat of a root's add got a second hold, or `holder_fenced`. No data was lost.
+Its checker excuses that for a lost parent's shard, and not for a lost holder's shard. It is unchanged, so it will fail again now and then.

@@ -32,3 +32,6 @@ One of 110 MiB under a quota of 170 MiB could never be saved, since an offload c
 The first version resumed every refused QEMU. By reading, that included one whose `--last` checkpoint had been taken. The volume now remembers that, and a new server assumes it.
 
 Guests still get `ENOSPC` if the capture or its upload fails, or takes over two minutes. So does one that has written more since its last checkpoint than is now free. Those are the documented ranks of the disk.
+
+A second tester found that a write which had waited was still refused as the upload ended, in 10 of 16 runs on tmpfs. The room is freed in the background, so writes now try for five seconds more.
+Keeping that time for each write left 3 failures in 24, probably because the kernel cuts a large write into several. The agent now keeps it.

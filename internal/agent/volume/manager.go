@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -107,7 +108,8 @@ type Manager struct {
 	memory  *memory
 	tasks   *tasks
 
-	overlays overlay.Pool
+	overlays        overlay.Pool
+	sawSavingMemory atomic.Pointer[time.Time] // see wasJustSavingMemory
 
 	makingImage sync.Mutex // so that forks which are opened together share one Image
 

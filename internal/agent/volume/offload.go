@@ -34,6 +34,8 @@ const (
 	// A guest's write that a capture has left no room is tried again after each roomPause, for longestWaitForRoom.
 	roomPause          = 50 * time.Millisecond
 	longestWaitForRoom = 2 * time.Minute
+	// freeingTime allows for the files of a finished checkpoint, which are removed in the background.
+	freeingTime = 5 * time.Second
 )
 
 // ErrMakingRoom is returned by a write whose caller has given up waiting for room.
@@ -105,7 +107,7 @@ func (m *Manager) waitingForRoom(w overlay.Writer) overlay.Writer {
 			refused = time.Now()
 		}
 		// Such a guest never gets room.ErrFull, since it may use the reserve.
-		awaitsCapture := errors.Is(refusal, room.ErrFull) && time.Since(refused) < longestWaitForRoom && m.isSavingMemory()
+		awaitsCapture := errors.Is(refusal, room.ErrFull) && time.Since(refused) < longestWaitForRoom && m.wasJustSavingMemory()
 		if awaitsCapture || m.runningOffload() != nil {
 			triesAgain = true
 			if !clock.Sleep(ctx, roomPause) {
@@ -119,6 +121,15 @@ func (m *Manager) waitingForRoom(w overlay.Writer) overlay.Writer {
 		triesAgain = false
 		return nil
 	})
+}
+
+// wasJustSavingMemory reports whether any call has found isSavingMemory true within freeingTime.
+func (m *Manager) wasJustSavingMemory() bool {
+	if m.isSavingMemory() {
+		m.sawSavingMemory.Store(new(time.Now()))
+	}
+	saw := m.sawSavingMemory.Load()
+	return saw != nil && time.Since(*saw) < freeingTime
 }
 
 // isSavingMemory reports whether any VM's memory is being captured or uploaded.
