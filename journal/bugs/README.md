@@ -22,12 +22,12 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
-| Lost data | 83 | 77 | 6 |
-| Wrong answer | 85 | 80 | 5 |
-| Hole | 19 | 12 | 7 |
-| Hang | 71 | 68 | 3 |
-| Leak | 28 | 25 | 3 |
-| Slight | 54 | 52 | 2 |
+| Lost data | 90 | 85 | 5 |
+| Wrong answer | 93 | 88 | 5 |
+| Hole | 19 | 13 | 6 |
+| Hang | 83 | 78 | 5 |
+| Leak | 32 | 25 | 7 |
+| Slight | 62 | 59 | 3 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
@@ -235,6 +235,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | A template's false block sum put its bytes into a file that a descendant had written. | Fixed | `TestAnAncestorsFalseSumChangesNoWrittenBlock` in `layer` | A merge decompresses and hashes the chunks that it copies whole. Not measured. | [Journal](../../journal/bugs/a-false-sum-replaced-written-bytes.md) |
 | Hole | `certs revoke` confirms a mistyped ID that nobody has. | Fixed | `TestTheRevocationOfACertificateThatNobodyHasIsRefused` in `test` | It needs `issued.txt` or `--unlisted` to exit with 0. | [Journal](../../journal/bugs/a-mistyped-revocation-was-confirmed.md) |
 | Hole | A starting node called peers that it knew to be revoked. | Fixed | `TestAStartingNodeCallsNoPeerThatItKnowsToBeRevoked` in `internal/node` | None. | [Journal](../../journal/bugs/a-starting-node-called-revoked-peers.md) |
+| Hang | Captures that run at once fill a small state disk to its last block. | Open | `TestCapturesThatAreUnderWayTogetherLeaveTheFloor` in `internal/agent/room` |  | [Journal](../../journal/bugs/captures-overshoot-the-floor.md) |
 | Hang | A volume was closed under a VM that shared its read-only drive. | Fixed | `TestAVolumeIsNotClosedUnderAVMThatSharesItsDrive` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Hang | A VM whose only drive was a read-only file of another volume could not be saved. | Fixed | `TestAVMMayShareAReadOnlyFileOfAnotherVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-read-only-drive-kept-a-vm-from-being-saved.md) |
 | Hang | A capture that outgrew the state disk failed the writes of every guest, and left their QEMUs stopped. | Fixed | `TestAGuestWaitsForTheRoomThatACaptureHasTaken` in `internal/agent` | On a full disk, guests' writes wait. | [Journal](../../journal/bugs/an-offload-took-the-guests-room.md) |

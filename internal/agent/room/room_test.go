@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/base/testreport"
+	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -124,5 +125,15 @@ func TestAHugeVMOnACrowdedDiskLeavesVolumesTheirLeastShare(t *testing.T) {
 	d.ExpectCaptures(1 << 40)
 	if written := write(t, d.NewShare(), 1000); written != 64 {
 		t.Errorf("the volume got %d MiB", written)
+	}
+}
+
+func TestCapturesThatAreUnderWayTogetherLeaveTheFloor(t *testing.T) {
+	bug := knownbug.Open(t, "captures-overshoot-the-floor")
+	d := newSmallDisk(t, 64*mib)
+	must(t, syscall.Fallocate(int(newFile(t, d).Fd()), 0, 0, 58*mib))
+	must(t, d.AdmitCapture(4*mib))
+	if d.AdmitCapture(4*mib) == nil {
+		bug.Fatalf("8 MiB were admitted to the last 6")
 	}
 }
