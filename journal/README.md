@@ -205,6 +205,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [The promise check with seed 73](promise-check-with-seed-73.md)
 - [Suspected bugs that nobody has followed](bugs-suspected-and-not-followed.md)
 - [The promise check with seeds 74 and 75](promise-check-with-seeds-74-and-75.md), and [with copies and salvages](promise-check-with-copies-and-salvages.md)
+- [The promise check with seeds 91 to 93](promise-check-with-seeds-91-to-93.md)
 - [One runner for three fault tests](one-runner.md)
 - [What the lab's tools share](lab-plumbing.md)
 - [The torture test](torture.md)
