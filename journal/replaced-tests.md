@@ -420,3 +420,7 @@ Layers that were reclaimed after the base are then missing, as the guide says. W
 
 `TestASaveOnAnotherShardWaitsForTheVerdictOnAReport` first flipped a bit, which a slow machine missed by asking the store instead of the shard. It then removed the object, and could pass on the store's word, on a finding, or on its own timeout.
 Now the store fails every read of the object, so no verdict can come and the store vouches for nothing. The save must be refused with `missing_layer`, and the verdict must follow once the store answers. It fails if `ConfirmLosses` leaves out suspects.
+
+## A copy of a disk for a power cut
+
+The write-ahead log's tests copied a disk while its files changed. They now take [one moment of it](tests-that-failed-by-chance.md#a-power-cut-that-took-two-moments).

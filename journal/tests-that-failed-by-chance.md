@@ -83,3 +83,13 @@ That does not show a channel's timer that is due when it is first read, which ma
 `TestTrash/ItYieldsToAQuota` got `quota_exceeded` once in CI, although its trash had yielded. Just before, it makes a request with a deadline of 200 ms.
 If that deadline passes while the shards are asked for room, the silence counts as a no, which the shard remembers for a second. Shard 0 may also fail to note that room is coming. We inferred that by reading.
 The question now has its own time limit, and outlives its caller. The test is unchanged.
+
+## A power cut that took two moments
+
+`TestEverySavedByteOutlastsAPowerCut` failed once in CI, with a stream "doubted after a mere power cut". On three busy cores it failed in 14 of 603 runs, each time with "the write-ahead log has lost its end".
+
+The test was wrong. It pauses writes and copies the disk file by file, while the log may be retiring a full file. The log clears its note of the last batch and then renames the file.
+The copy had the note from before the first step and the file from after the second. No power cut leaves that, and the log rightly took it for an old copy.
+
+The test now reads the disk until two readings are equal, so it has one moment, which may lie between any two steps. Its seed, rounds and demands are unchanged, and it passed 816 runs of 816 on the same cores.
+With the note cleared after the rename, as a planted bug, it failed in 12 of 131 runs. Waiting for the retirement would have been simpler, but could not have found that bug.

@@ -72,3 +72,13 @@ Time ran out in the third run of cb26539d, and in the first and third of 9b09dde
 | A cold start's first answer, in ms | 330, 299, 267 | 255, 257, 287 |
 
 A checkpoint now reads an ancestor's copy of each block that it leaves out, which is the likely cause of the slower turns. No fix was timed alone.
+
+The same commands later ran on cb26539d and 33d1b561.
+
+| In each run | cb26539d | 33d1b561 |
+|---|---|---|
+| A turn of work: the pause, in ms | 12.2, 16.6, 12.5 | 12.4, 18.5, 15.6 |
+| Until it is durable, in ms | 221, 218, 205 | **320, 323, 398** |
+| 1 GiB changed: the pause, in ms | 9.6, 12.3, 9.7 | 8.9, 13.3, 14.2 |
+| Until it is durable, in s | 3.28, 3.24, 3.49 | **3.91, 3.85, 3.51** |
+| A cold start's first answer, in ms | 270, 236, 318 | 270, 306, 262 |

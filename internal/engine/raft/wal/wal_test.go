@@ -4,17 +4,20 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/fstest"
 )
 
 func must(t *testing.T, err error) {
@@ -67,9 +70,7 @@ func (n *node) powerCut(writers ...*writer) (root string) {
 		defer w.files.Unlock()
 	}
 	root = n.TempDir()
-	for os.CopyFS(root, os.DirFS(n.root)) != nil { // a full file was being renamed
-		root = n.TempDir()
-	}
+	must(n.T, os.CopyFS(root, n.filesAtOneMoment()))
 	for _, w := range writers {
 		for _, c := range w.unsynced[:w.copied] {
 			f, err := os.OpenFile(filepath.Join(root, filepath.Base(w.dir), fmt.Sprintf(segmentName, c.segment)), os.O_WRONLY, 0)
@@ -79,6 +80,37 @@ func (n *node) powerCut(writers ...*writer) (root string) {
 		}
 	}
 	return root
+}
+
+// filesAtOneMoment reads the disk of a paused log, which may be retiring a full file. One reading can mix
+// files from before and after a step of that, as no power cut does. No step is undone, so two equal readings mix none.
+func (n *node) filesAtOneMoment() fstest.MapFS {
+	var earlier fstest.MapFS
+	for {
+		files, err := readTree(os.DirFS(n.root))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		must(n.T, err)
+		if reflect.DeepEqual(files, earlier) {
+			return files
+		}
+		earlier = files
+	}
+}
+
+func readTree(tree fs.FS) (fstest.MapFS, error) {
+	files := fstest.MapFS{}
+	return files, fs.WalkDir(tree, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		files[path] = &fstest.MapFile{Mode: entry.Type()}
+		if !entry.IsDir() {
+			files[path].Data, err = fs.ReadFile(tree, path)
+		}
+		return err
+	})
 }
 
 // A writer remembers what it has appended to a stream.
