@@ -4,7 +4,6 @@ Models that tested 61b201be and its successors left these leads. Each was seen o
 
 | Area | The lead |
 |---|---|
-| The example scheduler | After a salvage that has forgotten a sandbox, `sweep` takes it for deleted, and may discard its only copy. `fork` exits 0 if the name is an unrelated sandbox's. |
 | A reboot | With grants, a created volume that has no checkpoint needs `volume extend` before it is saved, even if the host was not fenced. The agent's refusals after a reboot carry no reason. |
 | A rescue | Setting aside a large `state` on a full disk was not tried, nor a flush that keeps failing while a volume keeps its writes. |
 | Import | It refuses a directory with over about 65,000 subdirectories. |

@@ -47,8 +47,14 @@ class Scheduler:
         self.sandboxes.create(name, template)
 
     def fork(self, name: str, new_name: str) -> None:
-        with contextlib.suppress(errors.AlreadyExistsError):  # an earlier run has made it
-            self.sandboxes.fork(self.sandboxes.get(name), new_name)
+        box = self.sandboxes.get(name)
+        try:
+            self.sandboxes.fork(box, new_name)
+        except errors.AlreadyExistsError:
+            # An earlier run may have forked an earlier head. Any other sandbox has a head that is no checkpoint of this one.
+            head = self.sandboxes.get(new_name).head
+            if new_name == name or all(checkpoint.id != head for checkpoint in self.sandboxes.log(box)):
+                raise
 
     def run(self, name: str, host: str) -> str:
         """Resumes a sandbox on a host, or moves it there. It returns the generation and the volume's directory."""
@@ -62,8 +68,8 @@ class Scheduler:
     def _open(self, box: Sandbox, host: str, *, take_over: int = 0) -> str:
         volume = self._volume(box, host)
         # The caller's reading of the sandbox may be older than the volume.
-        if volume and not writes(volume, self.sandboxes.get(box.id)):
-            self._retire(volume, box, host)  # A host has come back with a volume that was deposed meanwhile.
+        if volume and not writes(volume, latest := self.sandboxes.get(box.id)):
+            self._retire(volume, latest, host)  # A host has come back with a volume that was deposed meanwhile.
             volume = None
         if not volume:
             grant = self.cluster.sign_grant(host, sandbox=box, take_over=take_over)
@@ -130,7 +136,31 @@ class Scheduler:
                     volume.extend(self.cluster.sign_grant(host, snapshot=volume.info.snapshot, namespace=box.namespace))
             volume.extend(self.cluster.sign_grant(host, sandbox=rescued))
             save_recovered(volume, rescued.name)
+        elif self._may_be_forgotten(volume, box):
+            raise errors.UnsavedWritesError(
+                "the volume stays open, because a salvage may have made the catalog forget its work; "
+                "save it with --save-as, as docs/how-to/salvage.md says, or close it with --discard"
+            )
+        elif not box and not sequence_of(volume):
+            with contextlib.suppress(errors.UnsavedWritesError):
+                volume.close()  # Nothing shows that the sandbox was deleted, so a VM that runs is left alone.
         volume.close(discard=True)
+
+    def _may_be_forgotten(self, volume: Volume, box: Sandbox | None) -> bool:
+        """A sandbox that a salvage has lost is not found, like one that was deleted. But a deletion is remembered for an hour."""
+        if box and (box.generation < generation_of(volume) or box.sequence < sequence_of(volume)):
+            return True
+        if box and not volume.info.error:  # A volume whose layers the catalog has lost says so.
+            return False
+        if not sequence_of(volume):
+            return not box and volume.info.error.startswith(errors.NotGrantedError.reason)  # The catalog has lost its grant.
+        try:
+            self.cluster.get_snapshot(volume.info.snapshot)
+        except errors.SnapshotDeletedError:
+            return False
+        except errors.NotFoundError:
+            return True
+        return False
 
     def _create_empty(self, name: str) -> Sandbox:
         """Numbers the name if it has a checkpoint. That may be an interrupted rescue's, but nothing proves it."""
@@ -228,6 +258,10 @@ def save_recovered(volume: Volume, name: str) -> None:
 
 def generation_of(volume: Volume) -> int:
     return volume.info.sandbox.generation if volume.info.sandbox else 0
+
+
+def sequence_of(volume: Volume) -> int:
+    return volume.info.sandbox.sequence if volume.info.sandbox else 0
 
 
 def writes(volume: Volume, box: Sandbox) -> bool:

@@ -18,4 +18,4 @@ Both cases closed a volume with synced work that was not saved, and exited 0.
 A sandbox that is not found counts as gone only if the key can read the namespace of its volume's grant. Before `run`, `drain` or `recover` discards a volume, it reads the sandbox again, after the listing of volumes.
 Discarding only what the agent lists as deposed was not built, because the agent may not learn of that while a volume is idle.
 
-**Only read:** after a salvage that has forgotten a sandbox, a sweep takes that for deleted too.
+A sweep also took a sandbox that a salvage had forgotten for deleted. That has [its own fix](the-example-scheduler-discarded-what-a-salvage-forgot.md).
