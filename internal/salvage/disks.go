@@ -50,7 +50,7 @@ func (p *Plan) readDisks(ctx context.Context) error {
 	if p.Database == "" {
 		return nil
 	}
-	err := postgres.ReadShards(ctx, p.Database, func(s postgres.StoredShard) error {
+	unasked, err := postgres.ReadShards(ctx, p.Database, func(s postgres.StoredShard) error {
 		if err := p.checkCluster(s.Cluster); err != nil {
 			return err
 		}
@@ -59,6 +59,7 @@ func (p *Plan) readDisks(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("reading the old database: %w", err)
 	}
+	p.unaskedServers = unasked
 	return nil
 }
 

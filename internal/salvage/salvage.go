@@ -74,6 +74,8 @@ type Plan struct {
 	replicas   map[ids.Shard]replica
 	diskDamage map[ids.Shard][]error
 	shards     []*shard
+	// unaskedServers says why some hosts of the Database were passed over.
+	unaskedServers []error
 }
 
 // Prepare reads all that a salvage needs. The caller closes the plan.
@@ -182,6 +184,9 @@ func (p *Plan) findOtherShards(ctx context.Context) error {
 func (p *Plan) Account() (lines []string) {
 	if p.Store.UnfinishedSalvage() != "" {
 		lines = append(lines, "This takes the place of a salvage that was not finished.")
+	}
+	for _, err := range p.unaskedServers {
+		lines = append(lines, fmt.Sprintf("A host of the database is passed over, and whatever only it has is LOST: %v.", err))
 	}
 	for _, s := range p.shards {
 		lines = append(lines, s.account...)

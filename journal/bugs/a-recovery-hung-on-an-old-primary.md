@@ -20,4 +20,4 @@ Before it reads or writes, a recovery commits on the primary, and goes to anothe
 ## Limits
 
 - A role that may make no temporary table takes the first primary, as before.
-- `salvage --database` writes nothing, and still reads the first host that answers. That was only read, and not tried with an old primary.
+- `salvage --database` writes nothing, and so has [another fix](a-salvage-read-an-old-primary.md).

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 
 	"github.com/jackc/pgx/v5"
 
@@ -21,15 +22,33 @@ type StoredShard struct {
 }
 
 // ReadShards visits the shards of a database, as they are at one moment. It writes nothing.
-func ReadShards(ctx context.Context, url string, visit func(StoredShard) error) error {
-	connecting, cancel := context.WithTimeout(ctx, 4*timeout)
-	defer cancel()
+// It reads the server that chooseServer picks, and returns why each host was passed over that could not be asked.
+func ReadShards(ctx context.Context, url string, visit func(StoredShard) error) (unasked []error, _ error) {
 	settings, err := pgx.ParseConfig(url)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	settings.ConnectTimeout = timeout // for each host, so that a silent one leaves time for the next
-	conn, err := pgx.ConnectConfig(connecting, settings)
+	servers, unasked := askServers(ctx, settings)
+	if len(servers) == 0 {
+		return nil, errors.Join(unasked...)
+	}
+	chosen, err := chooseServer(servers)
+	if err != nil {
+		return nil, err
+	}
+	return unasked, readServer(ctx, chosen.settings, func(_ pgx.Tx, shards []StoredShard) error {
+		for _, s := range shards {
+			if err := visit(s); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// readServer lists the shards of one host. Their rows can be read until use returns.
+func readServer(ctx context.Context, settings *pgx.ConnConfig, use func(pgx.Tx, []StoredShard) error) error {
+	conn, err := pgx.ConnectConfig(ctx, settings)
 	if err != nil {
 		return err
 	}
@@ -41,6 +60,7 @@ func ReadShards(ctx context.Context, url string, visit func(StoredShard) error) 
 		if err != nil {
 			return err
 		}
+		var stored []StoredShard
 		for id := range ids.Shard(shards) {
 			s := StoredShard{Cluster: cluster, ID: id}
 			s.Each = func(visit func(key, value []byte) error) error {
@@ -52,11 +72,9 @@ func ReadShards(ctx context.Context, url string, visit func(StoredShard) error) 
 			if s.At, err = endOfLog(ctx, tx, id); err != nil {
 				return err
 			}
-			if err := visit(s); err != nil {
-				return err
-			}
+			stored = append(stored, s)
 		}
-		return nil
+		return use(tx, stored)
 	})
 }
 

@@ -16,15 +16,17 @@ func TestReadingTheShardsPassesASilentHost(t *testing.T) {
 	defer silent.Close()
 	_, port, _ := net.SplitHostPort(silent.Addr().String())
 	shards := 0
+	var unasked []error
 	url := strings.Replace(d.DatabaseURL(d.primary), "@", "@localhost:"+port+",", 1)
 	d.await("the second host is read", func() bool {
-		return ReadShards(t.Context(), url, func(StoredShard) error {
+		unasked, err = ReadShards(t.Context(), url, func(StoredShard) error {
 			shards++
 			return nil
-		}) == nil
+		})
+		return err == nil
 	})
-	if shards != 1 {
-		t.Errorf("it read %d shards", shards)
+	if shards != 1 || len(unasked) != 1 {
+		t.Errorf("it read %d shards, and passed over %v", shards, unasked)
 	}
 }
 
