@@ -30,7 +30,9 @@ func TestRestoringABackupBringsNoRetiredMasterKeyBack(t *testing.T) {
 	rollBack()
 
 	w.wantText(w.salvageAccount("--to", taken, "--yes", "--even-if-running"), "keys rotate", "nothing was changed")
-	w.wantText(localtest.Salvage(w, w.cluster, "--to", taken, "--disk", node.Dir), "The keyring passes")
+	w.wantText(w.salvageAccount("--to", taken, "--disk", node.Dir, "--yes", "--even-if-running"), "keys rotate", "nothing was changed")
+	w.cli(0, "keys", "rotate", "--nodes-stopped", "--config", node.Config)
+	localtest.Salvage(w, w.cluster, "--to", taken, "--disk", node.Dir)
 	w.wantText(w.cli(0, "keys", "status", "--config", node.Config), "wrapped by:  "+present)
 	w.host = w.register(w.Name(), "first")
 	w.wantFiles(snapshot.Id, want)

@@ -219,7 +219,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | During the upgrade from cb26539d, `node may-stop` allows a stop that takes a grown cluster's majority. | Fixed | `TestWithoutAListOfVotersEachSilentNodeMayBeOne` in `internal/cli` | When a node of cb26539d answers, a silent node counts as a voter even if it is none. | [Journal](../../journal/bugs/may-stop-allowed-a-stop-that-took-the-majority.md) |
 | Wrong answer | A repeated `Publish` of a Go `Draft` made a second snapshot, once the first was deleted and its token had expired. | Fixed | `TestARepeatedPublishBringsNoDeletedSnapshotBack` in `test` | A Draft whose layers are sealed keeps an expired token. | [Journal](../../journal/bugs/a-repeated-publish-made-a-second-snapshot.md) |
 | Wrong answer | A sandbox was created or forked on a layer that a reader had just reported. | Fixed | `TestANewSandboxWaitsForTheVerdictOnAReport` in `test` | They wait for the verdict, if the layer is on the source's shard. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
-| Hole | Restoring a backup brought a retired master key back. | Fixed | `TestRestoringABackupBringsNoRetiredMasterKeyBack` in `test`, `TestASalvageMovesTheKeyringOnlyToAMasterKeyThatTheClusterHasUsed` in `internal/security/keyring` | A salvage refuses a file whose last master key neither the bucket nor a disk has used. | [Journal](../../journal/bugs/a-backup-brings-a-retired-master-key-back.md) |
+| Hole | Restoring a backup brought a retired master key back. | Fixed | `TestRestoringABackupBringsNoRetiredMasterKeyBack` in `test`, `TestASalvageNeedsTheKeyringUnderTheLastMasterKey` in `internal/security/keyring` | A salvage refuses unless the file's last master key wraps the keyring. | [Journal](../../journal/bugs/a-backup-brings-a-retired-master-key-back.md) |
 | Hole | Clients send their API key to a server with a revoked node's certificate. | Fixed in part | `TestAClientSendsNoKeyToARevokedNode` in `test`, `TestWhatAnSDKTellsAServerEndsWithThatServersCertificate` in `test/sdk` | New clients with an API key need upgraded nodes. One HMAC at each end of a plain request. | [Journal](../../journal/bugs/clients-believe-a-revoked-node.md) |
 | Hole | The guard of imports passes private addresses in NAT64 or 6to4 form, and reserved networks. | Fixed | `TestOnlyPublicAndAllowedOriginsPass` in `internal/image` | A registry in a reserved network needs `--import-from`. | [Journal](../../journal/bugs/the-import-guard-passed-translated-addresses.md) |
 | Hole | A released hold gets fresh URLs while its shard is down, and a new hold after any `gc accept-loss` or a salvage. | Fixed in part | `TestAnUnrelatedLossGivesAReleasedHoldNoMoreAccess`, `TestAReleasedHoldGetsNoURLsWhileItsShardIsDown` and `TestASalvageGivesAReleasedHoldNoMoreAccess` in `test` | Each renewal checks its proof, and reads the bucket if its shard is down. An admin's release of a granted hold writes an object. | [Journal](../../journal/bugs/a-released-hold-still-reads.md) |
@@ -412,7 +412,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | A push exited with 1 when the store froze for a minute. | Fixed | `TestTheCheckOfAnIndexWaitsForAFrozenStore` in `volume/cache` |  | [Journal](../../journal/bugs/a-push-gave-up-on-a-frozen-store.md) |
 | Slight | A second rotation by the guide leaves the retired master key on every node. | Fixed | `TestTheRotationGuideNamesTheLineOfTheOldKey` in `test` |  | [Journal](../../journal/bugs/a-second-rotation-kept-the-retired-key.md) |
 | Slight | `status` can report an object as unaccounted for after it was deleted. | Fixed | `TestAnObjectThatWentAfterItsListingIsNotUnaccountedFor` in `internal/collector` | Eight listings for an object that has no row, and whose HEAD fails. | [Journal](../../journal/bugs/a-deleted-object-was-unaccounted-for.md) |
-| Slight | With a retired master key last in the file and a stale disk, a salvage moves the keyring back to that key. | Open | `TestAStaleDiskMovesNoKeyringBackToARetiredMasterKey` in `internal/security/keyring` |  | [Journal](../../journal/bugs/a-backup-brings-a-retired-master-key-back.md) |
+| Slight | With a retired master key last in the file and a stale disk, a salvage moved the keyring back to that key. | Fixed | `TestAStaleDiskMovesNoKeyringBackToARetiredMasterKey` in `internal/security/keyring` | A backup from before a rotation needs `keys rotate` first, even with disks. | [Journal](../../journal/bugs/a-backup-brings-a-retired-master-key-back.md) |
 
 ## Found since 1d1ce3a
 

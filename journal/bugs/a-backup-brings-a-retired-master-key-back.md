@@ -2,8 +2,8 @@
 
 - **Status:** fixed
 - **Found by:** A tester (a model).
-- **Tests:** `TestRestoringABackupBringsNoRetiredMasterKeyBack` in `test`, `TestASalvageMovesTheKeyringOnlyToAMasterKeyThatTheClusterHasUsed` in `internal/security/keyring`
-- **Cost:** A salvage during a rotation, or of an older backup with no disk, takes one more step.
+- **Tests:** `TestRestoringABackupBringsNoRetiredMasterKeyBack` in `test`, `TestASalvageNeedsTheKeyringUnderTheLastMasterKey` and `TestAStaleDiskMovesNoKeyringBackToARetiredMasterKey` in `internal/security/keyring`
+- **Cost:** A salvage during a rotation, or of a backup from before one, takes one more step.
 
 ## How it showed
 
@@ -22,13 +22,18 @@ A keyring under key A, and a file with A and B, can mean two things. The cluster
 | Always wrap by the file's last key | Rejected. In the second case every snapshot would depend on a file that the nodes and the safe copy may lack. `PutBack` already did that when it added root keys. |
 | Wrap by both | The retired key still opens it. |
 | Keep A, and warn | The hole stays under `--yes`. |
-| Wrap by the last key if the bucket or a disk shows it in use, and otherwise refuse | **Chosen.** A node's copy lists the bucket's master key first, so no format changes. |
+| Wrap by the last key if the bucket or a disk shows it in use, and otherwise refuse | Built first. It caused the bug below. |
+| Refuse unless the last key wraps the bucket's keyring | **Chosen.** Only `keys rotate` changes the master key. |
 
-The refusal names both ways out. The question before a salvage says when the master key changes.
+The refusal names both ways out.
+
+## The first fix trusted the order of the keys
+
+A tester (a model) put the retired key last in the file, and gave one disk from before the rotation. The salvage moved a live keyring back to that key, and nodes that had only the present key refused to start.
+With the keys' names swapped, these are the keyrings of a backup that is restored rightly, so no rule can tell the two apart. Refusing only when the disks disagree would miss a salvage whose disks are all stale. Counting rotations is a new format.
+So a salvage now never moves the keyring.
 
 ## Limits
 
 - A file that has only the backup's key is accepted, since the later key may be lost. If a disk shows another key, the salvage says so.
-- The file's order is the only record of which key is later. A tester (a model) showed what that costs: with the retired key last in the file and one disk from before the rotation, a salvage moves a live keyring back to that key. Nodes that have only the present key then refuse to start. Before this fix the keyring stayed.
-  **That is open** (`TestAStaleDiskMovesNoKeyringBackToARetiredMasterKey`). With the keys' names swapped, these are the keyrings of a backup that is restored rightly with one stale disk. So a fix must refuse that too, and would still miss a salvage whose disks are all stale, or must count rotations in the keyring, which is a new format. Neither was built.
 - A bucket that is rolled back under running nodes keeps its older master key, as does one that is only given to `recover`. Once that key has left the file, the nodes report it or refuse to start.

@@ -14,22 +14,22 @@ import (
 func FileIn(nodeDir string) string { return filepath.Join(nodeDir, "keyring.json") }
 
 // A Salvaged is the keyring with which a salvaged cluster starts. It has the root keys of the bucket and of
-// the old nodes' copies, under the last master key in the file. A bucket that has gone back may be under a retired one.
+// the old nodes' copies, under the bucket's master key.
 type Salvaged struct {
 	Ring *Ring
 
 	bucket  Bucket
 	masters []Key
-	// inBucket names the master key that wraps the bucket's keyring, and onDisks those that did when each copy was saved.
-	inBucket string
-	onDisks  []string
+	// onDisks names the master key that wrapped the bucket's keyring when each copy was saved.
+	onDisks []string
 }
 
 // ReadWithCopies is Read, and adds the root keys that only some nodes' directories have. It passes over
 // a copy that is missing or damaged, as its node would.
 //
-// It fails unless the bucket or a copy shows that the cluster has used the file's last master key. That key may have been
-// rotated to since a backup, and then the bucket's is retired. Or it may only have been added, and be in no other file.
+// It fails unless the file's last master key wraps the bucket's keyring. That key may have been rotated to since a backup,
+// and then the bucket's is retired. Or it may only have been added, or be a retired one in the wrong place. A copy cannot
+// say which, since it may be older or newer than the bucket.
 func ReadWithCopies(ctx context.Context, bucket Bucket, masterFile string, nodeDirs []string) (*Salvaged, error) {
 	masters, err := loadMasters(masterFile)
 	if err != nil {
@@ -43,17 +43,17 @@ func ReadWithCopies(ctx context.Context, bucket Bucket, masterFile string, nodeD
 	if err != nil {
 		return nil, err
 	}
-	s := &Salvaged{Ring: NewRing(roots[0], roots[1:]...), bucket: bucket, masters: masters, inBucket: masterName(master)}
+	s := &Salvaged{Ring: NewRing(roots[0], roots[1:]...), bucket: bucket, masters: masters}
+	if master != s.master() {
+		return nil, fmt.Errorf("it is wrapped by master key %s, and not by %s, the last in %s; nothing was changed. "+
+			"If that is the present key, give it to every new node, and run tidemark keys rotate --nodes-stopped first. "+
+			"If it is not, salvage with a copy of the file that has the present key last", masterName(master), masterName(s.master()), masterFile)
+	}
 	for _, dir := range nodeDirs {
 		err := s.learnFrom(FileIn(dir))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errDamaged) {
 			return nil, fmt.Errorf("%s: %w", FileIn(dir), err)
 		}
-	}
-	if last := masterName(s.master()); last != s.inBucket && !slices.Contains(s.onDisks, last) {
-		return nil, fmt.Errorf("it is wrapped by master key %s, and no --disk shows a rotation to %s, the last in %s; nothing was changed. "+
-			"If that is the present key, give it to every new node, and run tidemark keys rotate --nodes-stopped first. "+
-			"If it is not, salvage with a copy of the file that has the present key last", s.inBucket, last, masterFile)
 	}
 	return s, nil
 }
@@ -86,9 +86,6 @@ func (s *Salvaged) learnFrom(file string) error {
 // Account returns what an operator must read before PutBack, in lines.
 func (s *Salvaged) Account() (lines []string) {
 	last := masterName(s.master())
-	if last != s.inBucket {
-		lines = append(lines, fmt.Sprintf("The keyring passes from master key %s to %s, the last in the file. Every new node needs that key.", s.inBucket, last))
-	}
 	if slices.Contains(s.onDisks, last) {
 		return lines
 	}
@@ -99,7 +96,7 @@ func (s *Salvaged) Account() (lines []string) {
 	return lines
 }
 
-// PutBack writes the keyring to the bucket, unless that has all its root keys under its master key.
+// PutBack writes the keyring to the bucket, unless that has all its root keys.
 func (s *Salvaged) PutBack(ctx context.Context) error {
 	stored, version, err := read(ctx, s.bucket)
 	if err != nil {
@@ -112,10 +109,8 @@ func (s *Salvaged) PutBack(ctx context.Context) error {
 	if !agree(roots, s.Ring.all()) {
 		return ErrConflict
 	}
-	if len(roots) < len(s.Ring.all()) {
-		roots = s.Ring.all()
-	} else if master == s.master() {
+	if len(roots) >= len(s.Ring.all()) {
 		return nil
 	}
-	return s.bucket.WriteKeyring(ctx, encode(s.bucket.Repository(), roots, s.master()), version)
+	return s.bucket.WriteKeyring(ctx, encode(s.bucket.Repository(), s.Ring.all(), master), version)
 }

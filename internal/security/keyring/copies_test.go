@@ -5,11 +5,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
-func TestASalvageMovesTheKeyringOnlyToAMasterKeyThatTheClusterHasUsed(t *testing.T) {
+func TestASalvageNeedsTheKeyringUnderTheLastMasterKey(t *testing.T) {
 	bucket := &fakeBucket{}
 	retired, present := newKey(), newKey()
 	file := masterFile(t, retired)
@@ -33,14 +31,15 @@ func TestASalvageMovesTheKeyringOnlyToAMasterKeyThatTheClusterHasUsed(t *testing
 		want   Key // noMaster if the salvage is refused
 		says   string
 	}{
-		"a disk has seen the rotation":         {backup, []Key{retired, present}, []string{before, after, during}, present, "passes from"},
-		"the rotation may be unfinished":       {backup, []Key{retired, present}, []string{before, during}, noMaster, "keys rotate"},
-		"no disk is left":                      {backup, []Key{retired, present}, nil, noMaster, "keys rotate"},
-		"the file has a key that is unused":    {backup, []Key{retired, present, newKey()}, []string{after}, noMaster, "keys rotate"},
-		"the file is in the wrong order":       {rotated, []Key{present, retired}, []string{after}, noMaster, "present key last"},
-		"the present key is lost":              {backup, []Key{retired}, []string{after}, retired, "RETIRED"},
-		"a disk has missed the rotation":       {rotated, []Key{retired, present}, []string{before, after}, present, ""},
-		"the file lacks the key of a disk too": {rotated, []Key{present}, []string{before, after}, present, ""},
+		"a disk has seen the rotation":           {backup, []Key{retired, present}, []string{before, after, during}, noMaster, "keys rotate"},
+		"the wrong order, and only a stale disk": {rotated, []Key{present, retired}, []string{before}, noMaster, "present key last"},
+		"the rotation may be unfinished":         {backup, []Key{retired, present}, []string{before, during}, noMaster, "keys rotate"},
+		"no disk is left":                        {backup, []Key{retired, present}, nil, noMaster, "keys rotate"},
+		"the file has a key that is unused":      {backup, []Key{retired, present, newKey()}, []string{after}, noMaster, "keys rotate"},
+		"the file is in the wrong order":         {rotated, []Key{present, retired}, []string{after}, noMaster, "present key last"},
+		"the present key is lost":                {backup, []Key{retired}, []string{after}, retired, "RETIRED"},
+		"a disk has missed the rotation":         {rotated, []Key{retired, present}, []string{before, after}, present, ""},
+		"the file lacks the key of a disk too":   {rotated, []Key{present}, []string{before, after}, present, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bucket.data = c.stored
@@ -66,7 +65,6 @@ func TestASalvageMovesTheKeyringOnlyToAMasterKeyThatTheClusterHasUsed(t *testing
 }
 
 func TestAStaleDiskMovesNoKeyringBackToARetiredMasterKey(t *testing.T) {
-	bug := knownbug.Open(t, "salvage-trusts-the-order-of-keys")
 	bucket := &fakeBucket{}
 	retired, present := newKey(), newKey()
 	file := masterFile(t, retired)
@@ -82,6 +80,6 @@ func TestAStaleDiskMovesNoKeyringBackToARetiredMasterKey(t *testing.T) {
 		must(t, salvaged.PutBack(t.Context()))
 	}
 	if _, err := Read(t.Context(), bucket, masterFile(t, present)); err != nil {
-		bug.Fatalf("the present master key gives %v", err)
+		t.Fatalf("the present master key gives %v", err)
 	}
 }
