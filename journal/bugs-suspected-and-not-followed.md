@@ -10,5 +10,5 @@ Models that tested 61b201be and its successors left these leads. Each was seen o
 | `recover` | After the loss of all disks, removed founders appear in `status` again. |
 | `salvage` | The salvage of cb26539d ends a newer cluster before it refuses its format. |
 | `status` | For 3 to 10 s after an agent's restart, it omits that agent's volumes that are at risk. `gc resume` still waited. |
-| Deletions | A first call of `namespace delete --now` that is held up was not examined. On a slow link, `--now` may always refuse a sandbox that was opened and has no checkpoint. |
+| Deletions | On a slow link, `--now` may always refuse a sandbox that was opened and has no checkpoint. |
 | An old command line | Its push got "unknown holder" across a salvage, a recovery and an upgrade. |

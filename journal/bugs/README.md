@@ -42,6 +42,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | With grants, a rebooted host whose hold the catalog had lost fenced its last boot, and the layers under its synced writes were deleted. | Fixed | `TestSyncedWritesOutlastAPowerCutThatTakesTheirHold`, `TestTheLastBootIsNotFencedWhileARecoveredVolumeIsRefusedItsHold` in `internal/agent` | A volume's first `fsync` also syncs the journal of holds. The last boot keeps its holds and sandboxes while a recovered volume is refused a hold. | [Journal](../../journal/bugs/a-reboot-gave-up-a-lost-hold.md) |
 | Lost data | A purge that is held up on its way undoes an undeletion. | Fixed in part | `TestAPurgeWithASlowFirstTryUndoesNoUndeletion`, `TestAHeldUpCommandUndoesNoUndeletionOfASandbox` and `TestABrieflyHeldUpRmUndoesNoUndeletionOfASandboxWithNoCheckpoint` in `test` | A deletion just after another client's undeletion can be refused. | [Journal](../../journal/bugs/a-held-up-purge-undoes-an-undeletion.md) |
 | Lost data | The example scheduler discarded live writers that it could not read, or had read too early. | Fixed | `TestASweepLeavesTheSandboxesThatItsKeyCannotRead` and `TestAnOvertakenRunDiscardsNoWriter` in `internal/agent` | None. | [Journal](../../journal/bugs/the-example-scheduler-discarded-live-writers.md) |
+| Lost data | `namespace delete --now` destroys what is undeleted while it runs. | Fixed in part | `TestANamespacesDeletionSparesWhatComesBackFromTheTrashThatItHasFound` and `TestAHeldUpDeletionOfANamespaceUndoesNoUndeletion` in `test` | It fails if it meets an undeletion in the trash. | [Journal](../../journal/bugs/a-namespaces-deletion-undid-an-undeletion.md) |
 | Lost data | `salvage --database` read an old primary that was first in the URL. | Fixed | `TestReadingTheShardsTakesNoOldPrimary` in `internal/engine/postgres` | It asks every host, and refuses beside two primaries. | [Journal](../../journal/bugs/a-salvage-read-an-old-primary.md) |
 | Lost data | The example scheduler discarded the volumes whose work a salvage had forgotten. | Fixed | `TestASweepKeepsWhatASalvageHasForgotten` in `internal/agent` | A volume whose sandbox was purged over an hour before the sweep must be closed by hand. | [Journal](../../journal/bugs/the-example-scheduler-discarded-what-a-salvage-forgot.md) |
 | Lost data | A tool that read a VM's state hid its Firecracker, whose drive was then not synced. | Fixed | `TestAToolThatReadsAVMsStateDoesNotHideItsFirecracker` in `internal/agent` | None. | [Journal](../../journal/bugs/a-tool-hid-a-running-firecracker.md) |

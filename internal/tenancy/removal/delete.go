@@ -71,7 +71,7 @@ func Delete(ctx context.Context, cluster Cluster, req *api.DeleteNamespaceReques
 		cluster: cluster, req: req, emptiesTrash: page.Stage <= liveSandboxes,
 		reply: &api.DeleteNamespaceResponse{}, uncited: map[string]uint64{}, fewerNames: map[string]uint64{},
 	}
-	if err := forEach(page.Sandboxes, func(box *api.DeleteSandboxRequest) error { return d.deleteSandbox(ctx, box) }); err != nil {
+	if err := forEach(page.Sandboxes, func(box *api.DeleteSandboxRequest) error { return d.deleteSandbox(ctx, page, box) }); err != nil {
 		return nil, err
 	}
 	if err := forEach(page.Snapshots, func(s *api.Snapshot) error { return d.deleteSnapshot(ctx, page, s) }); err != nil {
@@ -238,10 +238,14 @@ func (d *deletion) stay() (milliseconds int64, _ api.TrashMode) {
 	return api.DefaultTrash.Milliseconds(), api.TrashMode_TRASH_MODE_UNSPECIFIED
 }
 
-func (d *deletion) deleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest) error {
+func (d *deletion) deleteSandbox(ctx context.Context, page *api.NamespaceDeletionPage, req *api.DeleteSandboxRequest) error {
 	req.Caller = d.req.Caller
 	req.TrashForMs, req.TrashMode = d.stay()
 	_, err := d.cluster.DeleteSandbox(ctx, req)
+	hasChanged := api.ReasonOf(err) == api.SandboxTaken || api.ReasonOf(err) == api.SandboxMoved
+	if wasInTrash := page.Stage <= trashedSnapshots; wasInTrash && hasChanged {
+		return stopFor(api.SandboxMoved, req.Sandbox)
+	}
 	return d.note(req.Sandbox, &d.reply.Sandboxes, err)
 }
 
@@ -269,10 +273,19 @@ func (d *deletion) deleteSnapshot(ctx context.Context, page *api.NamespaceDeleti
 		d.uncited[s.Id] = refusal.Serial
 		return nil
 	}
+	if d.emptiesTrash && api.ReasonOf(err) == api.SnapshotUndeleted {
+		return stopFor(api.SnapshotUndeleted, s.Id)
+	}
 	if wasLive := !d.emptiesTrash; wasLive && reply.GetReplacedBy() != "" { // The listing may have missed a squash's copy.
 		d.leave(reply.ReplacedBy, api.LeftChanged)
 	}
 	return d.note(s.Id, &d.reply.Snapshots, err)
+}
+
+// stopFor ends a deletion because something has come back from the trash. Listing it as left would not spare it,
+// since a later stage would find it among the live ones, and destroy it.
+func stopFor(reason api.Reason, id string) error {
+	return api.Errorf(reason, "%s was undeleted while its namespace was being deleted, so the deletion has stopped; run it again if you still mean it", id)
 }
 
 func (d *deletion) ownsAll(names []string) bool {
