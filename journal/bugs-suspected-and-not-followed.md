@@ -6,9 +6,6 @@ Models that tested 61b201be and its successors left these leads. Each was seen o
 |---|---|
 | A reboot | With grants, a created volume that has no checkpoint needs `volume extend` before it is saved, even if the host was not fenced. The agent's refusals after a reboot carry no reason. |
 | A rescue | Setting aside a large `state` on a full disk was not tried, nor a flush that keeps failing while a volume keeps its writes. |
-| Import | It refuses a directory with over about 65,000 subdirectories. |
-| `recover` | After the loss of all disks, removed founders appear in `status` again. |
 | `salvage` | The salvage of cb26539d ends a newer cluster before it refuses its format. |
-| `status` | For 3 to 10 s after an agent's restart, it omits that agent's volumes that are at risk. `gc resume` still waited. |
 | Deletions | On a slow link, `--now` may always refuse a sandbox that was opened and has no checkpoint. |
 | An old command line | Its push got "unknown holder" across a salvage, a recovery and an upgrade. |

@@ -414,6 +414,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | A second rotation by the guide leaves the retired master key on every node. | Fixed | `TestTheRotationGuideNamesTheLineOfTheOldKey` in `test` |  | [Journal](../../journal/bugs/a-second-rotation-kept-the-retired-key.md) |
 | Slight | `status` can report an object as unaccounted for after it was deleted. | Fixed | `TestAnObjectThatWentAfterItsListingIsNotUnaccountedFor` in `internal/collector` | Eight listings for an object that has no row, and whose HEAD fails. | [Journal](../../journal/bugs/a-deleted-object-was-unaccounted-for.md) |
 | Slight | With a retired master key last in the file and a stale disk, a salvage moved the keyring back to that key. | Fixed | `TestAStaleDiskMovesNoKeyringBackToARetiredMasterKey` in `internal/security/keyring` | A backup from before a rotation needs `keys rotate` first, even with disks. | [Journal](../../journal/bugs/a-backup-brings-a-retired-master-key-back.md) |
+| Slight | For some seconds after an agent's restart, `status` omits its problems. | Open | `TestStatusNamesAHostAtRiskThroughItsAgentsRestart` in `internal/agent` |  | [Journal](../../journal/bugs/a-restarted-agent-reports-no-problems.md) |
 
 ## Found since 1d1ce3a
 
