@@ -429,3 +429,4 @@ The write-ahead log's tests copied a disk while its files changed. They now take
 `TestRestoringABackupBringsNoRetiredMasterKeyBack` and `TestASalvageMovesTheKeyringOnlyToAMasterKeyThatTheClusterHasUsed` demanded that a salvage move the keyring to the file's last key if a disk had seen that in use.
 [That was a bug](bugs/a-backup-brings-a-retired-master-key-back.md#the-first-fix-trusted-the-order-of-the-keys), since the disk may be the older one. Both now demand a refusal there. The first then runs `keys rotate`, as the refusal says, and its demands at the end are unchanged.
 The second is now `TestASalvageNeedsTheKeyringUnderTheLastMasterKey`, and has one more case.
+`TestARetiredMasterKeyOpensNoRootKeyThatASalvagePutsBack` got the same refusal and rotation, and its demands at the end are unchanged too.

@@ -548,7 +548,12 @@ func TestARetiredMasterKeyOpensNoRootKeyThatASalvagePutsBack(t *testing.T) {
 	must(t, node.refresh(t.Context()))
 
 	bucket.data = backup
-	salvaged, err := ReadWithCopies(t.Context(), bucket, file, []string{filepath.Dir(o.CacheFile)})
+	disks := []string{filepath.Dir(o.CacheFile)}
+	if _, err := ReadWithCopies(t.Context(), bucket, file, disks); err == nil {
+		t.Fatal("the salvage goes on under the retired key")
+	}
+	must(t, Rotate(t.Context(), bucket, file))
+	salvaged, err := ReadWithCopies(t.Context(), bucket, file, disks)
 	must(t, err)
 	must(t, salvaged.PutBack(t.Context()))
 	_, err = Read(t.Context(), bucket, masterFile(t, retired))
