@@ -97,6 +97,7 @@ That is the cause of [the hold that a lost forward leaves](bugs/a-lost-forward-l
 
 The audit excuses such a repeat if the shard of the layers or of their parent was recovered. For a root, `loss.mayUndo` does not count the holder's shard, which plays the parent's part.
 Promise 100 lets a recovery undo an add that the bucket lacked. So either forwards must wait for the bucket, or a replacement of the checker should excuse that repeat alone, and go on judging the first hold.
+The cause has since been [staged on real nodes](bugs/a-lost-forward-leaves-a-hold.md#it-is-a-wrong-answer-too).
 
 ## `audit-tenants`: expiries were late again
 

@@ -14,7 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// forwardAdd sends an AddLayers on. The choice of its shard was early, and if that were lost, a retry
+// forwardAdd sends an AddLayers on. The choice of its shard may have been early, and if that were lost, a retry
 // could be granted elsewhere. So a refusal waits until the choice is shipped (I8).
 func (s *Shard) forwardAdd(ctx context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
 	reply, err := s.Peers.AddForwarded(ctx, req)

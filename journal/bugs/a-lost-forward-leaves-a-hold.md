@@ -1,10 +1,9 @@
 # A lost forward leaves a hold
 
-- **Status:** fixed in part
+- **Status:** fixed, except under `wait_for_store = "never"`
 - **Found by:** The promise check, run by a model.
-- **Tests:** `TestRecoverReleasesAnAddWhoseForwardWasLost` in `client`. `TestRecoverReleasesAShippedAddWhoseForwardWasLost` is expected to fail.
-
-- **Cost:** None.
+- **Tests:** `TestATicketHoldersForwardOutlivesARecovery` in `internal/shard`, and `TestRecoverReleasesAnAddWhoseForwardWasLost` in `client`. `TestAForwardOutlivesARecoveryOfNodesThatNeverWait` and `TestRecoverReleasesAShippedAddWhoseForwardWasLost` are expected to fail.
+- **Cost:** A ticket holder's add that is forwarded waits for one write of the log, as other callers' did already. That was not timed. Pins, and the layers of sandboxes, are never forwarded.
 
 ## How it showed
 
@@ -17,23 +16,41 @@ The next server's journal had one request left, which waited for shard 1. The ho
 
 This is inferred from that record and the code, and was then shown against a fake node. The record has no calls of agents.
 
-A forward may be answered early, and its choice is not repeatable. So the forwarding shard can lose it, and then decides a repeat afresh: it keeps the layers itself, or refuses because a cited hold has ended.
+A forward could be answered early, and its choice is not repeatable. So the forwarding shard could lose it, and then decided a repeat afresh: it keeps the layers itself, or refuses because a cited hold has ended.
 The receipt meanwhile gets a successor from the other shard. `Recover` released only what the token led to, and the ledger forgot the successor after a refusal.
 
 A wrong guess was that the forward's record had expired. The token window was an hour.
 
+## It is a wrong answer too
+
+The audit's `TestRecoveryOfSomeShards` [met it three times](../promise-check-with-seeds-91-to-93.md): the repeat of a root's add got a second hold, or `holder_fenced`. No data was lost.
+
+A model then staged that on three real nodes with two shards. The bucket refuses the head of the holder's shard alone. A root is forwarded, and the other shard ships it. All disks are lost, `recover` runs, the host is fenced, and the add is repeated.
+That test is in [the patch below](../../lab/alternatives/forward-again.patch). Each cell is two runs.
+
+| | Before | Forwards wait | And with that patch |
+|---|---|---|---|
+| A ticket, with the default settings | `holder_fenced` | No forward is answered | Not run |
+| `wait_for_store = "never"` | `holder_fenced` | `holder_fenced` | The first hold |
+| The same, with the forward shipped | The first hold | The first hold | Not run |
+
 ## Fix
 
+A forward waits until it is shipped, also for a ticket holder. No receipt could restore it. A shard that cannot write its head forwards nothing, so that its adds stay early.
+
+The Go SDK had been mended first, and that still serves where a forward is early.
 If a repeat does not reach the shard of the first answer, `Recover` releases that first hold too, or its successor. It does not if a running owner may be reading through it.
 
 ## What is left
 
-The ledger knows the first hold only if the answer came, and only until the other shard has shipped it. Otherwise nobody does.
+Under `wait_for_store = "never"`, adds must go on while the bucket is down (promise 104), so forwards stay early. A repeat can then get another answer.
+The first hold can stay too: the SDK's ledger knows it only if the answer came, and only until the other shard has shipped it. An `unwanted` repeat is also forwarded early, since its caller only releases the hold.
 
-| Option, not built | Why not |
+| Option | What it showed |
 |---|---|
-| Have every forward wait for the bucket | That is the root. It changes which answers may be early, so it needs the model `tail`, and it would stop some creations and extensions of volumes in an outage. |
-| Keep each hold's ID in the journal | A new field, and it does not cover an answer that never came. |
+| Forwards wait there too | Not built. `TestResumesByNameGoOnWhileTheBucketIsDown` demands a forward in an outage, which is when the audit loses them. |
+| Forward nothing that may be early | Built, and dropped. The audit would pass, but only because the add stays on the shard that loses it. Its repeat still gets a second hold, and the layers are lost as well. |
+| [Forward a token again](../../lab/alternatives/forward-again.patch) if it is older than the last doubt and has no record | Built. The token's hash names the shard, so the staged case passes. But with a fourth shard in use it missed 479 of 662 lost forwards. It also sent 662 of 1,000 such adds to shards that were silent, where they would wait, against promise 37. |
+| Ask every shard for such a token | Whole, but it needs a new call, and any shard that is down would hold up those adds. |
 
-The audit's `TestRecoveryOfSomeShards` met the same root twice with seed 91, under `wait_for_store = "never"`. The repeat of a root's add got a second hold, or `holder_fenced`. No data was lost.
-Its checker excuses that for a lost parent's shard, and not for a lost holder's shard. It is unchanged, so it will fail again now and then.
+The audit's checker excuses such a repeat for a lost parent's shard, and not for a lost holder's shard. It is unchanged, so `TestRecoveryOfSomeShards` will fail again now and then. `make test-audit` does not run it.
