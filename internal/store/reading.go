@@ -26,6 +26,9 @@ const (
 	maxStreams      = 128
 	maxCallStreams  = 64
 	maxLayerStreams = 8
+	// maxBatchStreams is for all batches of calls together. One that hangs leaves some for the other batches,
+	// and any number leave some for seals.
+	maxBatchStreams = 96
 	// A reading may lie unused for leastPause, and for pauseFactor times as long as it has been in use.
 	leastPause, pauseFactor = time.Minute, 10
 )
@@ -61,10 +64,11 @@ type objectReading struct {
 
 // readings are a node's unfinished readings. The zero value is ready for use.
 type readings struct {
-	mu      sync.Mutex
-	byLayer map[ids.Layer]*reading
-	uses    uint64
-	streams *semaphore.Weighted
+	mu           sync.Mutex
+	byLayer      map[ids.Layer]*reading
+	uses         uint64
+	streams      *semaphore.Weighted
+	batchStreams *semaphore.Weighted
 }
 
 // of finds or begins the reading of a layer. To make room, it forgets the least recently used
@@ -75,6 +79,7 @@ func (r *readings) of(id ids.Layer) *reading {
 	if r.byLayer == nil {
 		r.byLayer = map[ids.Layer]*reading{}
 		r.streams = semaphore.NewWeighted(maxStreams)
+		r.batchStreams = semaphore.NewWeighted(maxBatchStreams)
 	}
 	now := time.Now()
 	if earlier := r.byLayer[id]; earlier != nil && earlier.abandoned(now) {
@@ -190,6 +195,12 @@ func (l *Layers) readObject(ctx context.Context, id ids.Layer, n int, size int64
 		return fmt.Errorf("%w: %w", errNoStream, err)
 	}
 	defer callStreams.Release(1)
+	if isInBatch := ctx.Value(callsKey{}) != nil; isInBatch {
+		if err := l.readings.batchStreams.Acquire(ctx, 1); err != nil {
+			return fmt.Errorf("%w: %w", errNoStream, err)
+		}
+		defer l.readings.batchStreams.Release(1)
+	}
 	if err := l.readings.streams.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("%w: %w", errNoStream, err)
 	}

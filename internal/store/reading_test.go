@@ -133,6 +133,30 @@ func TestABatchOfCallsLeavesStreamsForOthers(t *testing.T) {
 	})
 }
 
+func TestSeveralBatchesThatHangLeaveStreamsForSeals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batches, calls = 3, 32
+		layers, bucket := rottingLayers()
+		sealed := bucket.add(1, 50)
+		var stuck []schema.Layer
+		for serial := range uint64(8 * batches * calls) {
+			stuck = append(stuck, bucket.add(serial+2, 8<<10))
+		}
+		layers.guards[0].Bucket = hanging{rotting{bucket}, layers.repository.PartKey(sealed.ID, 0), time.Minute}
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for chain := range slices.Chunk(stuck, 8) {
+			readers.Go(func() { _, _ = layers.ReadAll(AmongCalls(t.Context(), calls), chain) })
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if verdicts, err := layers.ReadAll(ctx, []schema.Layer{sealed}); !verdicts[sealed.ID] {
+			t.Errorf("another caller got %v", err)
+		}
+	})
+}
+
 // A rule leaves a huge layer to its next pass, which may come after other namespaces' long turns.
 func TestALongReadingOutlastsALongPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -40,7 +40,8 @@ A tester (a model) found two hangs in it.
 
 **One tenant took all of a node's read streams.** A batch made 32 calls, each allowed 64 streams, so hanging layers of eight parts took all 128. On a store with no checksums, other tenants' saves then waited 13 s, once a minute.
 The calls of a batch now divide one call's streams equally (`store.AmongCalls`, `TestABatchOfCallsLeavesStreamsForOthers`). One pool for the batch was rejected, since a sandbox whose objects hang would take it from the tenant's other sandboxes.
-It costs a layer in a full batch six of its eight streams. Two batches that hang at once can still take all the node's streams, as any two calls can.
+It costs a layer in a full batch six of its eight streams.
+Two batches that hung at once still took all 128, so all batches together now have 96 (`TestSeveralBatchesThatHangLeaveStreamsForSeals`). One that hangs leaves 32 of those to the others. Two still delay the other batches, but no seal.
 
 **`prune --named` never gave up on an unreadable layer.** It deletes a named snapshot by a call of its own, which had not read the store before. That call now gives up as the others do (`TestPruneGivesUpOnAnUnreadableCheckpointAfterANamedOne`).
 
