@@ -28,16 +28,7 @@ func TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit(t *testing.T) {
 
 	c.stop(c.nodes[2])
 	lost.Store(int64(time.Minute))
-	c.eventually(func() error {
-		after, _ := c.begin()
-		if after.ColdStart() == before.ColdStart() {
-			return errors.New("the shard goes on as after a failover")
-		}
-		if after.KeptSince() != 0 {
-			t.Fatal("the shard says that it has lost nothing")
-		}
-		return nil
-	})
+	c.awaitColdStartAfter(before.ColdStart())
 	c.want(0, "k", "shipped")
 	for i, want := range []uint64{1, 0} {
 		if got := c.nodes[i].engine.Load().peers.Lapses(); got != want {
@@ -46,7 +37,40 @@ func TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit(t *testing.T) {
 	}
 }
 
-// A follower acknowledges a commit, and is then resumed from an earlier snapshot, with its clock moved forward. All that is
+// The first node is resumed from an old snapshot, and its clock is moved forward to agree with the second's. So both clocks leap together.
+func TestAResumedNodeWhoseClockWasMovedForwardVouchesForNoCommit(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.steadyLeaders()
+	c.bucket.onlyTickets.Store(true)
+	var passed atomic.Int64
+	c.tuning.since = func(began time.Time) time.Duration { return time.Since(began) + time.Duration(passed.Load()) }
+	c.start(c.nodes...)
+	c.writeShipped(0, "k", "shipped")
+	c.awaitKeepers()
+	before, _ := c.begin()
+
+	c.stop(c.nodes[2])
+	passed.Store(int64(time.Hour))
+	c.awaitColdStartAfter(before.ColdStart())
+	c.want(0, "k", "shipped")
+}
+
+// awaitColdStartAfter waits until the shard has started cold, and requires that nobody has vouched for its log.
+func (c *testCluster) awaitColdStartAfter(before uint64) {
+	c.eventually(func() error {
+		after, _ := c.begin()
+		if after.ColdStart() == before {
+			return errors.New("the shard goes on as after a failover")
+		}
+		if after.KeptSince() != 0 {
+			c.Fatal("the shard says that it has lost nothing")
+		}
+		return nil
+	})
+}
+
+// A follower acknowledges a commit, and is then resumed from a snapshot that is seconds old, with its clock moved forward. All that is
 // left of its lost time is that acknowledgement. So the test keeps the commit from the follower, and acknowledges it in its name.
 func TestAResumedNodeWhoseClockShowsNoGapVouchesForNoCommit(t *testing.T) {
 	t.Parallel()

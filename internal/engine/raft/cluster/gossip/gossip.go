@@ -56,8 +56,10 @@ type Peers struct {
 	opts    Options
 	leaders atomic.Pointer[map[ids.Shard]string]
 	lists   atomic.Pointer[map[ids.Shard]cluster.Members] // the same map as members, for readers that take no lock
-	lapses  atomic.Uint64
-	hinting sync.Mutex // keeps an older set of leaders from replacing a newer
+	lapses  atomic.Uint64                                 // those that other nodes' clocks have shown
+	pauses  atomic.Uint64                                 // the other lapses
+	awakeAt atomic.Int64                                  // an uptime at which this node ran
+	hinting sync.Mutex                                    // keeps an older set of leaders from replacing a newer
 
 	mu          sync.Mutex
 	peers       map[string]*peer
@@ -124,6 +126,7 @@ func (p *Peers) Run(ctx context.Context) {
 	defer watchers.Wait()
 	defer close(p.ended)
 	watchers.Go(func() { p.remember(ctx) })
+	watchers.Go(func() { p.watchPauses(ctx) })
 	for ctx.Err() == nil {
 		changed := p.Changed()
 		p.mu.Lock()

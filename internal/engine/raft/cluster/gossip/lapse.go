@@ -63,7 +63,10 @@ func (c comparison) mostAt(own reading) reading {
 }
 
 // Lapses counts the times that this node has found that it may have forgotten something. It takes no lock.
-func (p *Peers) Lapses() uint64 { return p.lapses.Load() }
+func (p *Peers) Lapses() uint64 {
+	p.checkPause(p.opts.Self.Clock.read().Uptime)
+	return p.lapses.Load() + p.pauses.Load()
+}
 
 // CheckClock looks for a lapse, given the Header of another node.
 func (p *Peers) CheckClock(header http.Header) {
@@ -92,6 +95,11 @@ func (p *Peers) checkClock(url string, other reading) {
 		peer.clocks.other.Uptime += leap
 	}
 	p.opts.Log.Warn("this machine was suspended, or resumed from a snapshot, so its replicas start again", "lost", leap, "against", url)
+	p.announceLapse()
+}
+
+// announceLapse is called with mu locked.
+func (p *Peers) announceLapse() {
 	signal(&p.changed)
 	if p.opts.OnLapse != nil {
 		p.opts.OnLapse()
