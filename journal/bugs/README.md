@@ -49,7 +49,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
 | Lost data | The host's `sync` and `sync -f` do not sync a volume. | Open | `TestASyncOfTheWholeMountKeepsItsWrites` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
 | Lost data | After a file was removed on a full state disk, a reboot made all of its volume's synced writes unusable. | Fixed | `TestACutThatTheLogHasNoRoomForLosesNoFlushedWrite` in `internal/agent/overlay` | Another sync and a flush, only on a full disk. | [Journal](../../journal/bugs/a-removal-on-a-full-disk-cost-all-synced-writes.md) |
-| Lost data | A node that was resumed from its memory lost an open volume's layers. | Fixed in part | `TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit` and `TestAResumedNodeWhoseClockShowsNoGapVouchesForNoCommit` in `internal/engine/raft` | A node whose monotonic clock stands still for a second, as in a paused VM, passes the start gate again. If a majority does, deletion waits for a roll call. | [Journal](../../journal/bugs/a-node-was-resumed-from-its-memory.md) |
+| Lost data | A node that was resumed from its memory lost an open volume's layers. | Fixed in part | `TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit`, `TestAResumedNodeWhoseClockWasMovedForwardVouchesForNoCommit` and `TestAResumedNodeWhoseClockShowsNoGapVouchesForNoCommit` in `internal/engine/raft` | A node whose monotonic clock stands still for a second, as in a paused VM, or whose process does for a minute, passes the start gate again. If a majority does, deletion waits for a roll call. | [Journal](../../journal/bugs/a-node-was-resumed-from-its-memory.md) |
 | Lost data | A sandbox's volume with a lost head is still closed while the catalog is silent. | Fixed | `TestASandboxsLostHeadKeepsItsVolumeThroughAnOutage` and `TestARebootKeepsASandboxsVolumeAfterItsLossIsAccepted` in `internal/agent` | While the catalog or the bucket is down, a sandbox's volume that has saved writes closes only with `--discard`. | [Journal](../../journal/bugs/known-damage-was-not-asked-about.md) |
 | Lost data | `salvage --disk` on a backup deleted a sandbox's last whole checkpoint from it. | Fixed | `TestASalvageOfDisksGivesUpNoLastSnapshotThatABackupHas` in `test` | Such a salvage needs `--to` or `--give-up-older`. The check asks the store about snapshots that differ. | [Journal](../../journal/bugs/a-salvage-of-disks-deleted-what-a-backup-had.md) |
 | Lost data | Rules deleted the last whole checkpoints of a sandbox whose head was lost, and no tool named it. | Fixed | `TestASandboxWithALostHeadIsNamedAndKeepsItsCheckpoints` in `test` | A flag and an index in format 12. Two more reads for each earlier checkpoint that is listed or deleted. | [Journal](../../journal/bugs/a-rule-emptied-a-sandbox-with-a-lost-head.md) |
@@ -127,6 +127,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | The automatic fence of such a holder ended a new hold. | Fixed | None. That fence was undone. | The leak is back. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
 | Lost data | A command's own fence of its holder ended a new hold. | Fixed | `TestACommandThatEndsSparesANewHoldOfItsHolder` in `test` | Such a holder counts for a minute more, and stays if its last report is lost. | [Journal](../../journal/bugs/a-command-fenced-its-holder-by-a-listing.md) |
 | Wrong answer | The example scheduler's `fork` succeeded if an unrelated sandbox had the name. | Fixed | `TestARepeatedForkTakesNoOtherSandboxForItsOwn` in `internal/agent` | None. | [Journal](../../journal/bugs/the-example-schedulers-fork-took-any-sandbox-for-its-own.md) |
+| Wrong answer | A shard that loses a forward answers a repeated add afresh, and leaves a hold on the other shard. That is left under `wait_for_store = "never"`. | Fixed in part | `TestATicketHoldersForwardOutlivesARecovery` and `TestAForwardOutlivesARecoveryOfNodesThatNeverWait` in `internal/shard`; `TestRecoverReleasesAShippedAddWhoseForwardWasLost` in `client` | A ticket holder's add that is forwarded waits for the bucket. | [Journal](../../journal/bugs/a-lost-forward-leaves-a-hold.md) |
 | Wrong answer | A VM that shared a volume's read-only drive was saved as that volume's, and killed. | Fixed | `TestAVMThatSharesAVolumesDriveIsNotTakenForItsOwn` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Wrong answer | After a recovery, a fork of a volume that had just been extended got `not_granted`. | Fixed | `TestAForkIsGrantedAfterItsOriginalsExtensionWasLost` in `internal/agent` | None. | [Journal](../../journal/bugs/a-fork-cited-a-lost-extension.md) |
 | Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Fixed in part | `TestAQEMUThatItsOwnerStopsDuringACaptureStaysStopped`, `TestAFirecrackerThatItsOwnerPausesDuringACaptureStaysPaused`, `TestTheOwnersPauseDuringACaptureIsKept` in `internal/agent` | The owner's requests wait during a capture. Firecracker's API is traced during the pause. | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
@@ -320,9 +321,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | After a salvage of a restore that 1eaaa134 had just begun, `gc accept-loss` waits for ever. | Fixed | `TestADropThatASalvageInheritedWithNoVersionEnds` in `internal/shard` |  | [Journal](../../journal/bugs/a-salvaged-restore-never-finished-dropping.md) |
 | Hang | Python and TypeScript gave up on slow calls that wait for every shard, such as `SetRetention`. | Fixed | `TestCallsThatWaitForEveryShardAreNotGivenUp` and `TestTheSDKsAgreeOnWhichCallsAreLong` in `test/sdk` | These calls now try for 90 s. | [Journal](../../journal/bugs/the-sdks-disagreed-about-long-calls.md) |
 | Hang | A sealed Go `Draft` keeps getting `token_expired` once its `Publish` has. | Open | `TestASealedDraftIsPublishedAfterItsUnusedTokenHasExpired` in `test` |  | [Journal](../../journal/bugs/a-sealed-draft-keeps-an-expired-token.md) |
-| Hang | One tenant's hanging expired checkpoints took all of a node's read streams. | Fixed | `TestABatchOfCallsLeavesStreamsForOthers` in `internal/store` | A layer in a full batch is read with two streams. | [Journal](../../journal/bugs/checkpoints-expired-before-a-lost-head-was-noticed.md) |
+| Hang | One tenant's hanging expired checkpoints took all of a node's read streams. | Fixed | `TestABatchOfCallsLeavesStreamsForOthers` and `TestSeveralBatchesThatHangLeaveStreamsForSeals` in `internal/store` | A layer in a full batch is read with two streams, and all batches together with 96. | [Journal](../../journal/bugs/checkpoints-expired-before-a-lost-head-was-noticed.md) |
 | Hang | `prune --named` never gave up on an unreadable layer. | Fixed | `TestPruneGivesUpOnAnUnreadableCheckpointAfterANamedOne` in `test` | None. | [Journal](../../journal/bugs/checkpoints-expired-before-a-lost-head-was-noticed.md) |
-| Leak | A shard that loses a forward leaves a hold on the other shard. | Fixed in part | `TestRecoverReleasesAShippedAddWhoseForwardWasLost` in `client` | None. | [Journal](../../journal/bugs/a-lost-forward-leaves-a-hold.md) |
 | Leak | A leader whose clock is far ahead leaves a link's small row until that date. | Open | `TestASealUnderAFastClockDatesNoTokenFarAhead` in `internal/shard` |  | [Journal](../../journal/bugs/a-fast-clock-dated-a-links-token-far-ahead.md) |
 | Leak | Each checkpoint with a wrong `--firecracker-dir` left another copy of the VM's memory there. | Fixed | `TestCheckpointsWithAWrongDirectoryDoNotFillIt` in `internal/agent` | None | [Journal](../../journal/bugs/a-wrong-directory-filled-with-copies-of-memory.md) |
 | Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Fixed | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test`, `TestAHoldThatIsTakenAfterTheListingSparesItsHolder` in `internal/shard` | 400 new containers an hour, and not 500. A new table, and a new call between shards. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |

@@ -50,7 +50,21 @@ A third run, in which the store only pauses, gives them those bytes too. A node 
 |---|---|
 | A nonce or a lease in the bucket | The copy has it. |
 | Pinning the store's address or certificate | Behind a gateway neither changes, and healthy stores change both. |
-| Watching the time of the bucket's marker | It would notice a copy that was made through the S3 API, but not one that keeps times, as this one did. Not built. |
+| Watching the time of the bucket's marker | It would notice a copy that was made through the S3 API, but not one that keeps times, as this one did. [It was built later.](#an-attempt) |
 | Reading from the original too | No address leads there. |
 
 What can be saved is the way out, and [its runbook was wrong](a-runbook-salvaged-the-wrong-log.md).
+
+## An attempt
+
+[`marker-date.patch`](../../lab/alternatives/marker-date.patch) has each seal read the marker's date, and refuse if that is not the one which the node first saw. It needs nothing new in the protocol or the bucket.
+Its test runs three nodes on buckets in memory, and changes all their addresses at once.
+
+| The address leads to | Layers are sealed |
+|---|---|
+| A copy with new dates | No |
+| A copy that keeps dates, as in the run on real processes | **Yes, so the bug is left** |
+| The original, whose marker has a new date | **No, on any node, and still none an hour later** |
+| The original | Yes |
+
+It was not kept. The marked test still fails with it. And a store that changes a date, as when its files are moved, would stop every save until all nodes are restarted. It also costs each seal another round trip.
