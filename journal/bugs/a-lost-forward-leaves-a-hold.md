@@ -3,7 +3,7 @@
 - **Status:** fixed, except under `wait_for_store = "never"`
 - **Found by:** The promise check, run by a model.
 - **Tests:** `TestATicketHoldersForwardOutlivesARecovery` in `internal/shard`, and `TestRecoverReleasesAnAddWhoseForwardWasLost` in `client`. `TestAForwardOutlivesARecoveryOfNodesThatNeverWait` and `TestRecoverReleasesAShippedAddWhoseForwardWasLost` are expected to fail.
-- **Cost:** A ticket holder's add that is forwarded waits for one write of the log, as other callers' did already. That was not timed. Pins, and the layers of sandboxes, are never forwarded.
+- **Cost:** A ticket holder's add that is forwarded waits for one write of the log, as other callers' did already. That was not timed. The layers of sandboxes are never forwarded.
 
 ## How it showed
 
@@ -49,7 +49,7 @@ The first hold can stay too: the SDK's ledger knows it only if the answer came, 
 | Option | What it showed |
 |---|---|
 | Forwards wait there too | Not built. `TestResumesByNameGoOnWhileTheBucketIsDown` demands a forward in an outage, which is when the audit loses them. |
-| Forward nothing that may be early | Built, and dropped. The audit would pass, but only because the add stays on the shard that loses it. Its repeat still gets a second hold, and the layers are lost as well. |
+| Forward nothing that may be early | Built, and dropped. By reading, the audit would pass, but only because the add stays on the shard that loses it. Its repeat still gets a second hold, and the layers are lost as well. |
 | [Forward a token again](../../lab/alternatives/forward-again.patch) if it is older than the last doubt and has no record | Built. The token's hash names the shard, so the staged case passes. But with a fourth shard in use it missed 479 of 662 lost forwards. It also sent 662 of 1,000 such adds to shards that were silent, where they would wait, against promise 37. |
 | Ask every shard for such a token | Whole, but it needs a new call, and any shard that is down would hold up those adds. |
 
