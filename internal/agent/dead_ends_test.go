@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // beginCommand starts a `tidemark volume`.
@@ -68,8 +69,8 @@ func TestAFencedHostsReadOfReclaimedMemoryEnds(t *testing.T) {
 	}
 }
 
-func TestANewServerKnowsTheNodesThatReplacedItsOwn(t *testing.T) {
-	w := newWorld(t, 3)
+// outliveNamedNode returns a host with unsaved work, whose settings name only a node that is dead.
+func outliveNamedNode(w *world) host {
 	named := w.cluster.Nodes()[0]
 	h := w.newHost()
 	flag := slices.Index(h.Command, "--cluster")
@@ -81,11 +82,31 @@ func TestANewServerKnowsTheNodesThatReplacedItsOwn(t *testing.T) {
 	w.check(os.WriteFile(h.Path("vm", "disk"), noise(page), 0o600))
 	h.checkpoint("vm") // it has learnt of the others
 	w.check(os.WriteFile(h.Path("vm", "disk"), noise(page), 0o600))
+	return h
+}
+
+func (h host) reloadAndCheckpoint() error {
 	server := h.Status().ServerPid
 	h.Signal(syscall.SIGHUP)
 	h.Await("a new server", func(s *api.GetAgentStatusResponse) bool { return s.ServerPid != server })
-	if _, err := h.CheckpointVolume(w.within(20*moment), &api.CheckpointVolumeRequest{Name: "vm"}); err != nil {
+	_, err := h.CheckpointVolume(h.w.within(20*moment), &api.CheckpointVolumeRequest{Name: "vm"})
+	return err
+}
+
+func TestANewServerKnowsTheNodesThatReplacedItsOwn(t *testing.T) {
+	if err := outliveNamedNode(newWorld(t, 3)).reloadAndCheckpoint(); err != nil {
 		t.Errorf("after the reload, a checkpoint got %v", err)
+	}
+}
+
+// The server of cb26539d keeps no list of nodes.
+func TestANewServerFindsTheNodesThoughItsPredecessorLeftNoList(t *testing.T) {
+	bug := knownbug.Open(t, "old-agent-leaves-no-nodes")
+	h := outliveNamedNode(newWorld(t, 3))
+	list := filepath.Join(h.State, "nodes.json")
+	h.Await("the list to be written", func(*api.GetAgentStatusResponse) bool { return os.Remove(list) == nil })
+	if err := h.reloadAndCheckpoint(); err != nil {
+		bug.Fatalf("after the reload, a checkpoint got %v", err)
 	}
 }
 

@@ -19,15 +19,23 @@ type question struct{ first, last time.Duration }
 
 // Liveness says whether a holder still sends heartbeats. A recent one proves nothing, because a host is often fenced just after
 // it was powered off. So the answer stays undecided until the holder is heard after the first try, or has missed two heartbeats.
+//
+// Once a holder has been found alive, any try may be a late one of the request that was refused. So its silence then counts
+// only from a try, and it takes a caller that is still asking to end its holds.
 func (w *Detector) Liveness(holder uint32) (api.Liveness, error) {
 	view := w.arbiter.Committed()
 	row, watched := view.Watched(holder)
-	if !watched || row.SuspectSince != 0 || row.Salvaged {
-		return api.Liveness_LIVENESS_SILENT, view.Err()
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	askedAgain, foundAlive := w.foundAlive[holder]
+	if !watched || row.Salvaged || row.SuspectSince != 0 && !foundAlive {
+		return api.Liveness_LIVENESS_SILENT, view.Err()
+	}
 	now := w.clock.Monotonic()
+	if foundAlive && askedAgain <= w.heard[holder] {
+		askedAgain = now
+		w.foundAlive[holder] = now
+	}
 	q, repeated := w.questions[holder]
 	if !repeated || now-q.last > questionLife {
 		q.first = now
@@ -35,9 +43,10 @@ func (w *Detector) Liveness(holder uint32) (api.Liveness, error) {
 	delete(w.questions, holder)
 	inFlight := w.interval / 10 // The last heartbeat of a dead host may take this long to arrive.
 	if w.heard[holder] > q.first+inFlight {
+		w.foundAlive[holder] = 0
 		return api.Liveness_LIVENESS_ALIVE, nil
 	}
-	unheard := now - max(w.heard[holder], w.began, w.lastStalled)
+	unheard := now - max(w.heard[holder], w.began, w.lastStalled, askedAgain)
 	if unheard > quietBeats*w.interval && !w.stalled(now) {
 		return api.Liveness_LIVENESS_SILENT, nil
 	}
@@ -49,4 +58,8 @@ func (w *Detector) Liveness(holder uint32) (api.Liveness, error) {
 // forgetOldQuestions must be called with the lock held.
 func (w *Detector) forgetOldQuestions(now time.Duration) {
 	maps.DeleteFunc(w.questions, func(_ uint32, q question) bool { return now-q.last > questionLife })
+	maps.DeleteFunc(w.foundAlive, func(holder uint32, _ time.Duration) bool {
+		_, isWatched := w.heard[holder]
+		return !isWatched
+	})
 }
