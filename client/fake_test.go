@@ -55,8 +55,9 @@ func (r request) refuse(reason api.Reason) bool {
 // tokens, and little else.
 type fake struct {
 	api.UnimplementedRepositoryServiceHandler
-	nodes []*httptest.Server
-	store *httptest.Server
+	nodes     []*httptest.Server
+	store     *httptest.Server
+	newServer func(http.Handler) *httptest.Server
 
 	mu        sync.Mutex
 	fault     fault
@@ -77,8 +78,14 @@ var content = bytes.Repeat([]byte("tidemark"), 10_000)
 const snapshot = "s0-fake"
 
 func start(t *testing.T) (*fake, *client.Client, *client.Host) {
+	return startOn(t, httptest.NewServer, nil)
+}
+
+// startOn is start with other servers, and the HTTP client that reaches them.
+func startOn(t *testing.T, newServer func(http.Handler) *httptest.Server, reach *http.Client) (*fake, *client.Client, *client.Host) {
 	f := &fake{
-		seen: map[string][]int{}, holds: map[string]*api.Hold{}, snapshots: map[string]*api.Snapshot{},
+		newServer: newServer,
+		seen:      map[string][]int{}, holds: map[string]*api.Hold{}, snapshots: map[string]*api.Snapshot{},
 		objects: map[string][]byte{"/stored": content},
 	}
 	_, service := api.NewRepositoryServiceHandler(f, connect.WithReadMaxBytes(1<<20))
@@ -86,7 +93,7 @@ func start(t *testing.T) (*fake, *client.Client, *client.Host) {
 		f.nodes = append(f.nodes, f.listen(t, i, service))
 	}
 	f.store = f.listen(t, -1, http.HandlerFunc(f.serveStore))
-	c, err := client.New(client.Config{Nodes: []string{f.nodes[1].URL}})
+	c, err := client.New(client.Config{Nodes: []string{f.nodes[1].URL}, NodeHTTP: reach, StoreHTTP: reach})
 	check(t, err)
 	t.Cleanup(func() {
 		ctx, cancel := context.WithCancel(context.Background())
@@ -102,7 +109,7 @@ func start(t *testing.T) (*fake, *client.Client, *client.Host) {
 }
 
 func (f *fake) listen(t *testing.T, node int, serve http.Handler) *httptest.Server {
-	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s := f.newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name := path.Base(r.URL.Path)
 		if node < 0 {
 			name = r.Method

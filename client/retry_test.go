@@ -34,17 +34,18 @@ func wantHolds(t *testing.T, f *fake, granted, active int) {
 }
 
 func TestRelayedReplyTeachesTheLeader(t *testing.T) {
-	f, _, host := start(t)
-	f.inject(func(r request) bool { return r.name == "GetTopology" && r.refuse(api.Unavailable) })
-	time.Sleep(100 * time.Millisecond) // for the reply to the first probe
-	f.with(func() { f.leader = 2 })
-	for range 3 {
-		_, err := host.Pin(patient(t), snapshot)
-		check(t, err)
-	}
-	if got := f.where("Pin"); !slices.Equal(got, []int{0, 2, 2}) {
-		t.Fatalf("pins went to nodes %v", got)
-	}
+	inVirtualTime(t, func(t *testing.T, f *fake, _ *client.Client, host *client.Host) {
+		f.inject(func(r request) bool { return r.name == "GetTopology" && r.refuse(api.Unavailable) })
+		time.Sleep(100 * time.Millisecond) // for the reply to the first probe
+		f.with(func() { f.leader = 2 })
+		for range 3 {
+			_, err := host.Pin(patient(t), snapshot)
+			check(t, err)
+		}
+		if got := f.where("Pin"); !slices.Equal(got, []int{0, 2, 2}) {
+			t.Fatalf("pins went to nodes %v", got)
+		}
+	})
 }
 
 func TestOpenOutcomesAreRetriedUnderOneToken(t *testing.T) {
@@ -207,121 +208,126 @@ func TestSlowClusterGetsNoRepeats(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f, _, host := start(t)
-			thaw := time.Now().Add(2 * time.Second)
-			f.inject(func(r request) bool {
-				if slow(r) {
-					time.Sleep(time.Until(thaw))
+			inVirtualTime(t, func(t *testing.T, f *fake, _ *client.Client, host *client.Host) {
+				thaw := time.Now().Add(2 * time.Second)
+				f.inject(func(r request) bool {
+					if slow(r) {
+						time.Sleep(time.Until(thaw))
+					}
+					return false
+				})
+				_, err := host.Pin(patient(t), snapshot)
+				check(t, err)
+				if n := f.count("Pin"); n != 1 {
+					t.Fatalf("the pin was sent %d times", n)
 				}
-				return false
 			})
-			_, err := host.Pin(patient(t), snapshot)
-			check(t, err)
-			if n := f.count("Pin"); n != 1 {
-				t.Fatalf("the pin was sent %d times", n)
-			}
 		})
 	}
 }
 
 func TestStalledCallsAreBoundedAndHoldUpNoOthers(t *testing.T) {
-	f, c, host := start(t)
-	thaw := make(chan struct{})
-	f.inject(func(r request) bool {
-		if r.name == "Publish" {
-			<-thaw
-		}
-		return false
-	})
-	const calls, bound = 600, 512
-	var group errgroup.Group
-	for range calls {
-		group.Go(func() error {
-			_, err := c.Raw().Publish(patient(t), &api.PublishRequest{Head: "l0-fake"})
-			return err
+	inVirtualTime(t, func(t *testing.T, f *fake, c *client.Client, host *client.Host) {
+		thaw := make(chan struct{})
+		f.inject(func(r request) bool {
+			if r.name == "Publish" {
+				<-thaw
+			}
+			return false
 		})
-	}
-	eventually(t, "the lane is full", func() bool { return f.count("Publish") >= bound })
-	_, err := host.Pin(patient(t), snapshot)
-	stalled := f.count("Publish")
-	close(thaw)
-	check(t, errors.Join(err, group.Wait()))
-	if stalled != bound {
-		t.Fatalf("%d calls were under way at once", stalled)
-	}
+		const calls, bound = 600, 512
+		var group errgroup.Group
+		for range calls {
+			group.Go(func() error {
+				_, err := c.Raw().Publish(patient(t), &api.PublishRequest{Head: "l0-fake"})
+				return err
+			})
+		}
+		eventually(t, "the lane is full", func() bool { return f.count("Publish") >= bound })
+		_, err := host.Pin(patient(t), snapshot)
+		stalled := f.count("Publish")
+		close(thaw)
+		check(t, errors.Join(err, group.Wait()))
+		if stalled != bound {
+			t.Fatalf("%d calls were under way at once", stalled)
+		}
+	})
 }
 
 func TestCallsThatMeetOverloadAreNotPassedByNewerOnes(t *testing.T) {
-	f, c, _ := start(t)
-	tried := map[string]bool{}
-	f.inject(func(r request) bool {
-		if r.name != "Publish" {
-			return false
+	inVirtualTime(t, func(t *testing.T, f *fake, c *client.Client, _ *client.Host) {
+		tried := map[string]bool{}
+		f.inject(func(r request) bool {
+			if r.name != "Publish" {
+				return false
+			}
+			body, _ := io.ReadAll(r.r.Body)
+			f.with(func() { tried[string(body)] = true })
+			return r.refuse(api.Overloaded)
+		})
+		const calls, bound = 600, 512
+		ctx, cancel := context.WithCancel(t.Context())
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer cancel()
+		for i := range calls {
+			group.Go(func() { _, _ = c.Raw().Publish(ctx, &api.PublishRequest{Head: "l0-fake", Token: strconv.Itoa(i)}) })
 		}
-		body, _ := io.ReadAll(r.r.Body)
-		f.with(func() { tried[string(body)] = true })
-		return r.refuse(api.Overloaded)
-	})
-	const calls, bound = 600, 512
-	ctx, cancel := context.WithCancel(t.Context())
-	var group sync.WaitGroup
-	defer group.Wait()
-	defer cancel()
-	for i := range calls {
-		group.Go(func() { _, _ = c.Raw().Publish(ctx, &api.PublishRequest{Head: "l0-fake", Token: strconv.Itoa(i)}) })
-	}
-	eventually(t, "each has been refused a few times", func() bool { return f.count("Publish") >= 3*calls })
-	f.with(func() {
-		if len(tried) > bound {
-			t.Errorf("%d calls have had a turn", len(tried))
-		}
+		eventually(t, "each has been refused a few times", func() bool { return f.count("Publish") >= 3*calls })
+		f.with(func() {
+			if len(tried) > bound {
+				t.Errorf("%d calls have had a turn", len(tried))
+			}
+		})
 	})
 }
 
 func TestAbandonedPinsAreRepeatedOneAtATime(t *testing.T) {
 	t.Parallel()
-	f, _, host := start(t)
-	thaw := make(chan struct{})
-	defer close(thaw)
-	f.inject(func(r request) bool {
-		if r.name == "Pin" {
-			<-thaw
+	inVirtualTime(t, func(t *testing.T, f *fake, _ *client.Client, host *client.Host) {
+		thaw := make(chan struct{})
+		defer close(thaw)
+		f.inject(func(r request) bool {
+			if r.name == "Pin" {
+				<-thaw
+			}
+			return false
+		})
+		const calls = 20
+		ctx, giveUp := context.WithCancel(t.Context())
+		var group sync.WaitGroup
+		for range calls {
+			group.Go(func() { _, _ = host.Pin(ctx, snapshot) })
 		}
-		return false
+		eventually(t, "all are sent", func() bool { return f.count("Pin") >= calls })
+		giveUp()
+		group.Wait()
+		eventually(t, "one is repeated", func() bool { return f.count("Pin") > calls })
+		time.Sleep(300 * time.Millisecond)
+		if repeats := f.count("Pin") - calls; repeats > calls/4 {
+			t.Errorf("%d of %d abandoned pins were repeated while none was answered", repeats, calls)
+		}
 	})
-	const calls = 20
-	ctx, giveUp := context.WithCancel(t.Context())
-	var group sync.WaitGroup
-	for range calls {
-		group.Go(func() { _, _ = host.Pin(ctx, snapshot) })
-	}
-	eventually(t, "all are sent", func() bool { return f.count("Pin") >= calls })
-	giveUp()
-	group.Wait()
-	eventually(t, "one is repeated", func() bool { return f.count("Pin") > calls })
-	time.Sleep(300 * time.Millisecond)
-	if repeats := f.count("Pin") - calls; repeats > calls/4 {
-		t.Errorf("%d of %d abandoned pins were repeated while none was answered", repeats, calls)
-	}
 }
 
 func TestOverloadHoldsUpNoHeartbeatOrFence(t *testing.T) {
-	f, c, _ := start(t)
-	f.inject(func(r request) bool { return r.name == "Pin" && r.refuse(api.Overloaded) })
-	const calls = 600
-	ctx, cancel := context.WithCancel(t.Context())
-	var group sync.WaitGroup
-	defer group.Wait()
-	defer cancel()
-	for range calls {
-		group.Go(func() {
-			_, _ = c.Raw().Pin(ctx, &api.PinRequest{Target: &api.PinRequest_Snapshot{Snapshot: "s0-fake"}})
-		})
-	}
-	eventually(t, "the lane is full", func() bool { return f.count("Pin") >= 3*calls })
-	group.Go(func() { _, _ = c.Raw().Heartbeat(ctx, &api.HeartbeatRequest{}) })
-	group.Go(func() { _, _ = c.Raw().FenceHost(ctx, &api.FenceHostRequest{}) })
-	eventually(t, "both are sent", func() bool { return f.count("Heartbeat") > 0 && f.count("FenceHost") > 0 })
+	inVirtualTime(t, func(t *testing.T, f *fake, c *client.Client, _ *client.Host) {
+		f.inject(func(r request) bool { return r.name == "Pin" && r.refuse(api.Overloaded) })
+		const calls = 600
+		ctx, cancel := context.WithCancel(t.Context())
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer cancel()
+		for range calls {
+			group.Go(func() {
+				_, _ = c.Raw().Pin(ctx, &api.PinRequest{Target: &api.PinRequest_Snapshot{Snapshot: "s0-fake"}})
+			})
+		}
+		eventually(t, "the lane is full", func() bool { return f.count("Pin") >= 3*calls })
+		group.Go(func() { _, _ = c.Raw().Heartbeat(ctx, &api.HeartbeatRequest{}) })
+		group.Go(func() { _, _ = c.Raw().FenceHost(ctx, &api.FenceHostRequest{}) })
+		eventually(t, "both are sent", func() bool { return f.count("Heartbeat") > 0 && f.count("FenceHost") > 0 })
+	})
 }
 
 func TestCheckIsNeverCutShort(t *testing.T) {
@@ -372,29 +378,31 @@ func TestAbandonedGrantLeavesNoHold(t *testing.T) {
 }
 
 func TestFailedReleaseIsSettled(t *testing.T) {
-	f, c, host := start(t)
-	hold, err := host.Pin(patient(t), snapshot)
-	check(t, err)
-	f.inject(func(r request) bool { return r.refuse(api.Unavailable) })
-	wantError(t, hold.Release(within(t, 50*time.Millisecond)), api.Unavailable)
-	_, err = hold.Read(patient(t), 0)
-	wantError(t, err, client.ErrReleased)
-	time.AfterFunc(100*time.Millisecond, func() { f.inject(nil) })
-	check(t, c.Close(patient(t)))
-	wantHolds(t, f, 1, 0)
+	inVirtualTime(t, func(t *testing.T, f *fake, c *client.Client, host *client.Host) {
+		hold, err := host.Pin(patient(t), snapshot)
+		check(t, err)
+		f.inject(func(r request) bool { return r.refuse(api.Unavailable) })
+		wantError(t, hold.Release(within(t, 50*time.Millisecond)), api.Unavailable)
+		_, err = hold.Read(patient(t), 0)
+		wantError(t, err, client.ErrReleased)
+		time.AfterFunc(100*time.Millisecond, func() { f.inject(nil) })
+		check(t, c.Close(patient(t)))
+		wantHolds(t, f, 1, 0)
+	})
 }
 
 func TestCloseIsBoundedAndKeepsCallersHolds(t *testing.T) {
-	f, c, host := start(t)
-	_, err := host.Pin(patient(t), snapshot)
-	check(t, err)
-	f.inject(func(r request) bool { return r.name == "Pin" && r.hang() })
-	_, err = host.Pin(within(t, 50*time.Millisecond), snapshot)
-	wantError(t, err, api.Unavailable)
-	wantError(t, c.Close(within(t, 50*time.Millisecond)), context.DeadlineExceeded)
-	_, err = host.Pin(patient(t), snapshot)
-	wantError(t, err, client.ErrClosed)
-	wantHolds(t, f, 1, 1)
+	inVirtualTime(t, func(t *testing.T, f *fake, c *client.Client, host *client.Host) {
+		_, err := host.Pin(patient(t), snapshot)
+		check(t, err)
+		f.inject(func(r request) bool { return r.name == "Pin" && r.hang() })
+		_, err = host.Pin(within(t, 50*time.Millisecond), snapshot)
+		wantError(t, err, api.Unavailable)
+		wantError(t, c.Close(within(t, 50*time.Millisecond)), context.DeadlineExceeded)
+		_, err = host.Pin(patient(t), snapshot)
+		wantError(t, err, client.ErrClosed)
+		wantHolds(t, f, 1, 1)
+	})
 }
 
 func TestRetryThatComesBackReleased(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
@@ -24,55 +25,57 @@ func (r request) turnAway() bool {
 
 func TestCallsThatAreTurnedAwayShareOneBudgetAndAllGetThroughLater(t *testing.T) {
 	const pins, watchedRetries = 200, 3
-	f, _, host := start(t)
-	var retries atomic.Int32
-	began := time.Now()
-	f.inject(func(r request) bool {
-		if r.name != "Pin" || retries.Load() >= watchedRetries {
-			return false
-		}
-		isRetry := r.r.Header.Get(api.RetryHeader) != ""
-		// The calls that are held back pay for four retries, and the first free one comes after 75 ms.
-		if isRetry && time.Since(began) > 75*time.Millisecond {
-			retries.Add(1)
-		}
-		return r.turnAway()
-	})
-	var callers sync.WaitGroup
-	for range pins {
-		callers.Go(func() {
-			if _, err := host.Pin(patient(t), snapshot); err != nil {
-				t.Error(err)
+	inVirtualTime(t, func(t *testing.T, f *fake, _ *client.Client, host *client.Host) {
+		var retries atomic.Int32
+		began := time.Now()
+		f.inject(func(r request) bool {
+			if r.name != "Pin" || retries.Load() >= watchedRetries {
+				return false
 			}
+			isRetry := r.r.Header.Get(api.RetryHeader) != ""
+			// The calls that are held back pay for four retries, and the first free one comes after 75 ms.
+			if isRetry && time.Since(began) > 75*time.Millisecond {
+				retries.Add(1)
+			}
+			return r.turnAway()
 		})
-	}
-	callers.Wait()
-	wantHolds(t, f, pins, pins)
-	if sent := f.count("Pin"); sent > 2*pins+4+watchedRetries {
-		t.Errorf("%d pins took %d tries", pins, sent)
-	}
+		var callers sync.WaitGroup
+		for range pins {
+			callers.Go(func() {
+				if _, err := host.Pin(patient(t), snapshot); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		callers.Wait()
+		wantHolds(t, f, pins, pins)
+		if sent := f.count("Pin"); sent > 2*pins+4+watchedRetries {
+			t.Errorf("%d pins took %d tries", pins, sent)
+		}
+	})
 }
 
 func TestAnAbandonedPinIsRepeatedOnlyIfATryMayHaveActed(t *testing.T) {
 	for _, granted := range []int{0, 1} {
-		f, c, host := start(t)
-		ctx, abandon := context.WithTimeout(t.Context(), 2*time.Second)
-		defer abandon()
-		var tries atomic.Int32
-		f.inject(func(r request) bool {
-			if r.name != "Pin" || ctx.Err() != nil {
-				return false
-			}
-			if int(tries.Add(1)) <= granted {
-				r.serve.ServeHTTP(httptest.NewRecorder(), r.r)
-				return r.refuse(api.Unavailable)
-			}
-			return r.turnAway()
+		inVirtualTime(t, func(t *testing.T, f *fake, c *client.Client, host *client.Host) {
+			ctx, abandon := context.WithTimeout(t.Context(), 2*time.Second)
+			defer abandon()
+			var tries atomic.Int32
+			f.inject(func(r request) bool {
+				if r.name != "Pin" || ctx.Err() != nil {
+					return false
+				}
+				if int(tries.Add(1)) <= granted {
+					r.serve.ServeHTTP(httptest.NewRecorder(), r.r)
+					return r.refuse(api.Unavailable)
+				}
+				return r.turnAway()
+			})
+			_, err := host.Pin(ctx, snapshot)
+			wantError(t, err, context.DeadlineExceeded)
+			check(t, c.Close(patient(t)))
+			wantHolds(t, f, granted, 0)
 		})
-		_, err := host.Pin(ctx, snapshot)
-		wantError(t, err, context.DeadlineExceeded)
-		check(t, c.Close(patient(t)))
-		wantHolds(t, f, granted, 0)
 	}
 }
 

@@ -430,3 +430,27 @@ The write-ahead log's tests copied a disk while its files changed. They now take
 [That was a bug](bugs/a-backup-brings-a-retired-master-key-back.md#the-first-fix-trusted-the-order-of-the-keys), since the disk may be the older one. Both now demand a refusal there. The first then runs `keys rotate`, as the refusal says, and its demands at the end are unchanged.
 The second is now `TestASalvageNeedsTheKeyringUnderTheLastMasterKey`, and has one more case.
 `TestARetiredMasterKeyOpensNoRootKeyThatASalvagePutsBack` got the same refusal and rotation, and its demands at the end are unchanged too.
+
+## Unit tests that failed on starved cores
+
+[Their causes](tests-that-failed-by-chance.md#unit-tests-on-starved-cores) were in the tests. Those that now run in virtual time have the same steps, numbers and demands. Each test failed with the bug beside it planted.
+
+| Test | Planted bug |
+|---|---|
+| `TestANewHostIsLearntWhileTheFileOfHostsHangs` | `catchUp` waits for the save. |
+| `TestASecondRebuildOfOneReplicaWaitsForTheFirst` | `beginRebuild` ignores `rebuilding`. |
+| `TestAbandonedReadingsAreBounded` | Three times as many readings are kept. |
+| `TestVerifyReadsEachByteOnceHoweverOftenItIsCutShort`, `TestVerifyStartsAgainWithAnObjectThatChanged`, `TestEveryObjectOfALayerCounts` | `sealReadsFromTheStart`, `readingOutlivesObject`, `latePartUnseen` |
+| `TestASpreadLayerIsReadAndListedWhole` | A reading ignores `PartNumber`. |
+| `TestAnUnreadableLayerHidesNoDamageInAnother` | `readAll` forgets its readings only after a success. |
+| `TestAnAbandonedPinIsRepeatedOnlyIfATryMayHaveActed` | Every abandoned pin is repeated, or none. |
+| `TestStalledCallsAreBoundedAndHoldUpNoOthers` | A lane has 513 places. |
+| `TestCallsThatMeetOverloadAreNotPassedByNewerOnes` | An overloaded call leaves its lane. |
+| `TestCallsThatAreTurnedAwayShareOneBudgetAndAllGetThroughLater` | Each call paces only its own retries. It does not notice if holding back earns 25 times as much. |
+| `TestOverloadHoldsUpNoHeartbeatOrFence`, `TestRefusedPinsHoldUpNoRelease` | Heartbeats, or releases, share the lane of pins. |
+| `TestAbandonedPinsAreRepeatedOneAtATime` | Their lane is as wide as the others. |
+| `TestSlowClusterGetsNoRepeats` | `firstTimeout` is 1 s. |
+| `TestRelayedReplyTeachesTheLeader` | A reply's leader is ignored. |
+| `TestAReplyOfALowerGroupIsNoneUntilThatHasWrittenToTheBucket` | `believesDeposedGroup` |
+| `TestFailedReleaseIsSettled` | A failed release is not repeated. |
+| `TestCloseIsBoundedAndKeepsCallersHolds` | `Close` does not report unanswered requests. |

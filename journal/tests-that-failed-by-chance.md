@@ -93,3 +93,16 @@ The copy had the note from before the first step and the file from after the sec
 
 The test now reads the disk until two readings are equal, so it has one moment, which may lie between any two steps. Its seed, rounds and demands are unchanged, and it passed 816 runs of 816 on the same cores.
 With the note cleared after the rename, as a planted bug, it failed in 12 of 131 runs. Waiting for the retirement would have been simpler, but could not have found that bug.
+
+## Unit tests on starved cores
+
+We ran the unit tests under the race detector, 8 to 30 processes at a time on six cores, with `GOMAXPROCS` at 2, 8 and 32. Most processes were also stopped at random for up to 0.4 to 1.5 s.
+Running each test alone, up to 200 times in one process, found more than running whole packages did. In each case the test was wrong, and the product is unchanged.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestANewHostIsLearntWhileTheFileOfHostsHangs` | The save that it leaves behind could open its file just as the directory was removed, and so make it again. That took 53 of 6,000 runs, with no pause. | It lets the save end first. None of 6,000 runs failed. |
+| `TestAbandonedReadingsAreBounded` | A HEAD that takes 50 ms is repeated, and the loser outlives its call. It read the fake bucket's map while the test added a layer, which is a data race. | It runs in virtual time, like the five other tests that change that bucket between calls. |
+| `TestAnAbandonedPinIsRepeatedOnlyIfATryMayHaveActed` | Its deadline could pass while a try was under way. That try may have acted, so the SDK rightly repeated it. | It runs in virtual time, on pipes. |
+| `TestStalledCallsAreBoundedAndHoldUpNoOthers`, `TestCallsThatMeetOverloadAreNotPassedByNewerOnes` | By reading, slow tries were cut short and gave their places in the lane to others. The tests counted those as too many. | The same. So do nine more tests of the SDK that count tries or have short deadlines, and were not seen to fail. |
+| `TestASecondRebuildOfOneReplicaWaitsForTheFirst` | The first offer timed out while the process stood still. The test took the next one for a second at once. | It asks again only within `rebuildRetry` of the first request. |

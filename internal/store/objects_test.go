@@ -24,6 +24,7 @@ import (
 )
 
 // A meagre bucket keeps no checksums, has short pages, and breaks long reads.
+// Its objects have no lock, so change them only in virtual time. In real time a late HEAD is repeated, and may outlive its call.
 type meagre struct {
 	s3.Bucket
 	objects map[string][]byte
@@ -110,64 +111,72 @@ func verifyToTheEnd(t *testing.T, layers *Layers, chain ...schema.Layer) catalog
 }
 
 func TestVerifyReadsEachByteOnceHoweverOftenItIsCutShort(t *testing.T) {
-	layers, bucket := meagreLayers()
-	chain := []schema.Layer{bucket.add(1, 0), bucket.add(2, 250), bucket.add(3, 700), bucket.add(4, 3000)}
-	verdicts := verifyToTheEnd(t, layers, chain...)
-	for _, l := range chain {
-		if !verdicts[l.ID] {
-			t.Errorf("layer %v is not verified", l.ID)
+	synctest.Test(t, func(t *testing.T) {
+		layers, bucket := meagreLayers()
+		chain := []schema.Layer{bucket.add(1, 0), bucket.add(2, 250), bucket.add(3, 700), bucket.add(4, 3000)}
+		verdicts := verifyToTheEnd(t, layers, chain...)
+		for _, l := range chain {
+			if !verdicts[l.ID] {
+				t.Errorf("layer %v is not verified", l.ID)
+			}
 		}
-	}
-	if bucket.sent != 3950 || len(layers.readings.byLayer) != 0 {
-		t.Errorf("%d of 3950 bytes were read, and %d readings are left", bucket.sent, len(layers.readings.byLayer))
-	}
+		if bucket.sent != 3950 || len(layers.readings.byLayer) != 0 {
+			t.Errorf("%d of 3950 bytes were read, and %d readings are left", bucket.sent, len(layers.readings.byLayer))
+		}
+	})
 }
 
 func TestVerifyStartsAgainWithAnObjectThatChanged(t *testing.T) {
-	for n := range 3 {
-		layers, bucket := meagreLayers()
-		l := bucket.add(1, 3000)
-		if verdicts, _ := layers.Verify(t.Context(), []schema.Layer{l}); len(verdicts) > 0 {
-			t.Fatal("there is a verdict before all was read")
+	synctest.Test(t, func(t *testing.T) {
+		for n := range 3 {
+			layers, bucket := meagreLayers()
+			l := bucket.add(1, 3000)
+			if verdicts, _ := layers.Verify(t.Context(), []schema.Layer{l}); len(verdicts) > 0 {
+				t.Fatal("there is a verdict before all was read")
+			}
+			bucket.objects[layers.repository.PartKey(l.ID, n)][0]++
+			if verifyToTheEnd(t, layers, l)[l.ID] {
+				t.Errorf("a layer is verified although object %d has another first byte", n)
+			}
 		}
-		bucket.objects[layers.repository.PartKey(l.ID, n)][0]++
-		if verifyToTheEnd(t, layers, l)[l.ID] {
-			t.Errorf("a layer is verified although object %d has another first byte", n)
-		}
-	}
+	})
 }
 
 func TestAbandonedReadingsAreBounded(t *testing.T) {
-	layers, bucket := meagreLayers()
-	wanted := []schema.Layer{bucket.add(1, 1000)}
-	for serial := range uint64(2 * maxReadings) {
-		_, _ = layers.Verify(t.Context(), []schema.Layer{bucket.add(serial+2, 101)})
-		if serial%1000 == 0 {
-			_, _ = layers.Verify(t.Context(), wanted)
+	synctest.Test(t, func(t *testing.T) {
+		layers, bucket := meagreLayers()
+		wanted := []schema.Layer{bucket.add(1, 1000)}
+		for serial := range uint64(2 * maxReadings) {
+			_, _ = layers.Verify(t.Context(), []schema.Layer{bucket.add(serial+2, 101)})
+			if serial%1000 == 0 {
+				_, _ = layers.Verify(t.Context(), wanted)
+			}
 		}
-	}
-	verdicts, err := layers.Verify(t.Context(), wanted)
-	if !verdicts[wanted[0].ID] || len(layers.readings.byLayer) > maxReadings {
-		t.Errorf("the tenth try says %v, and there are %d readings", err, len(layers.readings.byLayer))
-	}
+		verdicts, err := layers.Verify(t.Context(), wanted)
+		if !verdicts[wanted[0].ID] || len(layers.readings.byLayer) > maxReadings {
+			t.Errorf("the tenth try says %v, and there are %d readings", err, len(layers.readings.byLayer))
+		}
+	})
 }
 
 func TestEveryObjectOfALayerCounts(t *testing.T) {
-	for n := range 3 {
-		layers, bucket := meagreLayers()
-		l := bucket.add(1, 3000)
-		key := layers.repository.PartKey(l.ID, n)
-		data := bucket.objects[key]
-		delete(bucket.objects, key)
-		verdicts, err := layers.Present(t.Context(), []schema.Layer{l})
-		if err != nil || verdicts[l.ID] || bucket.sent > 0 {
-			t.Errorf("without object %d: got %v (%v), after reading %d bytes", n, verdicts, err, bucket.sent)
+	synctest.Test(t, func(t *testing.T) {
+		for n := range 3 {
+			layers, bucket := meagreLayers()
+			l := bucket.add(1, 3000)
+			key := layers.repository.PartKey(l.ID, n)
+			data := bucket.objects[key]
+			delete(bucket.objects, key)
+			verdicts, err := layers.Present(t.Context(), []schema.Layer{l})
+			if err != nil || verdicts[l.ID] || bucket.sent > 0 {
+				t.Errorf("without object %d: got %v (%v), after reading %d bytes", n, verdicts, err, bucket.sent)
+			}
+			bucket.objects = map[string][]byte{key: data}
+			if exists, err := layers.Exists(t.Context(), Listed{ID: l.ID}); !exists {
+				t.Errorf("object %d alone is not found (%v)", n, err)
+			}
 		}
-		bucket.objects = map[string][]byte{key: data}
-		if exists, err := layers.Exists(t.Context(), Listed{ID: l.ID}); !exists {
-			t.Errorf("object %d alone is not found (%v)", n, err)
-		}
-	}
+	})
 }
 
 func TestReadTailsFindsWhatAHeadMisses(t *testing.T) {
@@ -219,26 +228,28 @@ func TestListGivesEachLayerOnceWhereverThePagesEnd(t *testing.T) {
 }
 
 func TestASpreadLayerIsReadAndListedWhole(t *testing.T) {
-	layers, bucket := meagreLayers()
-	bucket.perRead = tailSize
-	l := bucket.add(1, 10_000)
-	l.Spec.PartShift |= schema.SpreadParts
-	for n := 1; n < l.Spec.Objects(); n++ {
-		plain := layers.repository.PartKey(l.ID, n)
-		bucket.objects[layers.repository.PartKey(l.ID, l.Spec.PartNumber(n))] = bucket.objects[plain]
-		delete(bucket.objects, plain)
-	}
-	if verdicts, err := layers.ReadAll(t.Context(), []schema.Layer{l}); !verdicts[l.ID] {
-		t.Errorf("reading it: got %v (%v)", verdicts, err)
-	}
-	var total Listed
-	for prefix := range ids.HashPrefixes {
-		listed, _, _ := layers.List(t.Context(), ids.Layer{}, prefix)
-		for _, o := range listed {
-			total = total.Plus(o)
+	synctest.Test(t, func(t *testing.T) {
+		layers, bucket := meagreLayers()
+		bucket.perRead = tailSize
+		l := bucket.add(1, 10_000)
+		l.Spec.PartShift |= schema.SpreadParts
+		for n := 1; n < l.Spec.Objects(); n++ {
+			plain := layers.repository.PartKey(l.ID, n)
+			bucket.objects[layers.repository.PartKey(l.ID, l.Spec.PartNumber(n))] = bucket.objects[plain]
+			delete(bucket.objects, plain)
 		}
-	}
-	if total != (Listed{ID: l.ID, Size: l.Spec.Size, IsSpread: true}) {
-		t.Errorf("it is listed as %+v", total)
-	}
+		if verdicts, err := layers.ReadAll(t.Context(), []schema.Layer{l}); !verdicts[l.ID] {
+			t.Errorf("reading it: got %v (%v)", verdicts, err)
+		}
+		var total Listed
+		for prefix := range ids.HashPrefixes {
+			listed, _, _ := layers.List(t.Context(), ids.Layer{}, prefix)
+			for _, o := range listed {
+				total = total.Plus(o)
+			}
+		}
+		if total != (Listed{ID: l.ID, Size: l.Spec.Size, IsSpread: true}) {
+			t.Errorf("it is listed as %+v", total)
+		}
+	})
 }

@@ -56,17 +56,19 @@ func TestAnAbandonedReadingHidesNoLaterDamage(t *testing.T) {
 
 // While one layer of a call cannot be read, each verdict on another is from a new reading.
 func TestAnUnreadableLayerHidesNoDamageInAnother(t *testing.T) {
-	layers, bucket := rottingLayers()
-	chain := []schema.Layer{bucket.add(1, 50), bucket.add(2, 150)}
-	bucket.perRead = 50
-	layers.guards[0].Bucket = hanging{rotting{bucket}, layers.repository.PartKey(chain[0].ID, 0), 0}
-	if verdicts, err := layers.ReadAll(t.Context(), chain); !verdicts[chain[0].ID] || err == nil {
-		t.Fatalf("the first call got %v, %v", verdicts, err)
-	}
-	bucket.objects[layers.repository.PartKey(chain[0].ID, 0)][0]++
-	if verdicts, _ := layers.ReadAll(t.Context(), chain); verdicts[chain[0].ID] {
-		t.Fatal("the damage is not found")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		layers, bucket := rottingLayers()
+		chain := []schema.Layer{bucket.add(1, 50), bucket.add(2, 150)}
+		bucket.perRead = 50
+		layers.guards[0].Bucket = hanging{rotting{bucket}, layers.repository.PartKey(chain[0].ID, 0), 0}
+		if verdicts, err := layers.ReadAll(t.Context(), chain); !verdicts[chain[0].ID] || err == nil {
+			t.Fatalf("the first call got %v, %v", verdicts, err)
+		}
+		bucket.objects[layers.repository.PartKey(chain[0].ID, 0)][0]++
+		if verdicts, _ := layers.ReadAll(t.Context(), chain); verdicts[chain[0].ID] {
+			t.Fatal("the damage is not found")
+		}
+	})
 }
 
 // A hanging bucket sends one object. For each of the others it waits, and then fails.

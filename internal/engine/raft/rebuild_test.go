@@ -292,8 +292,17 @@ func TestASecondRebuildOfOneReplicaWaitsForTheFirst(t *testing.T) {
 	}))
 	defer follower.Close()
 	defer close(finish)
-	for range 10 {
-		r.drive(func() { r.beginRebuild(follower.URL, &pb.Message{To: new(r.id + 1)}) })
+	var began time.Time
+	for i := range 10 {
+		r.drive(func() {
+			if i == 0 {
+				began = time.Now()
+			}
+			// On a machine that stands still the first offer times out, and after rebuildRetry another is right.
+			if i == 0 || time.Since(began) < rebuildRetry {
+				r.beginRebuild(follower.URL, &pb.Message{To: new(r.id + 1)})
+			}
+		})
 		time.Sleep(tick / 2)
 	}
 	c.eventually(func() error {

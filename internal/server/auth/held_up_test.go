@@ -97,17 +97,19 @@ func TestANewHostIsLearntWhileTheFileOfHostsHangs(t *testing.T) {
 	}
 	caughtUp := make(chan error, 1)
 	go func() { caughtUp <- h.catchUp() }()
+	defer func() { // A save that is still to open the file would make it again while the directory is removed.
+		reader, err := os.OpenFile(h.path, os.O_RDWR, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reader.Close()
+		<-h.saves.Join(h.save).Done
+	}()
 	var err error
 	select {
 	case err = <-caughtUp:
 	case <-time.After(2 * time.Second):
-		t.Errorf("catching up with shard 0 waits for the disk")
-		reader, openErr := os.OpenFile(h.path, os.O_RDWR, 0)
-		if openErr != nil {
-			t.Fatal(openErr)
-		}
-		defer reader.Close()
-		err = <-caughtUp
+		t.Fatal("catching up with shard 0 waits for the disk")
 	}
 	if host, _ := (HostList{h}).Known(1); err != nil || host != "a" {
 		t.Errorf("the holder has the host %q (%v)", host, err)
