@@ -20,6 +20,9 @@ func TestTrash(t *testing.T) {
 	for _, s := range []scenario{
 		{"AMistakenRmIsUndone", aMistakenRmIsUndone},
 		{"LateRequestsUndoNothing", lateRequestsUndoNothing},
+		{"ARefusedPurgeLeavesItAlone", aRefusedPurgeLeavesTheTrashAlone},
+		{"APurgeNeedsItsSuccessor", aPurgeFromTheTrashNeedsItsSuccessor},
+		{"APurgeNoticesAMovedName", aPurgeFromTheTrashNoticesAMovedName},
 		{"AStayEnds", aStayEnds},
 		{"ItOutlastsAFullQuota", theTrashOutlastsAFullQuota},
 		{"OnlyAnAdminShortensTheLeastTime", onlyAnAdminShortensTheLeastTime},

@@ -15,12 +15,19 @@ func (tx *Tx) LastRefusal(id ids.Snapshot) (last schema.RefusedDeletion) {
 	return last
 }
 
-// RecordRefusal stops every deletion of a snapshot that has been sent so far. It fails if the snapshot is deleted already.
-func (tx *Tx) RecordRefusal(id ids.Snapshot) error {
-	if _, gone := tx.Snapshot(id); gone != nil {
-		return gone
+// RecordRefusal stops every deletion of a snapshot that has been sent so far. It fails if the refused one has nothing left to do.
+func (tx *Tx) RecordRefusal(id ids.Snapshot, purges bool) error {
+	if _, found := tx.AtStake(id, purges); !found {
+		return schema.SnapshotDeleted
 	}
 	tx.WaitsForRoom = true
 	tx.PutRow(schema.RefusedDeletionKey(id.Serial), &schema.RefusedDeletion{Serial: tx.NewSerial(), Uptime: tx.Env.Uptime})
 	return nil
+}
+
+// forgetRefusal is for a snapshot that goes for good. While it is in the trash, a late purge could still destroy it.
+func (tx *Tx) forgetRefusal(serial uint64) {
+	if refusal := schema.RefusedDeletionKey(serial); tx.Has(refusal) {
+		tx.DeleteRow(refusal)
+	}
 }

@@ -170,8 +170,8 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 
 // MayBeNamed reports whether DeleteSnapshot would only return an intent.
 func (tx *Tx) MayBeNamed(id ids.Snapshot, cleared uint64) bool {
-	s, _ := tx.Snapshot(id)
-	return s.Intent > cleared
+	s, gone := tx.Snapshot(id)
+	return gone == nil && s.Intent > cleared
 }
 
 // DeleteSnapshotRow is DeleteSnapshot for a snapshot that this decision has just read.
@@ -180,10 +180,9 @@ func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint
 	if s.Intent > cleared {
 		return s.Intent
 	}
-	if refusal := schema.RefusedDeletionKey(id.Serial); tx.Has(refusal) {
-		tx.DeleteRow(refusal)
+	if kept := tx.keepInTrash(s); !kept {
+		tx.forgetRefusal(id.Serial)
 	}
-	tx.keepInTrash(s)
 	policy.UnlistSnapshot(&tx.Tx, &s)
 	tx.DeleteReference(s.Reference())
 	tx.State.Cache.Deleted(id.Serial, tx.State.NextSerial())

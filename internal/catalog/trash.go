@@ -38,11 +38,12 @@ func (tx *Tx) StayEnd(namespace string) int64 {
 }
 
 // keepInTrash is part of every deletion. It comes before the snapshot's reference is dropped.
-func (tx *Tx) keepInTrash(s schema.Snapshot) {
+func (tx *Tx) keepInTrash(s schema.Snapshot) (kept bool) {
 	until := tx.StayEnd(s.Namespace)
 	if until != 0 {
 		tx.putTrashed(schema.Trashed{Snapshot: s, Copy: tx.CopyOf(s), Names: tx.Stay.Names, Since: tx.latestNow(), Firm: until, Until: until})
 	}
+	return until != 0
 }
 
 // PutInTrash keeps a snapshot that was deleted earlier for some milliseconds. The caller has found a reference to its head.
@@ -183,6 +184,21 @@ func (tx *Tx) CheckUndeletions(id ids.Snapshot, count uint64) error {
 	return nil
 }
 
+// AtStake returns the snapshot that a deletion would change: a live one, or one whose stay in the trash a purge would shorten.
+// All of a deletion's conditions apply to it. If there is none the deletion is as good as a repeat, and no condition does.
+func (tx *Tx) AtStake(id ids.Snapshot, purges bool) (_ schema.Snapshot, found bool) {
+	s, gone := tx.Snapshot(id)
+	if gone == nil || !purges {
+		return s, gone == nil
+	}
+	t, found := tx.Trashed(id.Serial)
+	if !found {
+		return s, false
+	}
+	least := tx.Usage().LeastTrash(t.Snapshot.Namespace)
+	return t.Snapshot, least == 0 || t.Since+least < t.Until
+}
+
 // Purge ends a snapshot's stay in the trash as soon as its namespace's present setting allows.
 func (tx *Tx) Purge(serial uint64) {
 	t, found := tx.Trashed(serial)
@@ -207,6 +223,7 @@ func (tx *Tx) DropTrashed(serial uint64) {
 		return
 	}
 	tx.deleteTrashed(t)
+	tx.forgetRefusal(serial)
 	tx.LetGo(t.Snapshot)
 }
 

@@ -52,6 +52,10 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 			return nil, err
 		}
 		age := snapshotReply(snapshot)
+		if snapshot.Deleted {
+			t, _ := view.Trashed(id.Serial)
+			age.TrashedUntilUnixMs = t.Until
+		}
 		if req.FindPush {
 			showFinishedPush(age, view.View, snapshot)
 			catalog.LifespanOf(view.View, snapshot).Show(age)

@@ -55,9 +55,9 @@ type deleteCall struct {
 	attempted       func()
 	// cleared is the last intent to name the snapshot that shard 0 has cancelled, and toClear one that still stands.
 	cleared, toClear uint64
-	// afterRefusal is the last refusal that this call is known to follow, and sawLive is from its latest decision.
+	// afterRefusal is the last refusal that this call is known to follow, and wouldChange is from its latest decision.
 	afterRefusal *uint64
-	sawLive      bool
+	wouldChange  bool
 }
 
 func (c *deleteCall) Prepare(ctx context.Context) error {
@@ -75,6 +75,7 @@ func (c *deleteCall) Prepare(ctx context.Context) error {
 		f.reject("in_favour_of", "give this or replaced_by, and not both")
 	}
 	c.pruning = req.Pruning && req.ReplacedBy == ""
+	c.purges = req.TrashMode == api.TrashMode_TRASH_MODE_PURGE
 	c.laterIsRead = c.unnaming != 0 // by the call that has asked shard 0 to remove the names
 	if f.err != nil {
 		return f.err
@@ -112,7 +113,7 @@ func (c *deleteCall) Decide(tx *catalog.Tx) error {
 	if err := c.checkSuccessors(tx); err != nil {
 		return err
 	}
-	needsUnnaming := len(req.Names) > 0 && c.unnaming == 0 && c.sawLive
+	needsUnnaming := len(req.Names) > 0 && c.unnaming == 0 && c.wouldChange
 	// A late request may still ask shard 0, so that callers who are all refused do not keep stopping each other.
 	if late != nil && (needsUnnaming || !tx.MayBeNamed(id, c.cleared)) {
 		tx.AllowEarly()
@@ -124,7 +125,7 @@ func (c *deleteCall) Decide(tx *catalog.Tx) error {
 	tx.Actor = actorOf(req.Caller)
 	tx.Stay = c.stay
 	c.toClear = tx.ReplaceSnapshot(id, c.replacement, req.SameFiles, c.cleared)
-	if req.TrashMode == api.TrashMode_TRASH_MODE_PURGE {
+	if c.purges {
 		tx.Purge(id.Serial)
 	}
 	if c.toClear == 0 {

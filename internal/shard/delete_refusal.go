@@ -18,13 +18,12 @@ func (mayBeLate) Error() string { return api.RefusedMeanwhile().Error() }
 
 // checkRefusals notes what a decision sees of the snapshot, and returns mayBeLate unless this request may delete it.
 func (c *deleteCall) checkRefusals(tx *catalog.Tx) error {
-	_, gone := tx.Snapshot(c.id)
-	c.sawLive = gone == nil
+	_, c.wouldChange = tx.AtStake(c.id, c.purges)
 	last := tx.LastRefusal(c.id)
 	if c.afterRefusal == nil { // The call has come straight to this node, so it begins here.
 		c.afterRefusal = &last.Serial
 	}
-	if !c.sawLive || last.Serial <= *c.afterRefusal {
+	if !c.wouldChange || last.Serial <= *c.afterRefusal {
 		return nil
 	}
 	return mayBeLate{&api.DeletionRefusal{Serial: last.Serial, AgeMs: last.Age(&tx.Tx)}}
@@ -36,14 +35,14 @@ func (c *deleteCall) conclude(ctx context.Context, reply *api.DeleteSnapshotResp
 		return nil, api.RefusedMeanwhile()
 	}
 	refused := reply.GetSpared() || outcome != nil && !api.ReasonOf(Explain(outcome)).Retryable()
-	if !refused || !c.sawLive {
+	if !refused || !c.wouldChange {
 		return reply, outcome
 	}
 	if batch.WouldWait(ctx) {
 		return nil, ctx.Err()
 	}
 	_, err := decide(ctx, c.s, withoutResult(func(tx *catalog.Tx) error {
-		if tx.RecordRefusal(c.id) != nil {
+		if tx.RecordRefusal(c.id, c.purges) != nil {
 			return errFinishedElsewhere
 		}
 		return nil

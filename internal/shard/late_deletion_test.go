@@ -147,3 +147,25 @@ func TestADeletionWithNamesWithdrawsTheirCopies(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalIsKeptUntilItsSnapshotLeavesTheTrash(t *testing.T) {
+	p := newPair(t)
+	snapshot := p.namedSnapshot()
+	id := must(ids.ParseSnapshot(snapshot))
+	isKept := func() (kept bool) {
+		p.do(1, func(tx *catalog.Tx) { kept = tx.LastRefusal(id).Serial != 0 })
+		return kept
+	}
+	if _, err := p.sendDeletion(&api.DeleteSnapshotRequest{Snapshot: snapshot}); api.ReasonOf(err) != api.SnapshotNamed {
+		t.Fatalf("the deletion of a named snapshot gave %v", err)
+	}
+	p.name("")
+	must(p.sendDeletion(&api.DeleteSnapshotRequest{Snapshot: snapshot, TrashForMs: time.Hour.Milliseconds()}))
+	if !isKept() {
+		t.Error("the refusal is forgotten while the snapshot is in the trash")
+	}
+	must(p.sendDeletion(&api.DeleteSnapshotRequest{Snapshot: snapshot, TrashMode: api.TrashMode_TRASH_MODE_PURGE}))
+	if isKept() {
+		t.Error("the refusal outlasts its snapshot")
+	}
+}

@@ -99,6 +99,7 @@ type deletion struct {
 	id, replacement ids.Snapshot
 	kept            []ids.Snapshot
 	pruning         bool // the caller chose it as retention would
+	purges          bool // it takes the snapshot out of the trash too
 	// copied is the result of step 1. A request takes that step once, or it could never finish with a copy that takes several calls to read.
 	copied *api.Snapshot
 	// laterIsRead says the same of checkLater.
@@ -114,8 +115,8 @@ func (s *Shard) prepareDeletion(ctx context.Context, d *deletion) (check func(*c
 	}
 	mayGo, done := s.askAboutSuccessors(ctx, d)
 	return func(tx *catalog.Tx) error {
-		doomed, gone := tx.Snapshot(d.id)
-		if gone != nil {
+		doomed, found := tx.AtStake(d.id, d.purges)
+		if !found {
 			return nil
 		}
 		life := catalog.LifespanOf(&tx.View, doomed)
@@ -138,14 +139,19 @@ func (s *Shard) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletion
 	if d.laterIsRead && !d.hasSuccessors() {
 		return answer(nil)
 	}
+	view := s.Arbiter.Committed()
+	read := view.Snapshot
+	if d.purges {
+		read = view.LiveOrTrashed
+	}
+	listed, gone := read(d.id)
+	if gone != nil { // nothing is read for a repeat, which needs no right to the successors
+		return answer(errAttemptEnded)
+	}
 	if !d.hasSuccessors() {
 		err := s.checkLater(ctx, d.id)
 		d.laterIsRead = err == nil
 		return answer(err)
-	}
-	listed, gone := s.Arbiter.Committed().Snapshot(d.id)
-	if gone != nil { // nothing is read for a repeat, which needs no right to the successors
-		return answer(errAttemptEnded)
 	}
 	turn, err := s.Admission.replacing.Enter(ctx, "all callers", 1)
 	if err != nil {

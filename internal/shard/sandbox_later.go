@@ -44,7 +44,7 @@ func (c *laterCheck) mustRead() bool { return c.problem == nil && len(c.layers) 
 // planLaterCheck asks the catalog alone. A snapshot that is in no sandbox gets a check with nothing to read.
 func (s *Shard) planLaterCheck(id ids.Snapshot) (*laterCheck, error) {
 	view := s.Arbiter.Committed()
-	doomed, gone := view.Snapshot(id)
+	doomed, gone := view.LiveOrTrashed(id)
 	if gone != nil || doomed.Checkpoint.Sandbox == 0 {
 		return &laterCheck{}, view.Err()
 	}

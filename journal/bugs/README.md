@@ -78,6 +78,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A clone with the same identifiers fences its silent original. | Fixed | `TestACloneWithTheSameIdentifiersFencesNoSilentOriginal` in `internal/agent` | One small sync for each heartbeat, and one row for each agent every ten minutes. | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
 | Lost data | The fence agent powers off a host whose credential has ended. | Fixed | `TestAHostWhoseCredentialIsRefusedIsNotPoweredOff` in `internal/hosts` | Such a host is fenced only by hand. | [Journal](../../journal/bugs/a-host-whose-credential-had-ended-was-powered-off.md) |
 | Lost data | A push that could not fit emptied the trash. | Fixed | `TestTrash/ItOutlastsAFullQuota`, `TestTheTrashOutlastsAFullBucketAndCanBeEmptied` in `test` | A tenant at its quota must empty its trash. | [Journal](../../journal/bugs/a-push-that-could-not-fit-emptied-the-trash.md) |
+| Lost data | A purge destroyed a snapshot in the trash although it had been refused, its successor was gone or its name had moved. | Fixed | `TestTrash` in `test`, and `TestARefusalIsKeptUntilItsSnapshotLeavesTheTrash` in `internal/shard` | Such a purge asks the shards that its conditions concern. | [Journal](../../journal/bugs/a-purge-from-the-trash-skipped-its-conditions.md) |
 | Lost data | A refused deletion took effect later. | Fixed | `TestNoTryOfARefusedDeletionTakesEffect` in `internal/shard` | A refusal takes a write. | [Journal](../../journal/bugs/a-refused-deletion-took-effect-later.md) |
 | Lost data | A late page of a namespace's deletion took a later name. | Fixed | `TestALatePageOfANamespacesDeletionTakesNoLaterName` in `test` | A listing of names for each snapshot. | [Journal](../../journal/bugs/a-late-page-of-a-namespaces-deletion-took-a-later-name.md) |
 | Lost data | A repeated `copy` vouched for a damaged one. | Fixed | `TestCopy/DamagedCopy` in `test` | A copy reads its shared layers back. | [Journal](../../journal/bugs/a-repeated-copy-vouched-for-a-damaged-one.md) |

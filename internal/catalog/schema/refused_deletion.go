@@ -1,6 +1,6 @@
 package schema
 
-// tableRefusedDeletion leads from the serial of a live snapshot to a RefusedDeletion.
+// tableRefusedDeletion leads from the serial of a snapshot, live or in the trash, to a RefusedDeletion.
 const tableRefusedDeletion = '!'
 
 // A RefusedDeletion is the last final refusal to delete a snapshot. See catalog/refused_deletion.go.

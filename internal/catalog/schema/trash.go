@@ -89,3 +89,15 @@ func (s Snapshot) Tombstone() Snapshot {
 	s.Key = ""
 	return s
 }
+
+// LiveOrTrashed is Snapshot, except that a snapshot in the trash is not gone.
+func (v *View) LiveOrTrashed(id ids.Snapshot) (_ Snapshot, gone error) {
+	s, gone := v.Snapshot(id)
+	if gone == nil {
+		return s, nil
+	}
+	if t, found := v.Trashed(id.Serial); found {
+		return t.Snapshot, nil
+	}
+	return s, gone
+}

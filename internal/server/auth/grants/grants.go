@@ -169,7 +169,9 @@ func (c *Checker) DeleteSnapshot(ctx context.Context, catalog Catalog, req *api.
 	if !apikey.Scope(req.Caller.Write).Has(snapshot.Namespace) {
 		return api.Errorf(api.PermissionDenied, "the user %q may delete only in the namespaces %q", req.Caller.Name, req.Caller.Write)
 	}
-	if req.ReplacedBy == "" || snapshot.Deleted { // the repeat of a deletion does not depend on the replacement
+	emptiesTrash := req.TrashMode == api.TrashMode_TRASH_MODE_PURGE && snapshot.TrashedUntilUnixMs != 0
+	isRepeat := snapshot.Deleted && !emptiesTrash
+	if req.ReplacedBy == "" || isRepeat { // the repeat of a deletion does not depend on the replacement
 		return nil
 	}
 	// The user must be able to read the replacement too. The shard compares the two snapshots, so
