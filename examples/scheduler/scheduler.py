@@ -185,6 +185,8 @@ class Scheduler:
                 volumes[box.id].suspend()
                 # Its place may not be free yet, if the host cannot reach the catalog any more.
                 return self._open(box, target, take_over=box.generation)
+            if box.id in volumes and is_of_earlier_boot(volumes[box.id]):
+                return self._open(box, target, take_over=generation_of(volumes[box.id]) if box.writer else 0)
             return self._open(box, target)
 
         self._move_all(host, targets, move)
@@ -265,7 +267,13 @@ def sequence_of(volume: Volume) -> int:
 
 
 def writes(volume: Volume, box: Sandbox) -> bool:
-    return bool(box.writer) and generation_of(volume) == box.generation and not volume.info.recovered
+    return bool(box.writer) and generation_of(volume) == box.generation and not is_of_earlier_boot(volume)
+
+
+def is_of_earlier_boot(volume: Volume) -> bool:
+    """Unless it was recovered, the agent lists such a volume as deposed, and with no layers."""
+    is_deposed = volume.info.sandbox is not None and volume.info.sandbox.deposed
+    return volume.info.recovered or (is_deposed and not volume.info.depth)
 
 
 def main() -> None:

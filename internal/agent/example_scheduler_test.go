@@ -84,6 +84,42 @@ func TestASweepKeepsWhatASalvageHasForgotten(t *testing.T) {
 	}
 }
 
+// runBeforeTheFence is a run that reads the sandbox as it was before its host's last boot was fenced, however soon that is.
+const runBeforeTheFence = `
+import dataclasses, os, pathlib, sys
+from scheduler import Cluster, Scheduler
+scheduler = Scheduler(Cluster(), dict([os.environ["TIDEMARK_AGENTS"].split("=")]))
+get = scheduler.sandboxes.get
+scheduler.sandboxes.get = lambda name: dataclasses.replace(get(name), writer=sys.argv[1], writer_host="web-17")
+assert pathlib.Path(scheduler.run("ml/box", "web-17").split()[1]).name == get("ml/box").id
+assert not scheduler.agents["web-17"].list_volumes()[0].info.error
+`
+
+func TestARunAfterARebootReturnsNoDeadVolume(t *testing.T) {
+	s := newSchedulerIn(startWorld(t, 1, withGrants, withSandboxes))
+	w, h := s.w, s.host
+	work := noise(page)
+	w.run("sandbox", "create", "ml/box", w.push(files{"disk": noise(page)}))
+	h.KillAll()
+	h.boot(recoveredCard)
+	name := w.sandbox("ml/box").Id
+	h.volume("open", name, "--grant", s.signed(client.Grant{Sandbox: name}, time.Hour))
+	disk, err := os.OpenFile(h.insidePath(name, "disk"), os.O_RDWR, 0)
+	w.check(err)
+	defer disk.Close()
+	_, err = disk.Write(work)
+	w.check(err)
+	h.checkpoint(name)
+	earlier := h.Status().Holder
+	h.KillAll()
+	h.boot(recoveredCard)
+	if listed := h.listed(name); listed.GetError() == "" || listed.Recovered {
+		t.Fatalf("the reboot has left %v", listed)
+	}
+	examplePython(h, s.credential)("-c", runBeforeTheFence, earlier)
+	w.wantFile(h.insidePath(name, "disk"), work)
+}
+
 const repeatedForks = `
 import os
 from scheduler import Cluster, Scheduler, errors

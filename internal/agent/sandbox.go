@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -65,8 +66,9 @@ func describeSandbox(status volume.Status) *api.OpenedSandbox {
 	if place == nil {
 		return nil
 	}
+	isOfEarlierBoot := errors.Is(status.Err, volume.ErrRebooted) // The catalog names that boot as the writer until it is fenced.
 	return &api.OpenedSandbox{
 		Id: place.ID, Name: place.Name, Generation: place.Generation, Sequence: place.Sequence, Head: status.Snapshot,
-		Provisional: status.Standing == volume.Provisional, Deposed: status.Standing == volume.Deposed,
+		Provisional: status.Standing == volume.Provisional, Deposed: status.Standing == volume.Deposed || isOfEarlierBoot,
 	}
 }

@@ -2,14 +2,14 @@
 
 - **Bugs:** held-up-namespace-deletion
 - **Status:** fixed for what it has found in the trash, and otherwise open
-- **Found by:** A model that followed a lead.
+- **Found by:** A model that followed a lead, and a tester (a model).
 - **Tests:** `TestANamespacesDeletionSparesWhatComesBackFromTheTrashThatItHasFound` in `test`. `TestAHeldUpDeletionOfANamespaceUndoesNoUndeletion` shows what is left.
 - **Cost:** Such a deletion fails with `snapshot_undeleted` or `sandbox_moved`, and must be run again.
 
 ## How it showed
 
 A snapshot was in the trash, and somebody undeleted it while a call of `namespace delete --now` was on its way. The command destroyed it.
-If the call before had found it in the trash, the command even listed it as left. A sandbox fared the same.
+If the call before had found it in the trash, the command even listed it as left. A sandbox and a checkpoint fared the same.
 
 ## Cause
 
