@@ -439,6 +439,7 @@ The second is now `TestASalvageNeedsTheKeyringUnderTheLastMasterKey`, and has on
 |---|---|
 | `TestANewHostIsLearntWhileTheFileOfHostsHangs` | `catchUp` waits for the save. |
 | `TestASecondRebuildOfOneReplicaWaitsForTheFirst` | `beginRebuild` ignores `rebuilding`. |
+| `TestAWithdrawalStaysUntilItIsOld` | A withdrawal is deleted a millisecond early, or late. |
 | `TestAbandonedReadingsAreBounded` | Three times as many readings are kept. |
 | `TestVerifyReadsEachByteOnceHoweverOftenItIsCutShort`, `TestVerifyStartsAgainWithAnObjectThatChanged`, `TestEveryObjectOfALayerCounts` | `sealReadsFromTheStart`, `readingOutlivesObject`, `latePartUnseen` |
 | `TestASpreadLayerIsReadAndListedWhole` | A reading ignores `PartNumber`. |

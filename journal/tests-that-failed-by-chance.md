@@ -102,6 +102,7 @@ Running each test alone, up to 200 times in one process, found more than running
 | Test | Cause | Change |
 |---|---|---|
 | `TestANewHostIsLearntWhileTheFileOfHostsHangs` | The save that it leaves behind could open its file just as the directory was removed, and so make it again. That took 53 of 6,000 runs, with no pause. | It lets the save end first. None of 6,000 runs failed. |
+| `TestAWithdrawalStaysUntilItIsOld` | The fake bucket dates an object anew at each listing, and the test needed two listings in one millisecond. It failed in 120 of 2,000 runs, with no pause. | It runs in virtual time. None of 2,000 runs failed. |
 | `TestAbandonedReadingsAreBounded` | A HEAD that takes 50 ms is repeated, and the loser outlives its call. It read the fake bucket's map while the test added a layer, which is a data race. | It runs in virtual time, like the five other tests that change that bucket between calls. |
 | `TestAnAbandonedPinIsRepeatedOnlyIfATryMayHaveActed` | Its deadline could pass while a try was under way. That try may have acted, so the SDK rightly repeated it. | It runs in virtual time, on pipes. |
 | `TestStalledCallsAreBoundedAndHoldUpNoOthers`, `TestCallsThatMeetOverloadAreNotPassedByNewerOnes` | By reading, slow tries were cut short and gave their places in the lane to others. The tests counted those as too many. | The same. So do nine more tests of the SDK that count tries or have short deadlines, and were not seen to fail. |
