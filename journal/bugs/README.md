@@ -244,6 +244,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | A template's false block sum put its bytes into a file that a descendant had written. | Fixed | `TestAnAncestorsFalseSumChangesNoWrittenBlock` in `layer` | A merge decompresses and hashes the chunks that it copies whole. Not measured. | [Journal](../../journal/bugs/a-false-sum-replaced-written-bytes.md) |
 | Hole | `certs revoke` confirms a mistyped ID that nobody has. | Fixed | `TestTheRevocationOfACertificateThatNobodyHasIsRefused` in `test` | It needs `issued.txt` or `--unlisted` to exit with 0. | [Journal](../../journal/bugs/a-mistyped-revocation-was-confirmed.md) |
 | Hole | A starting node called peers that it knew to be revoked. | Fixed | `TestAStartingNodeCallsNoPeerThatItKnowsToBeRevoked` in `internal/node` | None. | [Journal](../../journal/bugs/a-starting-node-called-revoked-peers.md) |
+| Hang | If each request to the store took over 30 s, `push --parent` never ended. | Fixed | `TestTheCheckOfAnIndexEndsOnAStoreThatIsSlow` in `volume/cache` | After a long outage, a request that hangs is replaced later. | [Journal](../../journal/bugs/the-check-of-an-index-never-ended-on-a-slow-link.md) |
 | Hang | An agent of cb26539d whose settings name only removed nodes finds no node after its upgrade. | Open | `TestANewServerFindsTheNodesThoughItsPredecessorLeftNoList` in `internal/agent` |  | [Journal](../../journal/bugs/an-old-agent-leaves-no-nodes.md) |
 | Hang | Captures that run at once fill a small state disk to its last block. | Open | `TestCapturesThatAreUnderWayTogetherLeaveTheFloor` in `internal/agent/room` |  | [Journal](../../journal/bugs/captures-overshoot-the-floor.md) |
 | Hang | A volume was closed under a VM that shared its read-only drive. | Fixed | `TestAVolumeIsNotClosedUnderAVMThatSharesItsDrive` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |

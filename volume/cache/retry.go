@@ -20,6 +20,9 @@ const (
 	maxTimeout   = 5 * time.Minute
 )
 
+// lengthenTimeout gives more time to the request after one that has stalled.
+func (w *want) lengthenTimeout() { w.timeout = min(2*w.timeout, maxTimeout) }
+
 // errOtherChain is the failure of a request that was made through another chain's hold.
 var errOtherChain = errors.New("another chain's request failed")
 
@@ -59,7 +62,7 @@ func (c *Cache) getWithRetries(ctx context.Context, w want, p []byte, verify fun
 		case errors.Is(err, errStalled):
 			c.options.Log.Warn("a read is still waiting for the store, or for a new URL", "error", err)
 			wait.Failed(err)
-			w.timeout = min(2*w.timeout, maxTimeout)
+			w.lengthenTimeout()
 		default:
 			c.doubts.note(w.object.id, err)
 			if errors.Is(err, layer.ErrCorrupt) {

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/layer"
@@ -16,12 +17,17 @@ func (s *source) Uncached() layer.Source { return uncached{s} }
 // Chain implements layer.Source.
 func (u uncached) Chain() []*api.Layer { return u.of.Chain() }
 
-// ReadRange implements layer.Source.
+// ReadRange implements layer.Source. It waits while the store is silent, but repeats no request that has failed.
 func (u uncached) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
 	w := want{object: &u.of.objects[i], priority: needed, timeout: firstTimeout}
-	err := u.of.cache.fetcher.download(ctx, w, p, offset)
-	u.of.cache.doubts.note(w.object.id, err)
-	return err
+	for {
+		err := u.of.cache.fetcher.download(ctx, w, p, offset)
+		u.of.cache.doubts.note(w.object.id, err)
+		if !errors.Is(err, errStalled) || ctx.Err() != nil {
+			return err
+		}
+		w.lengthenTimeout()
+	}
 }
 
 // ReportDamage implements layer.ReportingSource.
