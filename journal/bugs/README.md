@@ -35,6 +35,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A late try of a refused fence takes effect after a change of leader, or beside another that comes 20 s apart. | Open | `TestARefusedFenceStaysRefusedAfterAFailover` in `internal/hosts` |  | [Journal](../../journal/bugs/a-refused-fence-took-effect-later.md) |
 | Lost data | A report of damage holds up no save after a change of leader, while its shard is silent, or just after a false report of that layer. | Open | `TestAReportOfDamageOutlivesItsLeader` in `test` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Lost data | A snapshot was confirmed on a damaged layer in the seconds after a reader had reported it. | Fixed | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` and `TestASaveOnAnotherShardWaitsForTheVerdictOnAReport` in `test`; `TestAHangingSuspectHoldsUpOnlyItsOwnSaves` in `internal/collector` | Saves on a reported layer wait until a node has read it whole. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
+| Slight | A checkpoint that was once named, and was just undeleted, outlives its sandbox's purge by up to an hour. | Open | `TestAnEarlierUndeletionSparesNoCheckpointOfAPurgedSandbox` in `internal/catalog/sandbox` |  | [Journal](../../journal/bugs/an-undeleted-checkpoint-outlives-a-purge.md) |
 | Slight | A recovered sandbox volume that is refused its hold needs a fence by hand. | Open | `TestARecoveredSandboxThatWasRefusedItsHoldTakesItsGrant` in `internal/agent` |  | [Journal](../../journal/bugs/a-recovered-sandbox-waits-for-its-fence.md) |
 | Slight | A store that answered everything with `NoSuchKey` was taken for a copy. | Fixed | `TestAPeerWhoseStoreDeniesEveryKeyHasNoVote` in `internal/store` | None. | [Journal](../../journal/bugs/a-broken-store-was-taken-for-a-copy.md) |
 | Lost data | Expiries, rules by age and `prune` deleted a sandbox's last whole checkpoint while nobody knew that its head was lost. | Fixed | `TestAnExpiryNoticesADamagedHeadAndSparesTheCheckpointBefore` in `test`; `TestTheLastWholeCheckpointOutlivesUnnoticedDamage` in `internal/tenancy/retention` | A node downloads about once each layer of a sandbox whose checkpoints go by age. | [Journal](../../journal/bugs/checkpoints-expired-before-a-lost-head-was-noticed.md) |
@@ -44,6 +45,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | With grants, a rebooted host whose hold the catalog had lost fenced its last boot, and the layers under its synced writes were deleted. | Fixed | `TestSyncedWritesOutlastAPowerCutThatTakesTheirHold`, `TestTheLastBootIsNotFencedWhileARecoveredVolumeIsRefusedItsHold` in `internal/agent` | A volume's first `fsync` also syncs the journal of holds. The last boot keeps its holds and sandboxes while a recovered volume is refused a hold. | [Journal](../../journal/bugs/a-reboot-gave-up-a-lost-hold.md) |
 | Lost data | A purge that is held up on its way undoes an undeletion. | Fixed in part | `TestAPurgeWithASlowFirstTryUndoesNoUndeletion`, `TestAHeldUpCommandUndoesNoUndeletionOfASandbox` and `TestABrieflyHeldUpRmUndoesNoUndeletionOfASandboxWithNoCheckpoint` in `test` | A deletion just after another client's undeletion can be refused. | [Journal](../../journal/bugs/a-held-up-purge-undoes-an-undeletion.md) |
 | Lost data | The example scheduler discarded live writers that it could not read, or had read too early. | Fixed | `TestASweepLeavesTheSandboxesThatItsKeyCannotRead` and `TestAnOvertakenRunDiscardsNoWriter` in `internal/agent` | None. | [Journal](../../journal/bugs/the-example-scheduler-discarded-live-writers.md) |
+| Lost data | A sandbox's deletion that is held up takes a checkpoint that was undeleted meanwhile. | Open | `TestAHeldUpPurgeOfASandboxUndoesNoUndeletionOfItsCheckpoint` in `test` |  | [Journal](../../journal/bugs/a-late-purge-takes-an-undeleted-checkpoint.md) |
 | Lost data | `namespace delete --now` destroys what is undeleted while it runs. | Fixed in part | `TestANamespacesDeletionSparesWhatComesBackFromTheTrashThatItHasFound` and `TestAHeldUpDeletionOfANamespaceUndoesNoUndeletion` in `test` | It fails if it meets an undeletion in the trash. | [Journal](../../journal/bugs/a-namespaces-deletion-undid-an-undeletion.md) |
 | Lost data | `salvage --database` read an old primary that was first in the URL. | Fixed | `TestReadingTheShardsTakesNoOldPrimary` in `internal/engine/postgres` | It asks every host, and refuses beside two primaries. | [Journal](../../journal/bugs/a-salvage-read-an-old-primary.md) |
 | Lost data | The example scheduler discarded the volumes whose work a salvage had forgotten. | Fixed | `TestASweepKeepsWhatASalvageHasForgotten` in `internal/agent` | A volume whose sandbox was purged over an hour before the sweep must be closed by hand. | [Journal](../../journal/bugs/the-example-scheduler-discarded-what-a-salvage-forgot.md) |
