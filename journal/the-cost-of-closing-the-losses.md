@@ -82,3 +82,18 @@ The same commands later ran on cb26539d and 33d1b561.
 | 1 GiB changed: the pause, in ms | 9.6, 12.3, 9.7 | 8.9, 13.3, 14.2 |
 | Until it is durable, in s | 3.28, 3.24, 3.49 | **3.91, 3.85, 3.51** |
 | A cold start's first answer, in ms | 270, 236, 318 | 270, 306, 262 |
+
+## Forwards that wait
+
+[A forward now waits for the bucket](bugs/a-lost-forward-leaves-a-hold.md), also for a ticket holder. cb26539d and d45584b0 ran the first command at 8,000/s, three times each.
+
+| Milliseconds, in each run | cb26539d | d45584b0 |
+|---|---|---|
+| A pin's p99 | 14.4, 9.8, 9.9 | 10.6, 10.4, 10.2 |
+| An add's p50 | 5.9, 5.7, 5.7 | 6.2, 5.5, 5.7 |
+| An add's p99 | 20.7, 14.1, 13.4 | **66.6, 62.5, 60.2** |
+| A publish's p50 | 114, 112, 112 | 117, 116, 115 |
+| A publish's p99 | 160, 142, 142 | **196, 188, 185** |
+
+So the benchmark calls all three new runs "not held", although it served the rate. That fix is the likely cause, but it was not timed alone. The same commit reads the clock once for each Raft message, which does not show in pins.
+The fix stays, because the bug was a wrong answer. Capacity was not measured again, since the search counts only rates that are held.
