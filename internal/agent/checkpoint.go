@@ -166,7 +166,7 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 		return captured{}, err
 	}
 	defer unlock()
-	v.NoteLeaving(req.Last)
+	defer v.NoteLeaving(req.Last) // only by then have all of the VM's writes had their answers
 	done := v.UseReserve(capturedFiles(v)...)
 	defer done()
 	if v.IsRecovered() {

@@ -37,7 +37,8 @@ func (a *agent) resumeIfRefused(ctx context.Context, v *volume.Volume, socket st
 		// QEMU stops a moment after the refusal, which may have come just before there was room.
 		_ = a.resumeStoppedQEMU(ctx, v, socket, isOwn)
 		clock.Sleep(ctx, time.Second)
-		if err := a.resumeStoppedQEMU(ctx, v, socket, isOwn); err != nil && !isGone(err) {
+		// By now, the volume may have had another checkpoint, which was its last.
+		if err := a.resumeStoppedQEMU(ctx, v, socket, false); err != nil && !isGone(err) {
 			v.NoteRefusal()
 			a.Log.Error("cannot resume a VM that may have stopped for lack of room; the next checkpoint tries again", "volume", v.Name(), "error", err)
 		}
@@ -50,9 +51,23 @@ func (a *agent) resumeStoppedQEMU(ctx context.Context, v *volume.Volume, socket 
 		return err
 	}
 	defer unlock()
-	if _, isSuspending := a.suspensions.Load(v); isSuspending || !isOwn && v.MayBeLeaving() {
+	if _, isSuspending := a.suspensions.Load(v); isSuspending || !isOwn && mayBeLeaving(ctx, v, socket) {
 		v.NoteRefusal() // the VM may stay after all
 		return nil
 	}
 	return vmm.ResumeAfterNoSpace(ctx, socket, a.qemuCheck(v, socket))
+}
+
+// mayBeLeaving reports whether the QEMU at a socket may have stood still since its last checkpoint, and so must not be resumed.
+// A QEMU that has since been refused a write has run. The caller must hold lockCapture.
+func mayBeLeaving(ctx context.Context, v *volume.Volume, socket string) bool {
+	if !v.MayBeLeaving() {
+		return false
+	}
+	writer := v.RefusedWriter()
+	if writer == 0 {
+		return true
+	}
+	qemu, err := vmm.Listener(ctx, socket)
+	return err != nil || qemu != writer
 }

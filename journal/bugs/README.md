@@ -248,7 +248,9 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | A starting node called peers that it knew to be revoked. | Fixed | `TestAStartingNodeCallsNoPeerThatItKnowsToBeRevoked` in `internal/node` | None. | [Journal](../../journal/bugs/a-starting-node-called-revoked-peers.md) |
 | Hang | If each request to the store took over 30 s, `push --parent` never ended. | Fixed | `TestTheCheckOfAnIndexEndsOnAStoreThatIsSlow` in `volume/cache` | After a long outage, a request that hangs is replaced later. | [Journal](../../journal/bugs/the-check-of-an-index-never-ended-on-a-slow-link.md) |
 | Hang | An agent of cb26539d whose settings name only removed nodes finds no node after its upgrade. | Open | `TestANewServerFindsTheNodesThoughItsPredecessorLeftNoList` in `internal/agent` |  | [Journal](../../journal/bugs/an-old-agent-leaves-no-nodes.md) |
-| Hang | Captures that run at once fill a small state disk to its last block. | Open | `TestCapturesThatAreUnderWayTogetherLeaveTheFloor` in `internal/agent/room` |  | [Journal](../../journal/bugs/captures-overshoot-the-floor.md) |
+| Hang | Captures that ran at once filled a small state disk to its last block. | Fixed | `TestWritesThatWaitForACaptureLeaveItRoomToGoOn` in `internal/agent` | Buffers and waiting writes find the disk full about 8 MiB sooner. | [Journal](../../journal/bugs/captures-overshoot-the-floor.md) |
+| Hang | After a restart of the server, no other volume's checkpoint resumed a QEMU that then stopped for lack of room. | Fixed | `TestAnotherVolumesCheckpointResumesAQEMUThatHasRunSinceItMayHaveLeft` in `internal/agent` | A refused write reads a file in `/proc`. | [Journal](../../journal/bugs/a-qemu-stayed-stopped-after-a-restart.md) |
+| Hang | A QEMU that stopped for lack of room under an earlier server waits for a checkpoint of its own volume. | Open | `TestAnotherVolumesCheckpointResumesAQEMUThatStoppedUnderTheLastServer` in `internal/agent` |  | [Journal](../../journal/bugs/stopped-qemu-outlasts-its-server.md) |
 | Hang | A volume was closed under a VM that shared its read-only drive. | Fixed | `TestAVolumeIsNotClosedUnderAVMThatSharesItsDrive` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Hang | A VM whose only drive was a read-only file of another volume could not be saved. | Fixed | `TestAVMMayShareAReadOnlyFileOfAnotherVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-read-only-drive-kept-a-vm-from-being-saved.md) |
 | Hang | A capture that outgrew the state disk failed the writes of every guest, and left their QEMUs stopped. | Fixed | `TestAGuestWaitsForTheRoomThatACaptureHasTaken` in `internal/agent` | On a full disk, guests' writes wait. | [Journal](../../journal/bugs/an-offload-took-the-guests-room.md) |

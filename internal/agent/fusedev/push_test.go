@@ -40,6 +40,8 @@ func (oneFile) Owner(uint64) uint64 { return 0 }
 
 func (oneFile) SpillDir() string { return os.TempDir() }
 
+func (oneFile) AdmitSpill(int64) (func(), error) { return func() {}, nil }
+
 func (oneFile) Lookup(_ <-chan struct{}, _ *fuse.InHeader, _ string, out *fuse.EntryOut) fuse.Status {
 	out.NodeId = fileNode
 	out.Attr = fuse.Attr{Ino: fileNode, Mode: fuse.S_IFREG | 0o444, Nlink: 1, Size: uint64(len(content))}

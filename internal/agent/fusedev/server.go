@@ -49,6 +49,8 @@ type FileSystem interface {
 	Owner(node uint64) uint64
 	// SpillDir returns a directory for the data of writes that are waiting.
 	SpillDir() string
+	// AdmitSpill makes room there for one write, or returns ENOSPC. The Server calls end once it has used that room.
+	AdmitSpill(bytes int64) (end func(), err error)
 }
 
 // A Server answers the requests of one mount. Each runs in a goroutine of its
@@ -101,7 +103,7 @@ func Serve(device int, fs FileSystem, resends bool) (*Server, error) {
 		large: largeTransfers{
 			quick:  newShares(quickSlots),
 			slow:   newShares(slowSlots),
-			spill:  spillFile{dir: fs.SpillDir()},
+			spill:  spillFile{dir: fs.SpillDir(), admit: fs.AdmitSpill},
 			parked: map[uint64]int{},
 		},
 		ended: make(chan error, 1),

@@ -12,7 +12,8 @@ import (
 // A spillFile has the parked writes, so that they take no memory. It has no name, because the kernel
 // gives the next server the same requests again.
 type spillFile struct {
-	dir string
+	dir   string
+	admit func(bytes int64) (end func(), err error) // as FileSystem.AdmitSpill
 
 	mu   sync.Mutex
 	file *os.File // nil until it is needed
@@ -29,6 +30,11 @@ type spilled struct {
 }
 
 func (f *spillFile) put(request []byte) (*spilled, error) {
+	end, err := f.admit(int64(len(request)))
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	offset, err := f.findPlace()
 	if err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ func TestASpilledWriteIsNeverReadWrong(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	file := &spillFile{dir: t.TempDir()}
+	file := &spillFile{dir: t.TempDir(), admit: func(int64) (func(), error) { return func() {}, nil }}
 	put := func(fill byte) *spilled {
 		s, err := file.put(bytes.Repeat([]byte{fill}, requestBufferSize))
 		must(err)

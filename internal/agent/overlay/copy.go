@@ -213,9 +213,11 @@ func (d *delta) writeUnmarked(r run) error {
 	if r.Zero {
 		return nil
 	}
-	if err := d.checkWrite(r.Offset, r.end()); err != nil {
+	endWrite, err := d.checkWrite(r.Offset, r.end())
+	if err != nil {
 		return err
 	}
+	defer endWrite()
 	d.sums.write(r.Offset/blockSize, r.sums...)
 	return d.writeData(r.data, r.Offset)
 }

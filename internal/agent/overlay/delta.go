@@ -391,9 +391,11 @@ func (d *delta) write(p []byte, offset int64, below fetched) error {
 	if err != nil {
 		return err
 	}
-	if err := d.checkWrite(offset, end); err != nil {
+	endWrite, err := d.checkWrite(offset, end)
+	if err != nil {
 		return err
 	}
+	defer endWrite()
 	size := d.header.Size
 	if end <= size {
 		return d.overwrite(p, offset, partial)

@@ -9,19 +9,19 @@ const deltaOverhead = 3 * pageSize
 
 // checkWrite makes room for a write to a range, or returns an error if that is beyond the Overlay's share of the disk.
 // A capture may go beyond that share. A checkpoint's small files, such as a VM's state, are never refused, and nor is a write that
-// nobody would make again.
-func (d *delta) checkWrite(from, to int64) error {
+// nobody would make again. Unless it fails, the caller must call end after the write.
+func (d *delta) checkWrite(from, to int64) (end func(), err error) {
 	share, growth := d.dir.budget.disk, d.unwrittenIn(from, to)
 	isFrozen := d.generation.frozen.Load()
 	isCapturedMemory := d.name == d.dir.budget.memoryFile && d.priority != unrepeatable
 	switch {
 	case d.priority == ordinary && !isFrozen:
-		return share.Admit(growth, d.generation.written.Load())
+		return func() {}, share.Admit(growth, d.generation.written.Load())
 	case d.priority == duringCapture && !isFrozen, isCapturedMemory:
 		return share.Disk().AdmitCapture(growth)
 	}
 	share.Disk().Take(growth)
-	return nil
+	return func() {}, nil
 }
 
 // countWritten notes that the delta's Written blocks have grown by some bytes, which may be negative.

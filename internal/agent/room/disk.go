@@ -2,12 +2,12 @@
 // takes the room of those after it:
 //
 //  1. Records and the sums of layers, without which no room is ever freed. They are never refused; see Disk.Take.
-//  2. Captured memory; see Disk.AdmitCapture.
+//  2. Captured memory, its buffers, and the data of writes that are waiting; see Disk.AdmitCapture.
 //  3. Guests' writes. Each volume has a Share, and all together leave a reserve for the kinds above.
 //  4. The chunks of layers that are being built, which can be made again; see Scratch.
 //  5. The cache, if it is on the same disk.
 //
-// Others may use the disk too, so the free room is always the kernel's figure.
+// Others may use the disk too, so the free room is always the kernel's figure, less the captures' writes that are under way.
 package room
 
 import (
@@ -57,9 +57,10 @@ type Disk struct {
 	written, captured, scratchBytes atomic.Int64
 	// credit is how much the last look allows until the next.
 	credit atomic.Int64
-	// These are how much the copies and the writes to Scratches that are under way may yet add.
-	copying, spareWrites atomic.Int64
+	// These are how much the copies, the writes to Scratches and those of captures that are under way may yet add.
+	copying, spareWrites, captureWrites atomic.Int64
 
+	admitting sync.Mutex // held while a capture's write is admitted, and taken before looking
 	looking   sync.Mutex // held while room is made
 	scratches sync.Map   // has each *Scratch that is open
 	memories  sync.Map   // has a *int64 for each call of ExpectCaptures that has not ended
@@ -76,6 +77,7 @@ type look struct {
 }
 
 func (d *Disk) look() (look, error) {
+	unwritten := d.captureWrites.Load() // first, so that a write that ends meanwhile is in the kernel's figure
 	var stat syscall.Statfs_t
 	if err := syscall.Statfs(d.path, &stat); err != nil {
 		return look{}, &fs.PathError{Op: "statfs", Path: d.path, Err: err}
@@ -87,7 +89,7 @@ func (d *Disk) look() (look, error) {
 	sums := (d.written.Load() + d.captured.Load()) / sumsShare
 	return look{
 		size:    size,
-		free:    int64(stat.Bavail) * stat.Bsize,
+		free:    max(0, int64(stat.Bavail)*stat.Bsize-unwritten),
 		floor:   min(size/64, leastRecordBytes+sums/2),
 		reserve: min(size/32, recordBytes+sums),
 		cushion: min(size/24, cushionBytes+sums),
@@ -120,16 +122,23 @@ func (d *Disk) Available() int64 {
 	return d.available(l, math.MaxInt64)
 }
 
-// AdmitCapture makes room for bytes of a capture, or returns ENOSPC. What a failed capture has written stays
-// until its volume is saved, so one that took the disk's last block would keep every volume from being saved.
-func (d *Disk) AdmitCapture(bytes int64) error {
-	if !errors.Is(d.admit(bytes), ErrFull) {
-		return nil // if the disk cannot be asked, the write itself tells
+// AdmitCapture makes room for one write of a capture, or returns ENOSPC. That room counts as taken until end is called,
+// which must follow the write. What a failed capture has written stays until its volume is saved, so
+// captures that took the disk's last block would keep every volume from being saved.
+func (d *Disk) AdmitCapture(bytes int64) (end func(), err error) {
+	if bytes == 0 {
+		return func() {}, nil
 	}
-	if l, err := d.look(); err == nil && l.free-bytes < l.floor {
-		return errNoRoomToCapture
+	d.admitting.Lock()
+	defer d.admitting.Unlock()
+	if errors.Is(d.admit(bytes), ErrFull) {
+		// If the disk cannot be asked, the write itself tells.
+		if l, err := d.look(); err == nil && l.free-bytes < l.floor {
+			return nil, errNoRoomToCapture
+		}
 	}
-	return nil
+	d.captureWrites.Add(bytes)
+	return func() { d.captureWrites.Add(-bytes) }, nil
 }
 
 // Take makes what room it can for bytes that are about to be written, and that nothing may refuse.

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/base/testreport"
-	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -129,11 +128,17 @@ func TestAHugeVMOnACrowdedDiskLeavesVolumesTheirLeastShare(t *testing.T) {
 }
 
 func TestCapturesThatAreUnderWayTogetherLeaveTheFloor(t *testing.T) {
-	bug := knownbug.Open(t, "captures-overshoot-the-floor")
 	d := newSmallDisk(t, 64*mib)
 	must(t, syscall.Fallocate(int(newFile(t, d).Fd()), 0, 0, 58*mib))
-	must(t, d.AdmitCapture(4*mib))
-	if d.AdmitCapture(4*mib) == nil {
-		bug.Fatalf("8 MiB were admitted to the last 6")
+	end, err := d.AdmitCapture(4 * mib)
+	must(t, err)
+	if _, err := d.AdmitCapture(4 * mib); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("a second 4 MiB of the last 6 got %v", err)
 	}
+	if err := d.NewShare().Admit(mib, 0); !errors.Is(err, ErrFull) {
+		t.Errorf("a guest's write got %v", err)
+	}
+	end()
+	_, err = d.AdmitCapture(4 * mib) // the first write has added nothing
+	must(t, err)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/tidemark/tidemark/internal/agent/room"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/layer"
 )
@@ -29,6 +30,7 @@ type AheadOptions struct {
 // A Rest is what a VM writes between the last round of copying ahead and its pause.
 type Rest struct {
 	tracker *Tracker
+	disk    *room.Disk
 	pages   *buffer
 	changes changes
 	// CopiedBytes counts all that the capture has copied so far, also ahead.
@@ -55,11 +57,11 @@ func (t *Tracker) CopyAhead(ctx context.Context, v *volume.Volume, o AheadOption
 		add:   func(extents []layer.Extent, data io.ReaderAt) error { return memory.Add(ctx, extents, data) },
 		list:  func(pages pageSet) error { return writeCapturedNow(ctx, v, pages) },
 		image: imageReader{ctx, image},
-	}, o)
+	}, v.Room(), o)
 }
 
-func (t *Tracker) copyAhead(to target, o AheadOptions) (*Rest, error) {
-	r := &Rest{tracker: t}
+func (t *Tracker) copyAhead(to target, disk *room.Disk, o AheadOptions) (*Rest, error) {
+	r := &Rest{tracker: t, disk: disk}
 	if err := r.copyRounds(to, o); err != nil {
 		r.Close()
 		return nil, Untracked(err)
@@ -90,7 +92,7 @@ func (r *Rest) copyRounds(to target, o AheadOptions) error {
 
 func (r *Rest) makeRoom(bytes int64, o AheadOptions) (err error) {
 	r.Close()
-	r.pages, err = newBuffer(o.WorkDir, r.tracker.files.MemorySize, bytes, o.Allowance)
+	r.pages, err = newBuffer(r.disk, o.WorkDir, r.tracker.files.MemorySize, bytes, o.Allowance)
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/tidemark/tidemark/internal/agent/room"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -17,7 +18,8 @@ func TestACaptureBeyondItsAllowanceIsWholeAndNotResident(t *testing.T) {
 	memory := make([]byte, size)
 	_, _ = rand.Read(memory)
 	source := &mapping{pid: os.Getpid(), start: int64(uintptr(unsafe.Pointer(&memory[0]))), size: size}
-	b, err := newBuffer(t.TempDir(), size, size, NewAllowance(allowed))
+	dir := t.TempDir()
+	b, err := newBuffer(room.NewDisk(dir, nil), dir, size, size, NewAllowance(allowed))
 	must(t, err)
 	defer b.close()
 	must(t, b.fill(source, []layer.Extent{{Length: size}}))

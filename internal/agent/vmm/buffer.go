@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/internal/agent/room"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -25,15 +26,15 @@ type buffer struct {
 	allowance *Allowance
 }
 
-// newBuffer returns a buffer for up to capacity bytes. It allocates the pages for the first
-// prepared bytes now, so that the paused VM does not have to wait for that.
-func newBuffer(dir string, capacity, prepared int64, allowance *Allowance) (*buffer, error) {
+// newBuffer returns a buffer for up to capacity bytes, in a directory of the disk. It allocates the pages for the first
+// prepared bytes now, so that the paused VM does not have to wait for that. They rank as captured memory.
+func newBuffer(disk *room.Disk, dir string, capacity, prepared int64, allowance *Allowance) (*buffer, error) {
 	file, err := os.CreateTemp(dir, "pages-")
 	if err != nil {
 		return nil, err
 	}
 	b := &buffer{file: file, allowance: allowance}
-	err = b.prepare(capacity, min(capacity, prepared))
+	err = b.prepare(disk, capacity, min(capacity, prepared))
 	if err != nil {
 		b.close()
 		return nil, fmt.Errorf("making room for the VM's dirty pages in %s: %w", dir, err)
@@ -41,7 +42,7 @@ func newBuffer(dir string, capacity, prepared int64, allowance *Allowance) (*buf
 	return b, nil
 }
 
-func (b *buffer) prepare(capacity, prepared int64) error {
+func (b *buffer) prepare(disk *room.Disk, capacity, prepared int64) error {
 	err := os.Remove(b.file.Name())
 	if err != nil {
 		return err
@@ -53,7 +54,12 @@ func (b *buffer) prepare(capacity, prepared int64) error {
 	// Writing zeros now detects a full disk before the VM is paused.
 	zeros := make([]byte, 1<<20)
 	for offset := int64(0); offset < prepared; offset += int64(len(zeros)) {
+		end, err := disk.AdmitCapture(int64(len(zeros)))
+		if err != nil {
+			return err
+		}
 		_, err = b.file.WriteAt(zeros, offset)
+		end()
 		if err != nil {
 			return err
 		}

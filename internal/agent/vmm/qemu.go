@@ -116,8 +116,7 @@ func (c *capture) prepare(ctx context.Context) error {
 	if c.volume.Room().Available() < 2*(estimate.bytes()+growth) {
 		return nil
 	}
-	c.volume.Room().Take(estimate.bytes() + growth)
-	c.pages, err = newBuffer(c.options.WorkDir, c.mapping.size, estimate.bytes()+growth, c.options.Allowance)
+	c.pages, err = newBuffer(c.volume.Room(), c.options.WorkDir, c.mapping.size, estimate.bytes()+growth, c.options.Allowance)
 	return err
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/internal/agent/room"
 	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
 	"github.com/tidemark/tidemark/internal/agent/vmm/tracktest"
 	"github.com/tidemark/tidemark/layer"
@@ -185,7 +186,7 @@ func (b *bareVM) tryCapture() (copiedPages int64, err error) {
 			b.forget()
 		}
 	}()
-	rest, err := b.tracker.copyAhead(b.target(), AheadOptions{WorkDir: os.TempDir(), Settle: func() error { return nil }})
+	rest, err := b.tracker.copyAhead(b.target(), room.NewDisk(os.TempDir(), nil), AheadOptions{WorkDir: os.TempDir(), Settle: func() error { return nil }})
 	if err != nil {
 		return 0, err
 	}

@@ -177,7 +177,16 @@ func (v *Volume) TakeRefusal() bool { return v.refused.Swap(false) }
 func (v *Volume) NoteRefusal() { v.refused.Store(true) }
 
 // NoteLeaving says whether the volume's latest capture may have been its last, after which its VM must stay stopped.
-func (v *Volume) NoteLeaving(may bool) { v.leaving.Store(may) }
+func (v *Volume) NoteLeaving(may bool) {
+	v.leaving.Store(may)
+	v.refusedWriter.Store(0)
+}
+
+// NoteRefusedWriter says that a process's write has failed for lack of room. The pid is 0 if that process cannot be seen.
+func (v *Volume) NoteRefusedWriter(pid int) { v.refusedWriter.Store(int64(pid)) }
+
+// RefusedWriter returns what NoteRefusedWriter was last told since NoteLeaving, or 0.
+func (v *Volume) RefusedWriter() (pid int) { return int(v.refusedWriter.Load()) }
 
 // MayBeLeaving returns what NoteLeaving was last told.
 func (v *Volume) MayBeLeaving() bool { return v.leaving.Load() }

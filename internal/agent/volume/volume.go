@@ -35,9 +35,10 @@ type Volume struct {
 	synced   atomic.Uint64    // a generation whose directory is known to outlast a power cut
 	syncing  sync.Mutex       // held while synced is raised
 
-	hasSyncedReceipt atomic.Bool // see syncReceipt
-	refused          atomic.Bool // see TakeRefusal
-	leaving          atomic.Bool // see NoteLeaving
+	hasSyncedReceipt atomic.Bool  // see syncReceipt
+	refused          atomic.Bool  // see TakeRefusal
+	leaving          atomic.Bool  // see NoteLeaving
+	refusedWriter    atomic.Int64 // see RefusedWriter
 
 	offloader atomic.Pointer[offloader] // set during a capture
 

@@ -163,6 +163,9 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 	if err == nil && fs.mustSync(f, in) {
 		err = f.content.Sync()
 	}
+	if errors.Is(err, unix.ENOSPC) && !isWriteback {
+		f.directory.volume.NoteRefusedWriter(processOf(in.Pid))
+	}
 	status = fs.fileStatus(f, err)
 	if isWriteback {
 		if !status.Ok() {

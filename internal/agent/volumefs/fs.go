@@ -25,6 +25,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
+	"github.com/tidemark/tidemark/internal/agent/room"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
@@ -74,6 +75,7 @@ type Observer interface {
 type FS struct {
 	fuse.RawFileSystem // answers ENOSYS
 	o                  Options
+	room               *room.Disk
 	serverID           string // differs for each server
 	started            time.Time
 	warnings           rate.Sometimes // a guest can cause thousands a second
@@ -147,6 +149,7 @@ func New(manager *volume.Manager, o Options) *FS {
 	fs := &FS{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		o:             o,
+		room:          manager.Room(),
 		serverID:      rand.Text(),
 		started:       time.Now(),
 		warnings:      rate.Sometimes{First: 10, Interval: time.Second},
@@ -184,6 +187,11 @@ func (fs *FS) Owner(node uint64) uint64 {
 
 // SpillDir implements fusedev.FileSystem.
 func (fs *FS) SpillDir() string { return fs.o.Disk }
+
+// AdmitSpill implements fusedev.FileSystem. Writes wait when a capture has filled the disk, so they must leave what it needs to make room.
+func (fs *FS) AdmitSpill(bytes int64) (end func(), err error) {
+	return fs.room.AdmitCapture(bytes)
+}
 
 // nodeID computes a node's ID, which is the same in every server. The owner is a volume or an
 // image, whose IDs are never reused, and name is empty for the owner itself.
