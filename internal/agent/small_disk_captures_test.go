@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 )
@@ -190,4 +192,32 @@ func TestDisksAreSavedWithoutAVMWhoseCaptureHasFilledTheDisk(t *testing.T) {
 		w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), files{"memory": make([]byte, len(f.memory)), "disk": disk})
 		w.wantFile(h.Path("vm", "memory.diff"), captured)
 	}
+}
+
+func TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas(t *testing.T) {
+	w := newWorld(t, 1)
+	const size, belowTheFloor = 8*mib - 320<<10, 112 << 10
+	h := w.startHostOnSmallDisk(8 * mib)
+	h.create("first", map[string]int64{"memory": size})
+	h.create("second", map[string]int64{"memory": mib})
+	f, g := h.startBusyFirecracker(noise(size)), h.startBusyFirecracker(noise(mib))
+	hasBegun, resume := w.stallNextUpload()
+	first := h.beginCommand("checkpoint", "first", "--firecracker", f.socket)
+	w.eventually("the upload has begun", hasBegun)
+	var stat syscall.Statfs_t
+	w.check(syscall.Statfs(h.State, &stat))
+	w.check(os.WriteFile(filepath.Join(h.State, "filler"), make([]byte, max(0, int64(stat.Bavail)*stat.Bsize-belowTheFloor)), 0o600))
+	began := time.Now()
+	second := h.beginCommand("checkpoint", "second", "--firecracker", g.socket)
+	second.endsWithin(2 * moment)
+	resume()
+	w.check(first.await())
+	err := second.await()
+	const longestWait = 15 * time.Second
+	if err != nil && time.Since(began) > longestWait {
+		t.Log("the upload has outlasted the capture's wait:", err)
+		return
+	}
+	w.check(err)
+	w.wantSnapshot(string(bytes.TrimSpace(second.data)), files{"memory": g.memory, "state": g.devices})
 }

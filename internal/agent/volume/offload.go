@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/agent/overlay"
@@ -47,6 +48,8 @@ type offloader struct {
 	ctx     context.Context
 	options PublishOptions
 
+	sawOthersSaving atomic.Pointer[time.Time] // see expectsRoomFromOthers
+
 	mu   sync.Mutex
 	last *offload // or nil; none follows one that has failed
 }
@@ -78,13 +81,18 @@ func (v *Volume) writerOf(c *Checkpoint, file string) overlay.Writer {
 		return v.m.waitingForRoom(w)
 	}
 	seen := o.lastEnded()
+	firstRefused := sync.OnceValue(time.Now)
 	return w.MakingRoom(func(ctx context.Context, refusal error) error {
 		next := o.after(seen, c)
 		if next == nil {
 			next = v.m.runningOffload()
 		}
 		if next == nil {
-			return refusal
+			// The VM may be paused, so an outage of the store must not delay this for longer than it would an offload.
+			if time.Since(firstRefused()) > trialTime || !o.expectsRoomFromOthers() {
+				return refusal
+			}
+			return cmp.Or(pauseForRoom(ctx), context.Cause(o.ctx))
 		}
 		if err := next.await(ctx); err != nil {
 			return err
@@ -110,10 +118,7 @@ func (m *Manager) waitingForRoom(w overlay.Writer) overlay.Writer {
 		awaitsCapture := errors.Is(refusal, room.ErrFull) && time.Since(refused) < longestWaitForRoom && m.wasJustSavingMemory()
 		if awaitsCapture || m.runningOffload() != nil {
 			triesAgain = true
-			if !clock.Sleep(ctx, roomPause) {
-				return fmt.Errorf("%w: %w", ErrMakingRoom, ctx.Err())
-			}
-			return nil
+			return pauseForRoom(ctx)
 		}
 		if !triesAgain {
 			return refusal
@@ -122,6 +127,28 @@ func (m *Manager) waitingForRoom(w overlay.Writer) overlay.Writer {
 		return nil
 	})
 }
+
+func pauseForRoom(ctx context.Context) error {
+	if !clock.Sleep(ctx, roomPause) {
+		return fmt.Errorf("%w: %w", ErrMakingRoom, ctx.Err())
+	}
+	return nil
+}
+
+// expectsRoomFromOthers reports whether any call within freeingTime has found that another volume is saving
+// enough memory to offload. That volume gives the room back by an offload, or at the end of its checkpoint.
+func (o *offloader) expectsRoomFromOthers() bool {
+	willGiveRoom := func(other *Volume) bool {
+		return other != o.v && other.image != nil && other.isSavingMemory() && other.hasEnoughToOffload()
+	}
+	if slices.ContainsFunc(o.v.m.Volumes(), willGiveRoom) {
+		o.sawOthersSaving.Store(new(time.Now()))
+	}
+	saw := o.sawOthersSaving.Load()
+	return saw != nil && time.Since(*saw) < freeingTime
+}
+
+func (v *Volume) hasEnoughToOffload() bool { return v.roomOf(v.image.file) > v.image.size/mostOffloads }
 
 // wasJustSavingMemory reports whether any call has found isSavingMemory true within freeingTime.
 func (m *Manager) wasJustSavingMemory() bool {
@@ -134,13 +161,15 @@ func (m *Manager) wasJustSavingMemory() bool {
 
 // isSavingMemory reports whether any VM's memory is being captured or uploaded.
 func (m *Manager) isSavingMemory() bool {
-	return slices.ContainsFunc(m.Volumes(), func(v *Volume) bool {
-		v.mu.Lock()
-		last := v.last
-		v.mu.Unlock()
-		isUploading := v.image != nil && last != nil && !isClosed(last)
-		return v.offloader.Load() != nil || isUploading && v.roomOf(v.image.file) > 0
-	})
+	return slices.ContainsFunc(m.Volumes(), (*Volume).isSavingMemory)
+}
+
+func (v *Volume) isSavingMemory() bool {
+	v.mu.Lock()
+	last := v.last
+	v.mu.Unlock()
+	isUploading := v.image != nil && last != nil && !isClosed(last)
+	return v.offloader.Load() != nil || isUploading && v.roomOf(v.image.file) > 0
 }
 
 func (o *offload) await(ctx context.Context) error {
@@ -188,7 +217,7 @@ func (o *offloader) after(seen *offload, c *Checkpoint) *offload {
 		return o.last
 	}
 	v := o.v
-	if v.roomOf(v.image.file) <= v.image.size/mostOffloads {
+	if !v.hasEnoughToOffload() {
 		return nil
 	}
 	next := &offload{done: make(chan struct{})}
