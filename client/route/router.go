@@ -243,6 +243,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 			return nil, refused
 		case refused != nil && repeatsFromWrongClock(ctx, req, refused):
 			return nil, refusal(api.Errorf(api.InvalidArgument, "the token was made by a clock that was ahead"), false)
+		case last != nil && isOutOfTime(ctx): // The node has the same deadline, so this failure says less than the one before.
 		case refused != nil:
 			last = refused
 		case cut == nil:
@@ -282,6 +283,12 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 			slot.leave()
 		}
 	}
+}
+
+// isOutOfTime reports whether a call's deadline has come, even if its timer has yet to fire. A node is told that deadline in whole milliseconds.
+func isOutOfTime(ctx context.Context) bool {
+	deadline, set := ctx.Deadline()
+	return set && time.Until(deadline) < time.Millisecond
 }
 
 // maxReconnections is how often a call reconnects after an authentication error. It is two because

@@ -36,6 +36,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A report of damage holds up no save after a change of leader, while its shard is silent, or just after a false report of that layer. | Open | `TestAReportOfDamageOutlivesItsLeader` in `test` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Lost data | A snapshot was confirmed on a damaged layer in the seconds after a reader had reported it. | Fixed | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` and `TestASaveOnAnotherShardWaitsForTheVerdictOnAReport` in `test`; `TestAHangingSuspectHoldsUpOnlyItsOwnSaves` in `internal/collector` | Saves on a reported layer wait until a node has read it whole. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Slight | A checkpoint that was once named, and was just undeleted, outlives its sandbox's purge by up to an hour. | Open | `TestAnEarlierUndeletionSparesNoCheckpointOfAPurgedSandbox` in `internal/catalog/sandbox` |  | [Journal](../../journal/bugs/an-undeleted-checkpoint-outlives-a-purge.md) |
+| Slight | A call that gave up could lose the cause of its failures, so that `prune` waited 80 s longer. | Fixed | `TestATryThatMeetsTheDeadlineHidesNoEarlierCause` in `client/route` | None. | [Journal](../../journal/bugs/a-deadline-hid-why-a-call-had-failed.md) |
 | Slight | A recovered sandbox volume that is refused its hold needs a fence by hand. | Open | `TestARecoveredSandboxThatWasRefusedItsHoldTakesItsGrant` in `internal/agent` |  | [Journal](../../journal/bugs/a-recovered-sandbox-waits-for-its-fence.md) |
 | Slight | A store that answered everything with `NoSuchKey` was taken for a copy. | Fixed | `TestAPeerWhoseStoreDeniesEveryKeyHasNoVote` in `internal/store` | None. | [Journal](../../journal/bugs/a-broken-store-was-taken-for-a-copy.md) |
 | Lost data | Expiries, rules by age and `prune` deleted a sandbox's last whole checkpoint while nobody knew that its head was lost. | Fixed | `TestAnExpiryNoticesADamagedHeadAndSparesTheCheckpointBefore` in `test`; `TestTheLastWholeCheckpointOutlivesUnnoticedDamage` in `internal/tenancy/retention` | A node downloads about once each layer of a sandbox whose checkpoints go by age. | [Journal](../../journal/bugs/checkpoints-expired-before-a-lost-head-was-noticed.md) |
