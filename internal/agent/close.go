@@ -74,10 +74,19 @@ func (a *agent) stopIfSaved(ctx context.Context, v *volume.Volume, suspendedIn s
 
 // awaitUnused waits briefly until no VM runs on a volume.
 func (a *agent) awaitUnused(ctx context.Context, v *volume.Volume) error {
+	return awaitNoUse(ctx, v, a.describeUse)
+}
+
+// awaitNoOtherVM is awaitUnused for a volume whose own VMM still runs.
+func (a *agent) awaitNoOtherVM(ctx context.Context, v *volume.Volume, own int) error {
+	return awaitNoUse(ctx, v, func(v *volume.Volume) string { return a.fs.DescribeOtherVM(v, own) })
+}
+
+func awaitNoUse(ctx context.Context, v *volume.Volume, describe func(*volume.Volume) string) error {
 	ctx, cancel := context.WithTimeout(ctx, exitGrace)
 	defer cancel()
 	for delay := time.Millisecond; ; delay = min(2*delay, 100*time.Millisecond) {
-		use := a.describeUse(v)
+		use := describe(v)
 		if use == "" {
 			return nil
 		}

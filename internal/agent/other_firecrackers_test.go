@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"os/exec"
@@ -63,4 +64,112 @@ func TestAVMThatSharesAVolumesDriveIsNotTakenForItsOwn(t *testing.T) {
 	h := w.startTrackingHost()
 	h.open("root", w.push(files{"disk": noise(page), "memory": noise(standInMemory)}))
 	h.wantRefusal(1, "VMM of another volume", "suspend", "root", "--firecracker", h.shareDrive("vm").where.Socket)
+}
+
+// startReadingQEMU starts a QEMU on a new volume "vm". Its only disk is that of the volume "root", and is read-only.
+func (h host) startReadingQEMU() *qemu {
+	h.create("vm", map[string]int64{"memory": qemuMemory})
+	cmd, dir := h.qemuCommand("vm")
+	*diskOption(cmd) = "id=disk,if=none,format=raw,readonly=on,file=" + h.Path("root", "disk")
+	q := h.launchQEMU(cmd, dir)
+	q.awaitRunning()
+	return q
+}
+
+func TestAVolumeIsNotClosedUnderAQEMUThatReadsItsDrive(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.open("root", w.push(files{"disk": noise(page)}))
+	q := h.startReadingQEMU()
+	h.wantRefusal(4, "has one of its files open", "close", "root")
+	h.KillServer()
+	h.wantRefusal(4, "has one of its files open", "suspend", "root")
+	q.kill()
+
+	plainReader, err := os.Open(h.Path("root", "disk"))
+	w.check(err)
+	defer plainReader.Close()
+	h.volume("close", "root")
+}
+
+// mapAndWait maps a file as Firecracker does its read-only persistent memory, and keeps no descriptor.
+const mapAndWait = `
+import ctypes, mmap, os, sys
+with open("/proc/self/comm", "w") as comm:
+    comm.write("firecracker")
+file = os.open(sys.argv[1], os.O_RDONLY)
+assert ctypes.CDLL(None).mmap(None, ctypes.c_size_t(4096), mmap.PROT_READ, mmap.MAP_SHARED, file, ctypes.c_long(0)) != -1
+os.close(file)
+print(flush=True)
+sys.stdin.read()
+`
+
+// startReadingFirecracker starts a process that passes for a Firecracker, and maps the disk of a volume.
+func (h host) startReadingFirecracker(volume string) (end func()) {
+	cmd := exec.CommandContext(h.w.ctx, needProgram(h.w.T, "python3"), "-c", mapAndWait, h.Path(volume, "disk"))
+	cmd.Stderr = h.w.Output()
+	_, err := cmd.StdinPipe()
+	h.w.check(err)
+	output, err := cmd.StdoutPipe()
+	h.w.check(errors.Join(err, cmd.Start()))
+	end = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
+	h.w.Cleanup(end)
+	_, err = output.Read(make([]byte, 1))
+	h.w.check(err)
+	return end
+}
+
+func TestAVolumeIsNotClosedUnderAVMThatOnlyMapsItsFile(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.open("root", w.push(files{"disk": noise(page)}))
+	h.startReadingFirecracker("root")
+	h.playFirecracker("root", "attach-read-only:disk")
+	h.wantRefusal(4, "has one of its files open", "close", "root")
+}
+
+func TestAQEMUWhoseOnlyDriveIsSharedIsSavedInItsOwnVolume(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.open("root", w.push(files{"disk": noise(page), "memory": make([]byte, qemuMemory)}))
+	q := h.startReadingQEMU()
+	h.wantRefusal(1, "VMM of another volume", "checkpoint", "root", "--qmp", q.events)
+	q.wantCheckpoint(h, "vm")
+}
+
+func TestAnUnattachedFirecrackerThatSharesADriveIsSavedUnlessItMayBeTheLenders(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.open("root", w.push(files{"disk": noise(page)}))
+	h.open("other", w.push(files{"disk": noise(page), "memory": noise(mib)}))
+	h.create("vm", map[string]int64{"memory": mib})
+	// In this test, the test's own process is the Firecracker.
+	f := w.startFirecracker(filepath.Dir(h.State), noise(mib))
+	f.run(1)
+	shared, err := os.Open(h.Path("other", "disk"))
+	w.check(err)
+	h.wantRefusal(1, "may run in another volume", "checkpoint", "vm", "--firecracker", f.socket)
+	w.check(shared.Close())
+	shared, err = os.Open(h.Path("root", "disk"))
+	w.check(err)
+	defer shared.Close()
+	if !bytes.Equal(w.savedMemory(h.volume("checkpoint", "vm", "--firecracker", f.socket)), f.memory) {
+		t.Fatal("the checkpoint has other memory than the VM")
+	}
+}
+
+func TestAReaderNeitherKeepsOutAVolumesOwnVMNorGetsItKilled(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startTrackingHost()
+	h.open("vm", w.push(files{"disk": noise(page), "memory": noise(standInMemory), "state": noise(100)}))
+	endReader := h.startReadingFirecracker("vm")
+	f := h.launchStandIn()
+	_, err := f.attach("vm", "")
+	w.check(err)
+	h.wantRefusal(4, "one of its files", "suspend", "vm", "--firecracker", f.where.Socket)
+	if !f.isRunning() {
+		t.Fatal("the VM was left paused")
+	}
+	endReader()
+	w.wantMemoryOfItsState(h.volume("suspend", "vm", "--firecracker", f.where.Socket))
 }

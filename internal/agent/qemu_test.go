@@ -157,7 +157,7 @@ func TestQEMUIsCheckpointedAndForked(t *testing.T) {
 	h.open("twin", first)
 	source.awaitRunning()
 	fork := h.startQEMU("fork")
-	h.wantRefusal(1, "the disks of another volume", "checkpoint", "twin", "--qmp", fork.events)
+	h.wantRefusal(1, "the VMM of another volume", "checkpoint", "twin", "--qmp", fork.events)
 	snapshot := fork.wantCheckpoint(h, "fork")
 
 	// Each of these would pair a memory with a disk of another moment.

@@ -194,6 +194,9 @@ func (a *agent) saveAndKill(ctx context.Context, v *volume.Volume, req *api.Chec
 	if err := v.UnmarkSuspended(ctx); err != nil {
 		return "", err
 	}
+	if err := a.awaitNoOtherVM(ctx, v, process.Pid); err != nil { // the close would be refused, with the VM gone
+		return "", err
+	}
 	unlock, err := a.lockCapture(ctx, v)
 	if err != nil {
 		return "", err
@@ -202,6 +205,9 @@ func (a *agent) saveAndKill(ctx context.Context, v *volume.Volume, req *api.Chec
 	unlock()
 	saved, err := a.CheckpointVolume(ctx, req)
 	if err != nil {
+		return "", err
+	}
+	if err := a.awaitNoOtherVM(ctx, v, process.Pid); err != nil { // one may have started during the upload
 		return "", err
 	}
 	unlock, err = a.lockCapture(ctx, v)

@@ -18,42 +18,55 @@ func (a *agent) checkVMM(ctx context.Context, v *volume.Volume, pid int) error {
 		return err
 	}
 	open := a.fs.VolumesOpenIn(pid)
-	_, hasOwnFile := open[v]
 	if own == 0 && open[v] {
 		return nil
 	}
-	if own == 0 && hasOwnFile { // It may only share a read-only drive.
-		return a.checkUnclaimed(ctx, v, pid, func(other *volume.Volume) bool { return open[other] })
-	}
-	own = cmp.Or(own, a.fs.RunningFirecracker(v))
+	_, hasOwnFile := open[v]
 	for _, writes := range open {
-		// A volume's own VM may share a read-only drive that is in another.
-		if !hasOwnFile && (writes || own != pid) {
+		if writes && !hasOwnFile {
 			return fmt.Errorf("process %d has the disks of another volume, so its VM runs in another volume than %s", pid, v.Name())
 		}
 	}
+	own = cmp.Or(own, a.fs.OwnFirecracker(v))
 	if own == 0 {
-		return a.checkUnclaimed(ctx, v, pid, func(other *volume.Volume) bool { return a.fs.RunningFirecracker(other) == pid })
+		return a.checkUnclaimed(ctx, v, pid, open)
 	}
 	if own != pid {
-		return fmt.Errorf("the VMM of volume %s is process %d, but that socket leads to process %d; is it the socket of another volume?", v.Name(), own, pid)
+		return wrongSocket(v, own, pid)
 	}
 	return nil
 }
 
-// checkUnclaimed returns an error if a process is the VMM of another volume than v: if it is registered there, or its files show that.
-func (a *agent) checkUnclaimed(ctx context.Context, v *volume.Volume, pid int, filesShow func(*volume.Volume) bool) error {
+func wrongSocket(v *volume.Volume, own, pid int) error {
+	return fmt.Errorf("the VMM of volume %s is process %d, but that socket leads to process %d; is it the socket of another volume?", v.Name(), own, pid)
+}
+
+// checkUnclaimed returns an error if a process is, or may be, the VMM of another volume than v. It has the files of the volumes in open.
+func (a *agent) checkUnclaimed(ctx context.Context, v *volume.Volume, pid int, open map[*volume.Volume]bool) error {
 	if pid == 0 {
 		return nil // the check of its drives refuses a process that the agent cannot see
 	}
+	_, hasOwnFile := open[v]
+	if reader := a.fs.RunningFirecracker(v); reader != 0 && reader != pid && !hasOwnFile {
+		return wrongSocket(v, reader, pid)
+	}
 	for _, other := range a.manager.Volumes() {
+		if other == v {
+			continue
+		}
 		theirs, err := a.registeredVMM(ctx, other)
 		if err != nil {
 			return err
 		}
-		isTheirs := theirs == pid || filesShow(other)
-		if isTheirs && other != v {
+		writes, reads := open[other]
+		if theirs == pid || writes || a.fs.OwnFirecracker(other) == pid {
 			return fmt.Errorf("process %d is the VMM of another volume, %s, and not that of %s", pid, other.Name(), v.Name())
+		}
+		// Reading counts only if nothing else shows the VM's volume, and the one that it reads is free for a VM.
+		isFree := cmp.Or(theirs, a.fs.OwnFirecracker(other)) == 0 && other.Mapped() != nil
+		if isFree && !hasOwnFile && (reads || a.fs.RunningFirecracker(other) == pid) {
+			return fmt.Errorf("process %d reads the files of volume %s, so its VM may run in another volume than %s; "+
+				"start such a VM with `volume qemu` or `volume firecracker`", pid, other.Name(), v.Name())
 		}
 	}
 	return nil

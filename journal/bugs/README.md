@@ -142,6 +142,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | With PostgreSQL, a node that reaches no leader said that it was ready. | Fixed | `TestANodeThatReachesNoLeaderIsNotReady` in `internal/server` | None. | [Journal](../../journal/bugs/a-node-that-is-cut-off-says-it-is-ready.md) |
 | Wrong answer | A late `SetName` that was not begun, from a fast clock, replaces a name that came back. | Open | `TestALateSwapFromAFastClockLeavesANameThatCameBack` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/a-late-swap-replaces-a-name-that-came-back.md) |
 | Wrong answer | A repeated checkpoint with no `id` saves a later volume of its name. | Open | `TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain` in `internal/agent` |  | [Journal](../../journal/bugs/a-checkpoints-token-reaches-a-later-volume.md) |
+| Wrong answer | A close took a read-only drive from a running QEMU, or persistent memory from a Firecracker. | Fixed | `TestAVolumeIsNotClosedUnderAQEMUThatReadsItsDrive`, `TestAVolumeIsNotClosedUnderAVMThatOnlyMapsItsFile` in `internal/agent` | A close may look at every process. | [Journal](../../journal/bugs/readers-of-another-volume-were-misjudged.md) |
 | Wrong answer | After a reboot, the advised `--as-is` saved a VMM's `state` beside a newer disk if no file was called `memory`. | Fixed | `TestARescueLeavesNoOutdatedVMToResume` in `internal/agent` | The file is renamed even if the VM was saved after the last write. | [Journal](../../journal/bugs/a-rescue-guessed-from-names.md) |
 | Wrong answer | If the leader changes during a deletion that began just after an undeletion, the deletion can get `snapshot_undeleted`. | Open | `TestAnUndeletionKeepsItsAgeUnderANewLeader` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/a-new-leader-refused-a-deletion-after-an-undeletion.md) |
 | Wrong answer | Replaced nodes gave stale answers to `ListSuspects`, `GetCollector` and `why`, and called holders silent. | Fixed | `TestNoReadPassesForCurrentWithoutTheLease` in `test` | No suspects are listed while the bucket is down. | [Journal](../../journal/bugs/replaced-nodes-answered-an-operators-reads.md) |
@@ -255,6 +256,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | A QEMU that stopped for lack of room under an earlier server waits for a checkpoint of its own volume. | Open | `TestAnotherVolumesCheckpointResumesAQEMUThatStoppedUnderTheLastServer` in `internal/agent` |  | [Journal](../../journal/bugs/stopped-qemu-outlasts-its-server.md) |
 | Hang | A volume was closed under a VM that shared its read-only drive. | Fixed | `TestAVolumeIsNotClosedUnderAVMThatSharesItsDrive` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Hang | A VM whose only drive was a read-only file of another volume could not be saved. | Fixed | `TestAVMMayShareAReadOnlyFileOfAnotherVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-read-only-drive-kept-a-vm-from-being-saved.md) |
+| Hang | A QEMU or an unattached Firecracker whose only drive was in another volume could not be saved. | Fixed | `TestAQEMUWhoseOnlyDriveIsSharedIsSavedInItsOwnVolume`, `TestAnUnattachedFirecrackerThatSharesADriveIsSavedUnlessItMayBeTheLenders` in `internal/agent` | None. | [Journal](../../journal/bugs/readers-of-another-volume-were-misjudged.md) |
 | Hang | A capture that outgrew the state disk failed the writes of every guest, and left their QEMUs stopped. | Fixed | `TestAGuestWaitsForTheRoomThatACaptureHasTaken` in `internal/agent` | On a full disk, guests' writes wait. | [Journal](../../journal/bugs/an-offload-took-the-guests-room.md) |
 | Hang | Running VMs are lost if both of the agent's processes are killed without systemd. | Open | `TestAVMsMemorySurvivesAKillOfBothProcesses` in `internal/agent` |  | [Journal](../../journal/bugs/a-kill-of-both-processes-ends-running-vms.md) |
 | Hang | A second reboot blocked the example's rescue for good. | Fixed | `TestARescueLeavesAnEarlierOnesSandboxAlone` in `internal/agent` | The same work can be in two sandboxes. | [Journal](../../journal/bugs/a-second-reboot-blocked-a-rescue.md) |
@@ -369,6 +371,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | An idle shard kept its log past `log.keep`. | Fixed | `TestAnIdleShardForgetsItsOldEntries` in `internal/shipper` | An idle shard writes at most one small segment for each base. | [Journal](../../journal/bugs/an-idle-shard-keeps-its-log.md) |
 | Slight | A stale disk hid salvage's warning about revocations. | Fixed | `TestASalvageWithADiskWarnsOfRevocationsToo` in `test` | Every salvage prints the warning. | [Journal](../../journal/bugs/a-stale-disk-hides-the-warning-about-revocations.md) |
 | Slight | `fsck` raised an alarm for a lost sandbox that was in the trash. | Fixed | `TestALostSandboxInTheTrashRaisesNoAlarm` in `test` | None. | [Journal](../../journal/bugs/fsck-raised-an-alarm-for-a-deleted-sandbox.md) |
+| Slight | A reader kept a volume's own Firecracker out, or had a suspension fail after it had killed the VM. | Fixed | `TestAReaderNeitherKeepsOutAVolumesOwnVMNorGetsItKilled` in `internal/agent` | A refused suspension pauses its VM for 3 s. | [Journal](../../journal/bugs/readers-of-another-volume-were-misjudged.md) |
 | Slight | One fault of the store blocked `keys add-root` until an object was deleted by hand. | Fixed | `TestAddingARootKeyOutlastsAFaultOfTheStore` in `test` | None. | [Journal](../../journal/bugs/one-fault-blocked-adding-a-root-key.md) |
 | Slight | `backup list` showed no hole for a lost segment. | Fixed | `TestBackupListShowsTheHoleOfALostSegment` in `test` | It reads a few segments. | [Journal](../../journal/bugs/backup-list-hid-a-lost-segment.md) |
 | Slight | A repeated fork is refused once its original is deleted. | Fixed | `TestAForkIsRepeatedAfterItsOriginalHasGone` in `test` | A new fork's row names its original. | [Journal](../../journal/bugs/a-repeated-creation-needed-its-source.md) |

@@ -141,9 +141,9 @@ func checkDisks(monitor *qmp.Monitor, pid int, files Files) error {
 		return err
 	}
 	// Forks map the same memory file, so the mapping does not identify the volume.
-	usesMount := slices.ContainsFunc(open, func(f openFile) bool { return f.inMount })
+	writesToMount := slices.ContainsFunc(open, func(f openFile) bool { return f.inMount && f.readWrite })
 	usesVolume := slices.ContainsFunc(open, func(f openFile) bool { return f.inVolume })
-	if usesMount && !usesVolume {
+	if writesToMount && !usesVolume {
 		return fmt.Errorf("process %d has the disks of another volume, and none of this one", pid)
 	}
 	var nodes []blockNode

@@ -16,7 +16,9 @@ import (
 
 // firecrackerKey is the key of a note that says that a Firecracker has opened a file of a volume. It has a line
 // for each that was running when it was written, oldest first. Of those that only read, it has only the last.
-func firecrackerKey(v *volume.Volume) string { return fmt.Sprint(v.ID(), ".firecracker") }
+func firecrackerKey(v *volume.Volume) string { return fmt.Sprint(v.ID(), firecrackerSuffix) }
+
+const firecrackerSuffix = ".firecracker"
 
 // readerMark ends the line of a process that has neither loaded the volume's state nor opened a file for writing.
 const readerMark = " r"
@@ -57,18 +59,18 @@ func (fs *FS) noteFirecracker(v *volume.Volume, pid int, onlyReads bool) error {
 	return fs.o.Notes.replace(firecrackerKey(v), strings.Join(lines, "\n"))
 }
 
-func (fs *FS) hasFileOf(pid int, v *volume.Volume) bool {
-	_, isOpen := fs.VolumesOpenIn(pid)[v]
-	return isOpen
+// candidatesOf returns the openers that may run a volume's own VM. A reader may, since a VM's state can have
+// any name, and its drives can all be read-only. But it does not if the volume has no memory file, or if
+// the process does more than read in another volume.
+func (fs *FS) candidatesOf(v *volume.Volume) []opener {
+	return slices.DeleteFunc(fs.openersOf(v), func(o opener) bool {
+		return o.onlyReads && (v.Mapped() == nil || fs.o.Notes.hasLine(firecrackerSuffix, o.identity)) // with no readerMark
+	})
 }
 
-// hasSharedDrive reports whether any Firecracker has a file of a volume open. Only the last reader is noted, so if there has been one, it asks all processes.
-func (fs *FS) hasSharedDrive(v *volume.Volume) bool {
-	if !strings.Contains(fs.o.Notes.get(firecrackerKey(v)), readerMark) {
-		return false
-	}
-	processes, err := procfs.AllProcs()
-	return err != nil || slices.ContainsFunc(processes, func(p procfs.Proc) bool { return isFirecracker(p.PID) && fs.hasFileOf(p.PID, v) })
+// ownersOf is candidatesOf without the readers that have not loaded the volume's memory either.
+func (fs *FS) ownersOf(v *volume.Volume) []opener {
+	return slices.DeleteFunc(fs.candidatesOf(v), func(o opener) bool { return o.onlyReads && !fs.ImagesMappedIn(o.pid)[v.Mapped()] })
 }
 
 // HasHadFirecracker reports whether a Firecracker has ever opened a writable file of a volume.
@@ -78,17 +80,21 @@ func (fs *FS) HasHadFirecracker(v *volume.Volume) bool {
 
 // ReserveForFirecracker records that a Firecracker runs on a volume, even if it opens none of its files. It refuses a second one.
 func (fs *FS) ReserveForFirecracker(v *volume.Volume, pid int) error {
-	openers := fs.openersOf(v)
+	openers := fs.ownersOf(v)
 	if len(openers) > 0 && !slices.ContainsFunc(openers, func(o opener) bool { return o.pid == pid }) {
 		return api.Errorf(api.AlreadyExists, "a Firecracker is running on volume %s; for another VM, open another volume", v.Name())
 	}
 	return fs.noteFirecracker(v, pid, false)
 }
 
-// RunningFirecracker returns the running Firecracker that is likeliest to be a volume's, or 0 if none has opened its files.
-// That is the last one with processors that does more than read, if there is one.
-func (fs *FS) RunningFirecracker(v *volume.Volume) (pid int) {
-	openers := fs.openersOf(v)
+// RunningFirecracker returns the running Firecracker that is likeliest to be a volume's, or 0 if none can be.
+func (fs *FS) RunningFirecracker(v *volume.Volume) int { return likeliest(fs.candidatesOf(v)) }
+
+// OwnFirecracker is RunningFirecracker, but returns 0 rather than one that may only share a read-only drive.
+func (fs *FS) OwnFirecracker(v *volume.Volume) int { return likeliest(fs.ownersOf(v)) }
+
+// likeliest returns the last opener with processors that does more than read, if there is one.
+func likeliest(openers []opener) (pid int) {
 	best := 0
 	for _, o := range openers {
 		rank := 0

@@ -139,6 +139,18 @@ func (n *Notes) keysAbout(v *volume.Volume) []string {
 	return keys
 }
 
+// hasLine reports whether any note whose key has a suffix has a line.
+func (n *Notes) hasLine(suffix, line string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for key, value := range n.values {
+		if strings.HasSuffix(key, suffix) && slices.Contains(strings.Split(value, "\n"), line) {
+			return true
+		}
+	}
+	return false
+}
+
 // Forget removes the notes about a volume that has been closed.
 func (n *Notes) Forget(v *volume.Volume) {
 	for _, key := range n.keysAbout(v) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/procfs"
@@ -15,8 +16,8 @@ import (
 // The functions in this file find out how a VMM uses a volume without touching the mount, for
 // which the server would have to wait on an isolated thread.
 
-// VolumesOpenIn returns the volumes of which a process has a writable file open, and whether it has
-// opened any of those for writing. It is empty if the process cannot be inspected.
+// VolumesOpenIn returns the volumes of which a process has a writable file open or mapped, and whether it can
+// write to any of those. It is empty if the process cannot be inspected.
 func (fs *FS) VolumesOpenIn(pid int) map[*volume.Volume]bool {
 	volumes := map[*volume.Volume]bool{}
 	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", pid))
@@ -33,20 +34,30 @@ func (fs *FS) VolumesOpenIn(pid int) map[*volume.Volume]bool {
 			volumes[f.directory.volume] = volumes[f.directory.volume] || flags&unix.O_ACCMODE != unix.O_RDONLY
 		}
 	}
+	for _, area := range fs.areasOf(pid) { // Firecracker keeps no descriptor of its persistent memory.
+		if f, isFile := fs.node(area.Inode).(*file); isFile {
+			volumes[f.directory.volume] = volumes[f.directory.volume] || area.Perms.Shared && area.Perms.Write
+		}
+	}
 	return volumes
+}
+
+// areasOf returns a process's mappings of the mount's files.
+func (fs *FS) areasOf(pid int) []*procfs.ProcMap {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return nil
+	}
+	areas, _ := process.ProcMaps()
+	return slices.DeleteFunc(areas, func(area *procfs.ProcMap) bool { return area.Dev != fs.o.Device })
 }
 
 // ImagesMappedIn returns the memory files that a process maps. It is empty if the process cannot be
 // inspected.
 func (fs *FS) ImagesMappedIn(pid int) map[*volume.Image]bool {
 	images := map[*volume.Image]bool{}
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return images
-	}
-	areas, _ := process.ProcMaps()
-	for _, area := range areas {
-		if i, isImage := fs.node(area.Inode).(*image); isImage && area.Dev == fs.o.Device {
+	for _, area := range fs.areasOf(pid) {
+		if i, isImage := fs.node(area.Inode).(*image); isImage {
 			images[i.content] = true
 		}
 	}
@@ -70,10 +81,46 @@ func (fs *FS) DescribeUse(v *volume.Volume) string {
 	if fs.RunningFirecracker(v) != 0 {
 		return "its Firecracker is running"
 	}
-	if fs.hasSharedDrive(v) {
-		return "a Firecracker has one of its files open"
+	return fs.DescribeOtherVM(v, 0)
+}
+
+// DescribeOtherVM says what shows that a VM needs a volume's files, apart from the VM of one process, or returns "".
+// A process that only reads, and is no VMM, does not count.
+func (fs *FS) DescribeOtherVM(v *volume.Volume, except int) string {
+	for _, o := range fs.openersOf(v) { // These count even if they cannot be inspected.
+		if o.pid != except {
+			return fmt.Sprintf("the Firecracker with process ID %d has opened one of its files", o.pid)
+		}
+	}
+	d := fs.directoryOf(v)
+	if d == nil || !slices.ContainsFunc(d.allFiles(), (*file).mayHaveReaders) {
+		return ""
+	}
+	processes, err := procfs.AllProcs()
+	if err != nil {
+		return fmt.Sprintf("the readers of its files cannot be listed: %v", err)
+	}
+	for _, p := range processes {
+		if p.PID != except && isVMM(p) && fs.hasFileOf(p.PID, v) {
+			return fmt.Sprintf("the VMM with process ID %d has one of its files open", p.PID)
+		}
 	}
 	return ""
+}
+
+func (fs *FS) hasFileOf(pid int, v *volume.Volume) bool {
+	_, isOpen := fs.VolumesOpenIn(pid)[v]
+	return isOpen
+}
+
+// isVMM reports whether a process is a Firecracker or a QEMU, or has a VM in KVM.
+func isVMM(p procfs.Proc) bool {
+	program, _ := p.Executable() // the process may have exited
+	if strings.HasPrefix(filepath.Base(program), "qemu-system") || isFirecracker(p.PID) {
+		return true
+	}
+	targets, _ := p.FileDescriptorTargets()
+	return slices.Contains(targets, "anon_inode:kvm-vm")
 }
 
 // isSoleImageOpen reports whether a process uses a memory file that no other volume has. The kernel

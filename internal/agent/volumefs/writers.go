@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -31,6 +32,9 @@ type writerNotes struct {
 	mu        sync.Mutex
 	open      map[string]bool // those of this mount
 	abandoned []string        // those of earlier mounts, and the one of abandonOpenWriters
+
+	untracked atomic.Int64 // how many descriptors with untrackedHandle are open, unless the file isAdopted
+	isAdopted atomic.Bool  // an earlier server may have given out more
 }
 
 // writerPrefix begins the key of each of a file's writerNotes.
@@ -51,6 +55,7 @@ func (fs *FS) adoptWriters(d *directory) error {
 	files := slices.DeleteFunc(d.allFiles(), func(f *file) bool { return IsHidden(f.name) })
 	for _, f := range files {
 		f.mappable.Store(true)
+		f.writers.isAdopted.Store(true)
 		prefix := writerPrefix(f)
 		for _, key := range keys {
 			rest, isOfFile := strings.CutPrefix(key, prefix)
@@ -88,6 +93,7 @@ func (fs *FS) abandonUnservedWriters(keys []string) error {
 // opened records that a process has opened a file, and gives the descriptor its handle.
 func (fs *FS) opened(f *file, header *fuse.InHeader, flags uint32, out *fuse.OpenOut) fuse.Status {
 	if flags&unix.O_ACCMODE != unix.O_RDWR {
+		f.writers.untracked.Add(1)
 		return fuse.OK
 	}
 	f.mappable.Store(true)
@@ -102,6 +108,7 @@ func (fs *FS) addWriter(f *file, handle uint64) (uint64, error) {
 	defer f.writers.mu.Unlock()
 	if len(f.writers.open) >= maxTrackedHandles {
 		handle = untrackedHandle
+		f.writers.untracked.Add(1)
 	}
 	key := fs.writerKey(f, handle)
 	if f.writers.open[key] || fs.node(f.id) != f {
@@ -118,6 +125,9 @@ func (fs *FS) addWriter(f *file, handle uint64) (uint64, error) {
 
 // removeWriter is called once a descriptor has been closed, and its mappings are gone.
 func (fs *FS) removeWriter(f *file, handle uint64) {
+	if handle == untrackedHandle {
+		f.writers.untracked.Add(-1)
+	}
 	if handle == untrackedHandle || handle == ownHandle || fs.hasUnrecordedLoss {
 		return
 	}
@@ -195,4 +205,9 @@ func (fs *FS) isKnownToBeOpen(f *file) bool {
 		return len(f.writers.open) > 1
 	}
 	return len(f.writers.open) > 0
+}
+
+// mayHaveReaders reports whether a process may have the file open, or mapped, through a descriptor that has no note.
+func (f *file) mayHaveReaders() bool {
+	return f.writers.isAdopted.Load() || f.writers.untracked.Load() != 0
 }
