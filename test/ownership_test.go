@@ -408,12 +408,12 @@ func TestTheFilesOfAnUnreleasedVersionAreRefused(t *testing.T) {
 	name := w.topology().Repository
 	node.Stop()
 	w.check(os.WriteFile(filepath.Join(node.Dir, "repository"), fmt.Appendf(nil, "%s %08x\n", name, crc32.ChecksumIEEE([]byte(name))), 0o600))
-	w.wantText(w.cli(1, "serve", "--config", node.Config), "cannot be upgraded")
+	w.wantText(w.cli(1, "serve", "--config", node.Config), "cannot be upgraded", "keep its bucket", "backup take", "salvage import")
 
 	w.check(os.RemoveAll(node.Dir))
 	marker := objectPath(w.store, "tidemark/repository.json")
 	text, err := os.ReadFile(marker)
 	w.check(err)
 	w.check(os.WriteFile(marker, []byte(strings.Replace(string(text), `"format":2,`, `"former":2,`, 1)), 0o600))
-	w.wantText(w.cli(1, "serve", "--config", node.Config), "reads only format 2")
+	w.wantText(w.cli(1, "serve", "--config", node.Config), "reads only format 2", "keep its bucket", "backup take", "salvage import")
 }

@@ -42,7 +42,7 @@ func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*stor
 	case whole:
 		return store.NewLayers(ids.Repository(name), buckets), nil
 	case strings.Replace(whole, dirFormat, "", 1):
-		return nil, fmt.Errorf("dir: %s was written by a version from before the first release, whose clusters cannot be upgraded; use an empty directory and an empty bucket", c.Dir)
+		return nil, fmt.Errorf("dir: %s was written by a version from before the first release, whose clusters cannot be upgraded; %s", c.Dir, store.ImportAdvice)
 	}
 	var layers *store.Layers
 	if err := askStore(ctx, log, func(ctx context.Context) (err error) {

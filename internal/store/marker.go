@@ -24,6 +24,10 @@ const markerKey = s3.OwnPrefix + "repository.json"
 // markerFormat is the only format that this version reads. Format 1 had no ownership records.
 const markerFormat = 2
 
+// ImportAdvice tells an operator how to bring over a repository from before markerFormat.
+const ImportAdvice = "keep its bucket and its directories, run the old version's tidemark backup take, " +
+	"and copy the snapshots to a new cluster with buckets of its own by tidemark salvage import"
+
 type marker struct {
 	Format     int            `json:"format"`
 	Repository ids.Repository `json:"repository"`
@@ -168,8 +172,12 @@ func readMarker(ctx context.Context, bucket s3.Bucket) (m marker, err error) {
 		return m, err
 	}
 	if m.Repository != "" && m.Format != markerFormat {
-		return m, fmt.Errorf("%w: its repository has format %d, and this version reads only format %d; use the version that made it, or an empty bucket",
-			ErrForeign, m.Format, markerFormat)
+		advice := "use the version that made it"
+		if m.Format < markerFormat {
+			advice = ImportAdvice
+		}
+		return m, fmt.Errorf("%w: its repository has format %d, and this version reads only format %d; %s",
+			ErrForeign, m.Format, markerFormat, advice)
 	}
 	return m, nil
 }

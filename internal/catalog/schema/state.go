@@ -208,7 +208,7 @@ func (s *State) Decode(data []byte) error {
 	case s.Version > FormatVersion:
 		return fmt.Errorf("%w: it has format %d, and this binary reads %d; run the version that wrote it", ErrFormat, s.Version, FormatVersion)
 	case s.Version < oldestFormat:
-		return fmt.Errorf("%w: format %d was never released, and cannot be upgraded to %d; start a new repository in an empty bucket", ErrFormat, s.Version, FormatVersion)
+		return fmt.Errorf("%w: format %d was never released, and cannot be upgraded to %d; keep its bucket, and start a new repository in another", ErrFormat, s.Version, FormatVersion)
 	case !c.intact():
 		return errors.New("the row with the shard's state is damaged")
 	}
