@@ -254,6 +254,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | A capture failed while another VM's upload had the state disk's room. | Fixed | `TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas` in `internal/agent` | Its VM may stay paused for that wait. | [Journal](../../journal/bugs/a-capture-did-not-wait-for-anothers-upload.md) |
 | Hang | After a restart of the server, no other volume's checkpoint resumed a QEMU that then stopped for lack of room. | Fixed | `TestAnotherVolumesCheckpointResumesAQEMUThatHasRunSinceItMayHaveLeft` in `internal/agent` | A refused write reads a file in `/proc`. | [Journal](../../journal/bugs/a-qemu-stayed-stopped-after-a-restart.md) |
 | Hang | A QEMU that stopped for lack of room under an earlier server waits for a checkpoint of its own volume. | Open | `TestAnotherVolumesCheckpointResumesAQEMUThatStoppedUnderTheLastServer` in `internal/agent` |  | [Journal](../../journal/bugs/stopped-qemu-outlasts-its-server.md) |
+| Hang | Draining upgraded nodes during an upgrade can leave a shard of format 12 with only voters of cb26539d. | Fixed in part | `TestAnUpgradedNodeMayNotLeaveItsShardsToEarlierNodes`, `TestTheLastUpgradedVoterDoesNotHandOverToBeRemoved` and `TestNoPlanRemovesTheLastUpgradedVoter` in `internal/engine/raft/cluster` | An upgraded node cannot be drained until the upgrade is over. | [Journal](../../journal/bugs/a-drain-took-the-last-upgraded-voter.md) |
 | Hang | A volume was closed under a VM that shared its read-only drive. | Fixed | `TestAVolumeIsNotClosedUnderAVMThatSharesItsDrive` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Hang | A VM whose only drive was a read-only file of another volume could not be saved. | Fixed | `TestAVMMayShareAReadOnlyFileOfAnotherVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-read-only-drive-kept-a-vm-from-being-saved.md) |
 | Hang | A QEMU or an unattached Firecracker whose only drive was in another volume could not be saved. | Fixed | `TestAQEMUWhoseOnlyDriveIsSharedIsSavedInItsOwnVolume`, `TestAnUnattachedFirecrackerThatSharesADriveIsSavedUnlessItMayBeTheLenders` in `internal/agent` | None. | [Journal](../../journal/bugs/readers-of-another-volume-were-misjudged.md) |
@@ -426,6 +427,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | During an upgrade from cb26539d, `DeleteNamespace` can leave named snapshots as `changed`, although nobody has changed them. | Open | `TestAPageOfTheLastReleaseDeletesANamedSnapshot` in `test` | Nothing is lost, and a second deletion removes them. | [Journal](../../journal/bugs/an-old-page-leaves-named-snapshots.md) |
 | Slight | After an outage longer than the token window, a checkpoint, `push` or `squash` that has waited exits with 4, although a repeat works. A squash can leave both snapshots. | Fixed | `TestACheckpointOutlastsTheExpiryOfTheAgentsOwnTokens` in `internal/agent`, `TestPushAndSquashGetOverTheExpiryOfTheirOwnTokens` in `test` | None. | [Journal](../../journal/bugs/own-tokens-expired-in-an-outage.md) |
 | Slight | A push exited with 1 when the store froze for a minute. | Fixed | `TestTheCheckOfAnIndexWaitsForAFrozenStore` in `volume/cache` |  | [Journal](../../journal/bugs/a-push-gave-up-on-a-frozen-store.md) |
+| Slight | The refusal of a directory of 8dea747 advised an empty bucket, and did not name `salvage import`. | Fixed | `TestTheFilesOfAnUnreleasedVersionAreRefused` in `test` |  | [Journal](../../journal/bugs/a-refusal-advised-an-empty-bucket.md) |
 | Slight | A second rotation by the guide leaves the retired master key on every node. | Fixed | `TestTheRotationGuideNamesTheLineOfTheOldKey` in `test` |  | [Journal](../../journal/bugs/a-second-rotation-kept-the-retired-key.md) |
 | Slight | `status` can report an object as unaccounted for after it was deleted. | Fixed | `TestAnObjectThatWentAfterItsListingIsNotUnaccountedFor` in `internal/collector` | Eight listings for an object that has no row, and whose HEAD fails. | [Journal](../../journal/bugs/a-deleted-object-was-unaccounted-for.md) |
 | Slight | With a retired master key last in the file and a stale disk, a salvage moved the keyring back to that key. | Fixed | `TestAStaleDiskMovesNoKeyringBackToARetiredMasterKey` in `internal/security/keyring` | A backup from before a rotation needs `keys rotate` first, even with disks. | [Journal](../../journal/bugs/a-backup-brings-a-retired-master-key-back.md) |

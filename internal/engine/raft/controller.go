@@ -118,7 +118,8 @@ func (st *leaderController) work(view cluster.View) {
 	case plan.members[st.k.shard].Version != view.Members[st.k.shard].Version:
 		st.planned = time.Time{} // The next plan will know of the last change.
 	case changing && change.URL == self:
-		st.handOver(s, st.successor(), resignRetry, "its replica is to be removed")
+		to := st.k.e.peers.View().LastingSuccessor(st.k.shard, self)
+		st.handOver(s, to, resignRetry, "its replica is to be removed")
 	case changing:
 		st.change(s, view.Members[st.k.shard].Version, change)
 	default:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -58,8 +59,11 @@ func (v View) ListsAreCurrent() error {
 	return nil
 }
 
-// MayLeave returns an error if a node's replicas would have nowhere to go.
+// MayLeave returns an error if a node's replicas would have nowhere to go, or could go to nodes that cannot lead them.
 func (v View) MayLeave(url string) error {
+	if len(v.ShardsOn(url)) == 0 {
+		return nil
+	}
 	_, replicas := v.Wanted()
 	staying := 0
 	for other, node := range v.Nodes {
@@ -67,8 +71,13 @@ func (v View) MayLeave(url string) error {
 			staying++
 		}
 	}
-	if need := min(replicas, fewestVoters); staying < need && len(v.ShardsOn(url)) > 0 {
+	if need := min(replicas, fewestVoters); staying < need {
 		return fmt.Errorf("%w: only %d other nodes are up and in service, and each shard needs %d; add a node first", ErrRefused, staying, need)
+	}
+	// A dead node is replaced with or without an order, and the upgrade may have to wait for that.
+	if earlier := v.earlierInService(url); len(earlier) > 0 && v.Nodes[url].Live {
+		return fmt.Errorf("%w: this node is upgraded, and its shards could be left to nodes that cannot lead them; first upgrade or remove %s",
+			ErrRefused, strings.Join(earlier, ", "))
 	}
 	return nil
 }

@@ -55,6 +55,28 @@ func (v View) EarlierSuccessor(shard ids.Shard, leader string) (successor string
 	return successor
 }
 
+// LastingSuccessor is Successor for a leader whose replica is to be removed. It returns "" in place of a voter of an
+// earlier version. That voter could not serve the shard, but could remove the last voter that can.
+func (v View) LastingSuccessor(shard ids.Shard, leader string) string {
+	successor := v.Successor(shard, leader)
+	if v.Nodes[successor].Format < v.Nodes[leader].Format {
+		return ""
+	}
+	return successor
+}
+
+// earlierInService returns the nodes in service that have reported an earlier format than one node's.
+func (v View) earlierInService(url string) (earlier []string) {
+	for _, other := range sortedKeys(v.Nodes) {
+		node := v.Nodes[other]
+		hasReported := !node.Asked.IsZero()
+		if hasReported && node.Format < v.Nodes[url].Format && !v.leaving(other) {
+			earlier = append(earlier, other)
+		}
+	}
+	return earlier
+}
+
 // newestFormat returns the highest format among a shard's voters.
 func (v View) newestFormat(shard ids.Shard) (format int) {
 	for _, url := range v.Members[shard].Voters {

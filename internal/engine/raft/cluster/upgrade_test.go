@@ -1,8 +1,12 @@
 package cluster
 
 import (
+	"errors"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // upgraded returns a view in which the nodes with some letters write a later format.
@@ -53,5 +57,66 @@ func TestAShardIsNotLeftToAnEarlierNodeThatWouldHandItBack(t *testing.T) {
 		if got := v.EarlierSuccessor(0, "a"); got != test.want {
 			t.Errorf("%+v: got %q", test, got)
 		}
+	}
+}
+
+// midUpgrade is like upgraded, but every node has reported, and wants three replicas of each shard.
+func midUpgrade(urls, shards string) *fleet {
+	f := &fleet{View: upgraded(urls, shards)}
+	for url := range f.Nodes {
+		f.edit(url, func(n *Node) { n.Asked, n.Shards, n.Replicas = time.Unix(1, 0), len(f.Members), 3 })
+	}
+	return f
+}
+
+func TestAnUpgradedNodeMayNotLeaveItsShardsToEarlierNodes(t *testing.T) {
+	for name, test := range map[string]struct {
+		upgraded string
+		a, e     func(*Node)
+		refused  bool
+	}{
+		"none is upgraded":              {},
+		"only others are upgraded":      {upgraded: "bc"},
+		"all are upgraded":              {upgraded: "abcde"},
+		"three are earlier":             {upgraded: "ab", refused: true},
+		"one is earlier":                {upgraded: "abcd", refused: true},
+		"the earlier one is silent":     {upgraded: "abcd", e: func(n *Node) { n.Live = false }, refused: true},
+		"the earlier one is leaving":    {upgraded: "abcd", e: func(n *Node) { n.NodeState = Removed }},
+		"one has never reported":        {upgraded: "abcd", e: func(n *Node) { *n = Node{} }},
+		"the node that leaves has died": {upgraded: "ab", a: func(n *Node) { n.Live = false }},
+	} {
+		f := midUpgrade(test.upgraded, "abc:0 cde:0")
+		if test.a != nil {
+			f.edit("a", test.a)
+		}
+		if test.e != nil {
+			f.edit("e", test.e)
+		}
+		if err := f.MayLeave("a"); errors.Is(err, ErrRefused) != test.refused {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestTheLastUpgradedVoterDoesNotHandOverToBeRemoved(t *testing.T) {
+	for urls, want := range map[string]string{"a": "", "ac": "c", "ad": "d"} {
+		if got := upgraded(urls, "abcd:0").LastingSuccessor(0, "a"); got != want {
+			t.Errorf("with %q upgraded, the successor is %q", urls, got)
+		}
+	}
+	for _, urls := range []string{"", "abcd"} {
+		if upgraded(urls, "abcd:0").LastingSuccessor(0, "a") == "" {
+			t.Errorf("with %q upgraded, there is no successor", urls)
+		}
+	}
+}
+
+// A node of cb26539d plans in the same way, and carries its plan out if it wins an election.
+func TestNoPlanRemovesTheLastUpgradedVoter(t *testing.T) {
+	bug := knownbug.Open(t, "last-upgraded-voter")
+	f := midUpgrade("a", "bacd:0")
+	f.edit("a", func(n *Node) { n.NodeState = Draining })
+	if change := f.Changes(time.Minute)[0]; change.Action == Remove && change.URL == "a" {
+		bug.Errorf("the plan is %+v", change)
 	}
 }
