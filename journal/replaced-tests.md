@@ -440,6 +440,8 @@ The second is now `TestASalvageNeedsTheKeyringUnderTheLastMasterKey`, and has on
 | `TestANewHostIsLearntWhileTheFileOfHostsHangs` | `catchUp` waits for the save. |
 | `TestASecondRebuildOfOneReplicaWaitsForTheFirst` | `beginRebuild` ignores `rebuilding`. |
 | `TestAWithdrawalStaysUntilItIsOld` | A withdrawal is deleted a millisecond early, or late. |
+| `TestTheCacheKeepsTheLatestAndNoMore`, `TestManyReadersOfAFailingStore` | Recent fetches are never dropped. |
+| `TestACorruptChunkFailsAlone` | A failed read drops all fetched pages. |
 | `TestAbandonedReadingsAreBounded` | Three times as many readings are kept. |
 | `TestVerifyReadsEachByteOnceHoweverOftenItIsCutShort`, `TestVerifyStartsAgainWithAnObjectThatChanged`, `TestEveryObjectOfALayerCounts` | `sealReadsFromTheStart`, `readingOutlivesObject`, `latePartUnseen` |
 | `TestASpreadLayerIsReadAndListedWhole` | A reading ignores `PartNumber`. |

@@ -106,4 +106,9 @@ Running each test alone, up to 200 times in one process, found more than running
 | `TestAbandonedReadingsAreBounded` | A HEAD that takes 50 ms is repeated, and the loser outlives its call. It read the fake bucket's map while the test added a layer, which is a data race. | It runs in virtual time, like the five other tests that change that bucket between calls. |
 | `TestAnAbandonedPinIsRepeatedOnlyIfATryMayHaveActed` | Its deadline could pass while a try was under way. That try may have acted, so the SDK rightly repeated it. | It runs in virtual time, on pipes. |
 | `TestStalledCallsAreBoundedAndHoldUpNoOthers`, `TestCallsThatMeetOverloadAreNotPassedByNewerOnes` | By reading, slow tries were cut short and gave their places in the lane to others. The tests counted those as too many. | The same. So do nine more tests of the SDK that count tries or have short deadlines, and were not seen to fail. |
+| `TestTheCacheKeepsTheLatestAndNoMore` | It counted a hedged request as a miss. With hedging made immediate, it failed in 8 of 10 runs. | It turns hedging off, like other tests that count requests. |
+| `TestACorruptChunkFailsAlone` | By reading, a request of the failed read was counted late. With hedging made immediate, it also had a data race. | It turns hedging off, and waits until the cache is idle before it counts. |
+| `TestManyReadersOfAFailingStore` | Only with hedging made immediate, it had a data race. By reading, a request outlived the opening. | It waits until the cache is idle before it breaks the store. |
 | `TestASecondRebuildOfOneReplicaWaitsForTheFirst` | The first offer timed out while the process stood still. The test took the next one for a second at once. | It asks again only within `rebuildRetry` of the first request. |
+
+`TestTheNodeHangsUpOnAClientThatDoesNotRead` and `TestASlowReaderStallsNoBatch` are unchanged. They need about 5 and 1.5 s of CPU, and exceeded their limit of 20 s only with nearly 40 processes on the six cores.

@@ -202,7 +202,7 @@ func TestScatteredReadsFetchOnlyTheirWindowsAndOnlyOnce(t *testing.T) {
 
 func TestTheCacheKeepsTheLatestAndNoMore(t *testing.T) {
 	s := newStore(t, 4*mib, 1)
-	c, f := s.open(t, Options{MemoryBytes: 8 * layer.ChunkSize, ReadAhead: -1})
+	c, f := s.open(t, Options{MemoryBytes: 8 * layer.ChunkSize, ReadAhead: -1, NoHedging: true})
 	c.fetcher.running.Wait()
 	c.fetcher.recentLimit = 0 // which leaves room for two decoded chunks, and nothing else
 	for i, step := range []struct{ at, requests int64 }{{0, 1}, {1, 2}, {0, 2}, {2, 3}, {0, 3}, {1, 4}} {
@@ -220,6 +220,7 @@ func TestManyReadersOfAFailingStore(t *testing.T) {
 	for _, limit := range []int64{-1, 2 * mib, 0} {
 		s.before = nil
 		c, f := s.open(t, Options{MemoryBytes: limit, GiveUpAfter: time.Nanosecond})
+		c.waitUntilIdle() // A hedged request may outlive the opening.
 		var failing atomic.Bool
 		failing.Store(true)
 		s.before = func(context.Context) error {
@@ -282,11 +283,12 @@ func TestReaderAtContract(t *testing.T) {
 
 func TestACorruptChunkFailsAlone(t *testing.T) {
 	s := newStore(t, mib, 1)
-	_, f := s.open(t, Options{GiveUpAfter: time.Millisecond})
+	c, f := s.open(t, Options{GiveUpAfter: time.Millisecond, NoHedging: true})
 	s.objects[0][layer.ChunkSize+9] ^= 1
 	if err := s.read(t, f, 0, mib); !errors.Is(err, layer.ErrCorrupt) {
 		t.Fatalf("got %v", err)
 	}
+	c.waitUntilIdle() // The failed read has not waited for all its requests.
 	requests := s.requests.Load()
 	check(t, s.read(t, f, 2*layer.ChunkSize, 2*layer.ChunkSize))
 	if s.requests.Load() != requests {
