@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -140,13 +141,13 @@ func (c *chain) seal(ctx context.Context) error {
 	if err := c.draft.Seal(ctx); err != nil {
 		return err
 	}
-	return c.awaitProof(ctx)
+	return c.awaitProof(ctx, slowestAnswer)
 }
 
 // awaitProof returns nil only if the catalog has just confirmed a hold on the chain. With that hold comes the proof on which
 // the chain can be read even if the catalog loses it. Until then, a volume must keep the base and the writes that the chain replaces.
-func (c *chain) awaitProof(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+func (c *chain) awaitProof(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	hold := c.hold.Load()
 	for {

@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/agent/witness"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/volume/cache"
@@ -117,6 +118,8 @@ type host struct {
 	onStep atomic.Pointer[func(step string)]
 	// storeFaults is the percentage of requests to the store that go wrong.
 	storeFaults atomic.Int64
+	// delay, if set, says how long a call to a node takes.
+	delay atomic.Pointer[func(call string) time.Duration]
 	// intercept, if set, sees each request to the store first, and may fail it.
 	intercept atomic.Pointer[func(*http.Request) error]
 
@@ -173,7 +176,7 @@ func (h *host) start() {
 	var err error
 	l.sdk, err = client.New(client.Config{
 		Nodes:     h.repository.File().URLs(),
-		NodeHTTP:  &http.Client{Transport: &http.Transport{DialContext: wire{h, l}.dial}},
+		NodeHTTP:  &http.Client{Transport: nodeTransport{h, &http.Transport{DialContext: wire{h, l}.dial}}},
 		StoreHTTP: &http.Client{Transport: &storeTransport{wire: wire{h, l}}},
 	})
 	must(h.t, err)
@@ -319,6 +322,18 @@ func (c nodeConn) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	return n, err
+}
+
+type nodeTransport struct {
+	host *host
+	*http.Transport
+}
+
+func (n nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	if delay := n.host.delay.Load(); delay != nil {
+		clock.Sleep(r.Context(), (*delay)(filepath.Base(r.URL.Path)))
+	}
+	return n.Transport.RoundTrip(r)
 }
 
 type storeTransport struct {

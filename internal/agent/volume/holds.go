@@ -20,7 +20,7 @@ import (
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
-// recoveryRound bounds one round of asking about an earlier Manager's holds. The
+// recoveryRound bounds the first round of asking about an earlier Manager's holds. The
 // answers are handed out after each, so a shard that is down delays only its own.
 const recoveryRound = 2 * time.Second
 
@@ -86,8 +86,11 @@ func (h *holds) recover(path string, adopted map[string]*chain, unknown []chan s
 	var doubtful []client.Kept
 	unclaimed := h.inheritGrantRequests(path, adopted)
 	running := func(owner string) bool { return adopted[owner] != nil || unclaimed[owner] != nil || len(unknown) > 0 }
+	var rounds patience
 	for {
-		kept, err := h.recoverSome(ctx, path, adopted, running)
+		round, cancel := rounds.try(ctx, recoveryRound)
+		kept, err := h.recoverSome(round, path, adopted, running)
+		cancel()
 		for _, k := range kept {
 			switch {
 			case k.Lost:
@@ -145,8 +148,6 @@ func (h *holds) recover(path string, adopted map[string]*chain, unknown []chan s
 }
 
 func (h *holds) recoverSome(ctx context.Context, path string, adopted map[string]*chain, running func(owner string) bool) ([]client.Kept, error) {
-	ctx, cancel := context.WithTimeout(ctx, recoveryRound)
-	defer cancel()
 	if h.journal == nil {
 		journal, err := h.host.Load().Client().OpenJournal(ctx, path)
 		if err != nil {

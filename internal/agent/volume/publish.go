@@ -40,7 +40,7 @@ type uploaded struct {
 	generation uint64
 }
 
-// finishRound is the timeout of each background try at step 3.
+// finishRound is the timeout of the first background try at step 3.
 const finishRound = 5 * time.Second
 
 func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOptions) (*api.Snapshot, error) {
@@ -192,6 +192,10 @@ func (v *Volume) finish(ctx context.Context, o client.PublishOptions, isAwaited 
 // refuses that, or makes another snapshot, which is checked in its turn.
 func (v *Volume) publishNext(ctx context.Context, o client.PublishOptions, isAwaited bool) (snapshot *api.Snapshot, unheld, err error) {
 	next := v.next.chain
+	timeout := slowestAnswer
+	if isAwaited {
+		timeout = checkTimeout // The caller can have its snapshot without the proof, but no later checkpoint can begin.
+	}
 	var doubted *api.Snapshot
 	for {
 		snapshot, err = next.draft.PublishWith(ctx, o)
@@ -203,7 +207,7 @@ func (v *Volume) publishNext(ctx context.Context, o client.PublishOptions, isAwa
 		}
 		switch {
 		case errors.Is(err, client.ErrDeleted):
-			return nil, next.awaitProof(ctx), nil
+			return nil, next.awaitProof(ctx, timeout), nil
 		case err != nil && refused(err) && doubted != nil:
 			// This reason has the checkpoint repeated from what it has frozen.
 			err = fmt.Errorf("%w: the catalog has lost snapshot %s just after it published it: %v", api.NotFound, doubted.Id, err)
@@ -218,9 +222,9 @@ func (v *Volume) publishNext(ctx context.Context, o client.PublishOptions, isAwa
 		if err := v.link(snapshot); err != nil {
 			return nil, nil, notRecorded(snapshot, err)
 		}
-		unheld = next.awaitProof(ctx)
+		unheld = next.awaitProof(ctx, timeout)
 		if unheld == nil {
-			asking, cancel := context.WithTimeout(ctx, checkTimeout)
+			asking, cancel := context.WithTimeout(ctx, timeout)
 			shown, err := v.findSnapshot(asking, snapshot.Id)
 			cancel()
 			if err == nil && shown.Id == snapshot.Id {
@@ -392,11 +396,12 @@ func (v *Volume) finishInBackground() {
 		var pause backoff.Backoff
 		wait := waits.For("an interrupted checkpoint to be finished")
 		defer wait.End()
+		var rounds patience
 		for {
 			if err := v.publishing.take(v.ctx); err != nil {
 				return
 			}
-			ctx, cancel := context.WithTimeout(v.ctx, finishRound)
+			ctx, cancel := rounds.try(v.ctx, finishRound)
 			err := v.finishEarlier(ctx)
 			cancel()
 			v.publishing.give()

@@ -39,7 +39,7 @@ func (v *Volume) hasLostItsLayers(ctx context.Context) bool {
 		return false
 	}
 	defer base.Release()
-	if base.awaitProof(ctx) != nil {
+	if base.awaitProof(ctx, checkTimeout) != nil {
 		return !errors.Is(base.problem(), ErrFenced) // as in atRisk
 	}
 	// The holds on a layer end a little after it has been given up.

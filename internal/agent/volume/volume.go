@@ -57,6 +57,8 @@ type Volume struct {
 	// receiptsWritten counts this process's calls of writeReceipt.
 	receiptsWritten int
 
+	closePatience patience // for StopIfSaved
+
 	mu        sync.Mutex
 	record    volumeRecord
 	base      *chain

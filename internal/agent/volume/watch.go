@@ -16,8 +16,11 @@ import (
 // chains that are left with no hold at all, and with the roll call after a salvage.
 
 const (
-	// checkTimeout is how long a shard has to confirm a hold.
+	// checkTimeout is how long a shard has to confirm a hold, if the caller can do without the answer.
 	checkTimeout = 5 * time.Second
+	// slowestAnswer is how long it has otherwise. A store may take 5 s for a request, so a read may wait 20 s for
+	// two rounds of the ownership record. The SDK gives a call that long only at its fourth try, after 28 s.
+	slowestAnswer = time.Minute
 	// checkRound bounds one check of all holds. The pin of a chain with a missing layer waits for an operator.
 	checkRound = 20 * time.Second
 	// pinAgainEvery is how often a chain that was refused a hold asks again.

@@ -35,8 +35,8 @@ func (m *Manager) beginWriter(ctx context.Context, started time.Time) (writerRec
 
 // beginWriterAnyway is beginWriter for a volume that can be made while no node answers.
 func (m *Manager) beginWriterAnyway(ctx context.Context, started time.Time) writerRecord {
-	const patience = 2 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	const timeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	writer, err := m.beginWriter(ctx, started)
 	if err != nil {
