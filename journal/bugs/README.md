@@ -248,6 +248,9 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | A template's false block sum put its bytes into a file that a descendant had written. | Fixed | `TestAnAncestorsFalseSumChangesNoWrittenBlock` in `layer` | A merge decompresses and hashes the chunks that it copies whole. Not measured. | [Journal](../../journal/bugs/a-false-sum-replaced-written-bytes.md) |
 | Hole | `certs revoke` confirms a mistyped ID that nobody has. | Fixed | `TestTheRevocationOfACertificateThatNobodyHasIsRefused` in `test` | It needs `issued.txt` or `--unlisted` to exit with 0. | [Journal](../../journal/bugs/a-mistyped-revocation-was-confirmed.md) |
 | Hole | A starting node called peers that it knew to be revoked. | Fixed | `TestAStartingNodeCallsNoPeerThatItKnowsToBeRevoked` in `internal/node` | None. | [Journal](../../journal/bugs/a-starting-node-called-revoked-peers.md) |
+| Hang | On a slow store, a volume got one checkpoint and no more. | Fixed | `TestAVolumeIsSavedAgainThoughHoldsTakeSecondsToConfirm` and `TestRollCallsAndSchedulesEndThoughAnswersTakeLong` in `internal/agent/volume` | Some calls take longer to fail in an outage. | [Journal](../../journal/bugs/a-slow-store-stopped-a-volumes-checkpoints.md) |
+| Hang | On a slow store, a restarted agent never recovered its holds. | Fixed | `TestHoldsAreRecoveredThoughEachAnswerTakesSeconds` in `internal/agent/volume` | A shard that is down can delay the holds of one that has come back. | [Journal](../../journal/bugs/a-slow-store-stopped-a-volumes-checkpoints.md) |
+| Hang | On a store that took over 4 s for each request, an agent never registered. | Fixed | `TestAHostRegistersAndRegistersAgainOnASlowStore` in `internal/agent/life` | After a long outage, a registration that hangs is replaced later. | [Journal](../../journal/bugs/an-agent-never-registered-on-a-slow-store.md) |
 | Hang | If each request to the store took over 30 s, `push --parent` never ended. | Fixed | `TestTheCheckOfAnIndexEndsOnAStoreThatIsSlow` in `volume/cache` | After a long outage, a request that hangs is replaced later. | [Journal](../../journal/bugs/the-check-of-an-index-never-ended-on-a-slow-link.md) |
 | Hang | An agent of cb26539d whose settings name only removed nodes finds no node after its upgrade. | Open | `TestANewServerFindsTheNodesThoughItsPredecessorLeftNoList` in `internal/agent` |  | [Journal](../../journal/bugs/an-old-agent-leaves-no-nodes.md) |
 | Hang | Captures that ran at once filled a small state disk to its last block. | Fixed | `TestWritesThatWaitForACaptureLeaveItRoomToGoOn` in `internal/agent` | Buffers and waiting writes find the disk full about 8 MiB sooner. | [Journal](../../journal/bugs/captures-overshoot-the-floor.md) |
@@ -338,6 +341,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | A sealed Go `Draft` keeps getting `token_expired` once its `Publish` has. | Open | `TestASealedDraftIsPublishedAfterItsUnusedTokenHasExpired` in `test` |  | [Journal](../../journal/bugs/a-sealed-draft-keeps-an-expired-token.md) |
 | Hang | One tenant's hanging expired checkpoints took all of a node's read streams. | Fixed | `TestABatchOfCallsLeavesStreamsForOthers` and `TestSeveralBatchesThatHangLeaveStreamsForSeals` in `internal/store` | A layer in a full batch is read with two streams, and all batches together with 96. | [Journal](../../journal/bugs/checkpoints-expired-before-a-lost-head-was-noticed.md) |
 | Hang | `prune --named` never gave up on an unreadable layer. | Fixed | `TestPruneGivesUpOnAnUnreadableCheckpointAfterANamedOne` in `test` | None. | [Journal](../../journal/bugs/checkpoints-expired-before-a-lost-head-was-noticed.md) |
+| Leak | While the store is slow, commands do not release the holds of killed ones. | Open | `TestACommandReleasesTheHoldsOfKilledOnesOnASlowStore` in `test` |  | [Journal](../../journal/bugs/leftovers-stay-on-a-slow-store.md) |
 | Leak | A leader whose clock is far ahead leaves a link's small row until that date. | Open | `TestASealUnderAFastClockDatesNoTokenFarAhead` in `internal/shard` |  | [Journal](../../journal/bugs/a-fast-clock-dated-a-links-token-far-ahead.md) |
 | Leak | Each checkpoint with a wrong `--firecracker-dir` left another copy of the VM's memory there. | Fixed | `TestCheckpointsWithAWrongDirectoryDoNotFillIt` in `internal/agent` | None | [Journal](../../journal/bugs/a-wrong-directory-filled-with-copies-of-memory.md) |
 | Leak | Commands in new containers that hand over a hold fill their machine's quota of holders. | Fixed | `TestCommandsThatHandOverAHoldLeaveRoomForTheAgent` in `test`, `TestAHoldThatIsTakenAfterTheListingSparesItsHolder` in `internal/shard` | 400 new containers an hour, and not 500. A new table, and a new call between shards. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |

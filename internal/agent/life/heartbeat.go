@@ -9,15 +9,20 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/internal/base/health"
 )
 
 // KeepAlive sends heartbeats until ctx or the life ends.
 func (l *Life) KeepAlive(ctx context.Context) {
+	var timeout backoff.Timeout
 	for {
-		call, cancel := context.WithTimeout(ctx, callTimeout)
-		_, err := l.Confirm(call)
-		cancel()
+		// A registration waits for the store, so its limit grows. A heartbeat that hangs is always soon replaced.
+		registering, cancelRegistering := timeout.Try(ctx, callTimeout)
+		beating, cancelBeating := context.WithTimeout(ctx, callTimeout)
+		_, err := l.confirm(beating, registering)
+		cancelBeating()
+		cancelRegistering()
 		if l.Ended() != nil {
 			return
 		}
@@ -39,14 +44,17 @@ func (l *Life) KeepAlive(ctx context.Context) {
 
 // Confirm sends a heartbeat at once, registers again if the catalog has lost the holder, and returns
 // the holder that the catalog knows. It ends the life if that is fenced, or of another repository.
-func (l *Life) Confirm(ctx context.Context) (*client.Host, error) {
+func (l *Life) Confirm(ctx context.Context) (*client.Host, error) { return l.confirm(ctx, ctx) }
+
+// confirm is Confirm with a context for each of its two steps.
+func (l *Life) confirm(beating, registering context.Context) (*client.Host, error) {
 	if cause := l.Ended(); cause != nil {
 		return nil, cause
 	}
 	present := l.identity()
-	err := l.heartbeat(ctx, present.Holder, l.beats.next())
+	err := l.heartbeat(beating, present.Holder, l.beats.next())
 	if errors.Is(err, api.NotFound) {
-		err = l.renew(ctx, present)
+		err = l.renew(registering, present)
 	}
 	if errors.Is(err, api.HolderFenced) || errors.Is(err, ErrWrongRepository) {
 		l.end(err)

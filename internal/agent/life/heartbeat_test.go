@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/life"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
 )
 
@@ -23,6 +24,8 @@ type catalog struct {
 	// restoresSoon has it restored just after the next registration.
 	restoresSoon atomic.Bool
 	beats        atomic.Int64
+	// registrationTime is how long each registration takes.
+	registrationTime time.Duration
 }
 
 func (c *catalog) holder() string { return fmt.Sprint("h0-", c.restores.Load()) }
@@ -31,7 +34,10 @@ func (*catalog) GetTopology(context.Context, *api.GetTopologyRequest) (*api.GetT
 	return &api.GetTopologyResponse{Repository: "fake"}, nil
 }
 
-func (c *catalog) RegisterHost(context.Context, *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
+func (c *catalog) RegisterHost(ctx context.Context, _ *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
+	if !clock.Sleep(ctx, c.registrationTime) {
+		return nil, api.Errorf(api.Unavailable, "the store is slow")
+	}
 	holder := c.holder()
 	if c.restoresSoon.Swap(false) {
 		c.restores.Add(1)
@@ -57,7 +63,9 @@ func (c *catalog) begin(t *testing.T, dir string) *life.Life {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = sdk.Close(t.Context()) })
-	l, err := life.Begin(t.Context(), life.Options{
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	l, err := life.Begin(ctx, life.Options{
 		Path: filepath.Join(dir, "life.json"), Client: sdk, Host: "web",
 		Health: &health.Registry{}, Problems: func() []string { return nil }, Log: slog.New(slog.DiscardHandler),
 	})
@@ -89,6 +97,7 @@ func TestASecondRestoreWhileRegisteringEndsNoLife(t *testing.T) {
 
 // Heartbeats carry the agent's problems, however long a host may be silent.
 func TestHeartbeatsAreFrequentWhateverTheCatalogAllows(t *testing.T) {
+	t.Parallel()
 	c := &catalog{}
 	l := c.begin(t, t.TempDir())
 	before := c.beats.Load()
@@ -97,5 +106,20 @@ func TestHeartbeatsAreFrequentWhateverTheCatalogAllows(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("no second heartbeat has come")
 		}
+	}
+}
+
+// A registration waits for the store, and here takes longer than the first try has.
+func TestAHostRegistersAndRegistersAgainOnASlowStore(t *testing.T) {
+	t.Parallel()
+	c := &catalog{registrationTime: 5100 * time.Millisecond}
+	l := c.begin(t, t.TempDir())
+
+	c.restores.Add(1)
+	go l.KeepAlive(t.Context())
+	select {
+	case <-l.Renewed():
+	case <-time.After(2 * time.Minute):
+		t.Fatal("the host has not registered with the restored catalog")
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/health"
@@ -143,8 +144,11 @@ func (l *Life) save() error {
 }
 
 func (l *Life) awaitHolder(ctx context.Context, boot string) (identity, error) {
+	var timeout backoff.Timeout
 	for {
-		registered, err := l.register(ctx, boot)
+		try, cancel := timeout.Try(ctx, callTimeout)
+		registered, err := l.register(try, boot)
+		cancel()
 		l.reportContact(err)
 		if err == nil {
 			return registered, nil
@@ -160,8 +164,6 @@ func (l *Life) awaitHolder(ctx context.Context, boot string) (identity, error) {
 // goes silent. If this boot's holder has been fenced, it registers a new one, with a number added
 // to the boot ID.
 func (l *Life) register(ctx context.Context, boot string) (identity, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	topology, err := l.o.Client.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
 	if err != nil {
 		return identity{}, err

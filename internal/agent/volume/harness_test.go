@@ -26,6 +26,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/transport/mux"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
@@ -118,7 +119,7 @@ type host struct {
 	onStep atomic.Pointer[func(step string)]
 	// storeFaults is the percentage of requests to the store that go wrong.
 	storeFaults atomic.Int64
-	// delay, if set, says how long a call to a node takes.
+	// delay, if set, says how long a call to a node takes. See newSlowableHost.
 	delay atomic.Pointer[func(call string) time.Duration]
 	// intercept, if set, sees each request to the store first, and may fail it.
 	intercept atomic.Pointer[func(*http.Request) error]
@@ -331,6 +332,9 @@ type nodeTransport struct {
 
 func (n nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if delay := n.host.delay.Load(); delay != nil {
+		if r.URL.Path == mux.Path { // Calls on a mux connection would not come by here.
+			return &http.Response{StatusCode: http.StatusNotFound, Request: r, Body: http.NoBody}, nil
+		}
 		clock.Sleep(r.Context(), (*delay)(filepath.Base(r.URL.Path)))
 	}
 	return n.Transport.RoundTrip(r)

@@ -47,6 +47,10 @@ type holds struct {
 	journal     *client.Journal
 	journalOpen chan struct{} // closed once journal is set
 
+	// These are separate so that the first round is short, however long no node has answered. At its end,
+	// the holds of a shard that is down are read on their proofs.
+	openTimeout, recoverTimeout backoff.Timeout
+
 	mu            sync.Mutex
 	problem       error                      // why the journal cannot be opened or recovered
 	releasing     map[chan struct{}]struct{} // each is closed when its release has ended
@@ -86,11 +90,8 @@ func (h *holds) recover(path string, adopted map[string]*chain, unknown []chan s
 	var doubtful []client.Kept
 	unclaimed := h.inheritGrantRequests(path, adopted)
 	running := func(owner string) bool { return adopted[owner] != nil || unclaimed[owner] != nil || len(unknown) > 0 }
-	var rounds patience
 	for {
-		round, cancel := rounds.try(ctx, recoveryRound)
-		kept, err := h.recoverSome(round, path, adopted, running)
-		cancel()
+		kept, err := h.recoverSome(ctx, path, adopted, running)
 		for _, k := range kept {
 			switch {
 			case k.Lost:
@@ -149,7 +150,9 @@ func (h *holds) recover(path string, adopted map[string]*chain, unknown []chan s
 
 func (h *holds) recoverSome(ctx context.Context, path string, adopted map[string]*chain, running func(owner string) bool) ([]client.Kept, error) {
 	if h.journal == nil {
-		journal, err := h.host.Load().Client().OpenJournal(ctx, path)
+		opening, cancel := h.openTimeout.Try(ctx, recoveryRound)
+		journal, err := h.host.Load().Client().OpenJournal(opening, path)
+		cancel()
 		if err != nil {
 			return nil, err
 		}
@@ -164,6 +167,8 @@ func (h *holds) recoverSome(ctx context.Context, path string, adopted map[string
 		h.journal = journal
 		close(h.journalOpen)
 	}
+	ctx, cancel := h.recoverTimeout.Try(ctx, recoveryRound)
+	defer cancel()
 	return h.journal.Recover(ctx, running)
 }
 

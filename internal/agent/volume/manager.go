@@ -27,6 +27,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/agent/room"
 	"github.com/tidemark/tidemark/internal/agent/witness"
+	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/kvfile"
 	"github.com/tidemark/tidemark/layer"
@@ -110,6 +111,7 @@ type Manager struct {
 
 	overlays        overlay.Pool
 	sawSavingMemory atomic.Pointer[time.Time] // see wasJustSavingMemory
+	roundTimeout    backoff.Timeout           // for checkHolds
 
 	makingImage sync.Mutex // so that forks which are opened together share one Image
 

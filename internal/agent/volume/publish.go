@@ -396,12 +396,12 @@ func (v *Volume) finishInBackground() {
 		var pause backoff.Backoff
 		wait := waits.For("an interrupted checkpoint to be finished")
 		defer wait.End()
-		var rounds patience
+		var timeout backoff.Timeout
 		for {
 			if err := v.publishing.take(v.ctx); err != nil {
 				return
 			}
-			ctx, cancel := rounds.try(v.ctx, finishRound)
+			ctx, cancel := timeout.Try(v.ctx, finishRound)
 			err := v.finishEarlier(ctx)
 			cancel()
 			v.publishing.give()

@@ -18,7 +18,7 @@ func (v *Volume) AwaitsConfirmation() bool {
 
 // IsConfirmedAfterReboot reports whether the volume AwaitsConfirmation, and the catalog gives that now. It may then be closed.
 func (v *Volume) IsConfirmedAfterReboot(ctx context.Context) (isConfirmed bool) {
-	ctx, cancel := context.WithTimeout(ctx, confirmWait)
+	ctx, cancel := v.rebootTimeout.Try(ctx, confirmWait)
 	defer cancel()
 	_ = v.whenSettled(ctx, func(ctx context.Context) error { // an error confirms nothing
 		if !v.AwaitsConfirmation() {

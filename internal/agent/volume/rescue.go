@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -43,7 +42,7 @@ func (m *Manager) rescueImages() {
 }
 
 func (v *Volume) rescueImage() error {
-	ctx, cancel := context.WithTimeout(v.ctx, checkTimeout)
+	ctx, cancel := v.rescueTimeout.Try(v.ctx, checkTimeout)
 	defer cancel()
 	chains, _, err := v.retainChains()
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/receipt"
 )
 
-// confirmWait bounds how long a schedule, or a volume's first close, waits for the catalog's word on a checkpoint.
+// confirmWait bounds how long a close or a schedule first waits for the catalog's word on a checkpoint.
 const confirmWait = 20 * time.Second
 
 const closeAdvice = "take a checkpoint first, or close it with --discard"
@@ -34,7 +34,7 @@ func (v *Volume) StopIfSaved(ctx context.Context, suspendedIn string) error {
 	if err := v.checkUnchanged(suspendedIn); err != nil {
 		return v.staysOpen(err) // this needs no wait
 	}
-	ctx, cancel := v.closePatience.try(ctx, confirmWait)
+	ctx, cancel := v.closeTimeout.Try(ctx, confirmWait)
 	defer cancel()
 	return v.whenSettled(ctx, func(ctx context.Context) error {
 		err := v.confirmForClose(ctx, suspendedIn)
@@ -140,7 +140,7 @@ func (v *Volume) NeedsCheckpoint(ctx context.Context) (bool, error) {
 	if v.HasChanges() {
 		return true, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, confirmWait)
+	ctx, cancel := v.scheduleTimeout.Try(ctx, confirmWait)
 	defer cancel()
 	if err := v.checkSandboxIsWhole(ctx); receipt.IsLost(err) {
 		return true, nil

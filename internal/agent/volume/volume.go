@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/agent/room"
+	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
@@ -57,7 +58,8 @@ type Volume struct {
 	// receiptsWritten counts this process's calls of writeReceipt.
 	receiptsWritten int
 
-	closePatience patience // for StopIfSaved
+	// These limit StopIfSaved, NeedsCheckpoint, IsConfirmedAfterReboot and rescueImage.
+	closeTimeout, scheduleTimeout, rebootTimeout, rescueTimeout backoff.Timeout
 
 	mu        sync.Mutex
 	record    volumeRecord

@@ -21,7 +21,7 @@ const (
 	// slowestAnswer is how long it has otherwise. A store may take 5 s for a request, so a read may wait 20 s for
 	// two rounds of the ownership record. The SDK gives a call that long only at its fourth try, after 28 s.
 	slowestAnswer = time.Minute
-	// checkRound bounds one check of all holds. The pin of a chain with a missing layer waits for an operator.
+	// checkRound bounds the first check of all holds. The pin of a chain with a missing layer waits for an operator.
 	checkRound = 20 * time.Second
 	// pinAgainEvery is how often a chain that was refused a hold asks again.
 	pinAgainEvery = 4 * time.Minute
@@ -73,16 +73,17 @@ func (m *Manager) checkHolds(ctx context.Context) error {
 	defer m.tasks.end()
 	ctx, cancel := within(ctx, m.tasks.ctx)
 	defer cancel()
-	round, cancel := context.WithTimeout(ctx, checkRound)
-	defer cancel()
+	round, endRound := m.roundTimeout.Try(ctx, checkRound)
 	var group errgroup.Group
 	for _, c := range m.chainsInUse() {
 		group.Go(func() error { return c.confirm(round) })
 	}
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	endRound()
+	if err != nil {
 		return err
 	}
-	_, err := outlastRecovery(ctx, m.holds, func() (any, error) { return nil, m.releaseReturned(ctx) })
+	_, err = outlastRecovery(ctx, m.holds, func() (any, error) { return nil, m.releaseReturned(ctx) })
 	for _, v := range m.Volumes() {
 		if v.unknown {
 			return v.broken
