@@ -424,6 +424,7 @@ Now the store fails every read of the object, so no verdict can come and the sto
 ## A copy of a disk for a power cut
 
 The write-ahead log's tests copied a disk while its files changed. They now take [one moment of it](tests-that-failed-by-chance.md#a-power-cut-that-took-two-moments).
+A second model agreed, by reading, that the test was wrong. Two planted bugs failed the old helper in 60 of 60 and 7 of 40 runs, and the new one in 60 of 60 and 10 of 40.
 ## A salvage that moved the keyring
 
 `TestRestoringABackupBringsNoRetiredMasterKeyBack` and `TestASalvageMovesTheKeyringOnlyToAMasterKeyThatTheClusterHasUsed` demanded that a salvage move the keyring to the file's last key if a disk had seen that in use.

@@ -52,6 +52,32 @@ func TestAHostThatDiesAfterARefusalIsFencedHoweverSeldomItsCallerRetries(t *test
 	}
 }
 
+func TestARacksRefusalCoversTheHostsThatHadNotBeenHeardYet(t *testing.T) {
+	f := newFleet(t, 6)
+	tryRack := func(first, second api.Liveness) {
+		t.Helper()
+		rack := make([]ids.Holder, 2)
+		for i := range rack {
+			var err error
+			rack[i], err = ids.ParseHolder(f.holders[i])
+			f.check(err)
+		}
+		all, err := f.watch.LivenessOfAll(rack)
+		f.check(err)
+		f.same(all[0], first)
+		f.same(all[1], second)
+	}
+	f.pass(interval, 0)
+	tryRack(api.Liveness_LIVENESS_UNSPECIFIED, api.Liveness_LIVENESS_UNSPECIFIED)
+	f.now.Add(int64(2 * time.Second))
+	f.send(&api.HeartbeatRequest{Holder: f.holders[1]})
+	tryRack(api.Liveness_LIVENESS_UNSPECIFIED, api.Liveness_LIVENESS_ALIVE)
+	f.pass(3*interval, 2)
+	tryRack(api.Liveness_LIVENESS_UNSPECIFIED, api.Liveness_LIVENESS_UNSPECIFIED)
+	f.pass(3*interval, 2)
+	tryRack(api.Liveness_LIVENESS_SILENT, api.Liveness_LIVENESS_SILENT)
+}
+
 func TestASilentHostThatWasNeverRefusedIsFencedAtTheFirstTry(t *testing.T) {
 	f := newFleet(t, 4)
 	f.pass(interval, 0)

@@ -67,18 +67,18 @@ func (l *Local) FenceHosts(ctx context.Context, req *api.FenceHostsRequest) (*ap
 	})
 }
 
-// requireAllSilent asks about every holder in each try, so that the waits for their heartbeats run side by side.
 func (l *Local) requireAllSilent(holders []ids.Holder) error {
 	const mostNamed = 5
+	all, err := l.Detector.LivenessOfAll(holders)
+	if err != nil {
+		return err
+	}
 	var alive []string
 	var undecided error
 	view := l.Arbiter.Committed()
 	secret := []byte(view.State().Secret)
-	for _, holder := range holders {
-		liveness, err := l.Detector.Liveness(holder.Number)
-		if err != nil {
-			return err
-		}
+	for i, holder := range holders {
+		liveness := all[i]
 		if liveness == api.Liveness_LIVENESS_ALIVE && len(alive) < mostNamed {
 			alive = append(alive, fmt.Sprintf("%v of %.60q", holder, view.SignedHolder(secret, holder.Number).Host))
 		}
@@ -127,5 +127,6 @@ func requireSilent(liveness api.Liveness) error {
 		return api.Errorf(api.HolderAlive, "the holder still sends heartbeats, so its VMs may need its holds; "+
 			"check its ID with tidemark holders, and stop its host first, or pass --even-if-alive")
 	}
-	return api.Errorf(api.Unavailable, "the holder was heard from just now, so the node waits to see whether it goes on; retry, or pass --even-if-alive")
+	return api.Errorf(api.Unavailable, "the holder was heard from just now, or an earlier request was refused, "+
+		"so the node listens for its heartbeats; retry, or pass --even-if-alive")
 }

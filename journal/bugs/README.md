@@ -54,7 +54,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
 | Lost data | The host's `sync` and `sync -f` do not sync a volume. | Open | `TestASyncOfTheWholeMountKeepsItsWrites` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
 | Lost data | After a file was removed on a full state disk, a reboot made all of its volume's synced writes unusable. | Fixed | `TestACutThatTheLogHasNoRoomForLosesNoFlushedWrite` in `internal/agent/overlay` | Another sync and a flush, only on a full disk. | [Journal](../../journal/bugs/a-removal-on-a-full-disk-cost-all-synced-writes.md) |
-| Lost data | A node that was resumed from its memory lost an open volume's layers. | Fixed in part | `TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit`, `TestAResumedNodeWhoseClockWasMovedForwardVouchesForNoCommit` and `TestAResumedNodeWhoseClockShowsNoGapVouchesForNoCommit` in `internal/engine/raft` | A node whose monotonic clock stands still for a second, as in a paused VM, or whose process does for a minute, passes the start gate again. If a majority does, deletion waits for a roll call. | [Journal](../../journal/bugs/a-node-was-resumed-from-its-memory.md) |
+| Lost data | A node that was resumed from its memory lost an open volume's layers. | Fixed in part | `TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit`, `TestAResumedNodeWhoseClockWasMovedForwardVouchesForNoCommit` and `TestAResumedNodeWhoseClockShowsNoGapVouchesForNoCommit` in `internal/engine/raft` | A node whose monotonic clock stands still for a second, as in a paused VM, or whose process does for a minute, passes the start gate again. If a majority does, deletion waits for a roll call. Under `wait_for_store = "never"`, a shard with a dead replica then stops. | [Journal](../../journal/bugs/a-node-was-resumed-from-its-memory.md) |
 | Lost data | A sandbox's volume with a lost head is still closed while the catalog is silent. | Fixed | `TestASandboxsLostHeadKeepsItsVolumeThroughAnOutage` and `TestARebootKeepsASandboxsVolumeAfterItsLossIsAccepted` in `internal/agent` | While the catalog or the bucket is down, a sandbox's volume that has saved writes closes only with `--discard`. | [Journal](../../journal/bugs/known-damage-was-not-asked-about.md) |
 | Lost data | `salvage --disk` on a backup deleted a sandbox's last whole checkpoint from it. | Fixed | `TestASalvageOfDisksGivesUpNoLastSnapshotThatABackupHas` in `test` | Such a salvage needs `--to` or `--give-up-older`. The check asks the store about snapshots that differ. | [Journal](../../journal/bugs/a-salvage-of-disks-deleted-what-a-backup-had.md) |
 | Lost data | Rules deleted the last whole checkpoints of a sandbox whose head was lost, and no tool named it. | Fixed | `TestASandboxWithALostHeadIsNamedAndKeepsItsCheckpoints` in `test` | A flag and an index in format 12. Two more reads for each earlier checkpoint that is listed or deleted. | [Journal](../../journal/bugs/a-rule-emptied-a-sandbox-with-a-lost-head.md) |

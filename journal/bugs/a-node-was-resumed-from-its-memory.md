@@ -2,7 +2,7 @@
 
 - **Status:** partly fixed
 - **Tests:** `TestANodeThatIsResumedFromItsMemoryVouchesForNoCommit` and `TestAResumedNodeWhoseClockWasMovedForwardVouchesForNoCommit` in `internal/engine/raft`, and for what is left `TestAResumedNodeWhoseClockShowsNoGapVouchesForNoCommit`, marked as expected to fail
-- **Cost:** A node whose monotonic clock stands still for a second, as in a paused VM, or whose process does for a minute, passes the start gate again. If a majority does, deletion waits for a roll call, and under `wait_for_store = "never"` for an operator. Each Raft message takes one more reading of the clock.
+- **Cost:** A node whose monotonic clock stands still for a second, as in a paused VM, or whose process does for a minute, passes the start gate again. If a majority does, deletion waits for a roll call, and under `wait_for_store = "never"` for an operator. Under that setting a tester also stopped one node for 66 s while another of three was dead, and no shard served afterwards, as after a restart. They had served before this fix. It stays, since the bug is a loss. Each Raft message takes one more reading of the clock.
 - **Found by:** A model that checked clients' records against the promises.
 
 ## How it showed

@@ -26,6 +26,9 @@ A first draft wanted tries at most 5 s apart, as a question does. A program that
 
 With the fix, the tester's script passed with a cut link, with a paused follower, and with a release.
 
+A second tester found a gap. A rack's fence is refused as soon as one host is heard, and only that one was remembered. Once it had been fenced, one late try fenced the others, in 4 of 6 runs.
+Every holder of a refused request is now remembered (`TestARacksRefusalCoversTheHostsThatHadNotBeenHeardYet`).
+
 ## What is left
 
 The leader keeps the refusal in memory, so its successor does not know of it. Two late tries that arrive 20 s apart within one silence pass for a caller that is still asking.
