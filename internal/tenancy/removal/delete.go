@@ -193,12 +193,15 @@ func (d *deletion) findSnapshots(ctx context.Context, page *api.NamespaceDeletio
 
 // sortLive puts a live snapshot into a page, unless its sandbox decides what becomes of it.
 func (d *deletion) sortLive(ctx context.Context, page *api.NamespaceDeletionPage, s *api.Snapshot) error {
-	if s.Sandbox != "" && !s.SandboxDeleted {
+	goesWithSandbox := s.SandboxDeleted
+	if s.Sandbox != "" && !goesWithSandbox {
 		found, err := d.cluster.GetSandbox(ctx, &api.GetSandboxRequest{Sandbox: s.Sandbox})
-		outlivesSandbox := found.GetSandbox().GetDeleted() || api.ReasonOf(err) == api.NotFound
-		if !outlivesSandbox {
+		box := found.GetSandbox()
+		if !box.GetDeleted() && api.ReasonOf(err) != api.NotFound {
 			return err
 		}
+		// The sandbox may have been deleted since the listing.
+		goesWithSandbox = box.GetDeleted() && s.UndeletedUnixMs <= box.DeletedUnixMs
 	}
 	names, err := d.namesOf(ctx, s.Id)
 	if err != nil {
@@ -208,7 +211,7 @@ func (d *deletion) sortLive(ctx context.Context, page *api.NamespaceDeletionPage
 		d.leave(s.Id, api.LeftNamed)
 		return nil
 	}
-	if !s.SandboxDeleted {
+	if !goesWithSandbox {
 		d.add(page, s, names)
 		return nil
 	}
