@@ -458,3 +458,10 @@ The second is now `TestASalvageNeedsTheKeyringUnderTheLastMasterKey`, and has on
 | `TestAReplyOfALowerGroupIsNoneUntilThatHasWrittenToTheBucket` | `believesDeposedGroup` |
 | `TestFailedReleaseIsSettled` | A failed release is not repeated. |
 | `TestCloseIsBoundedAndKeepsCallersHolds` | `Close` does not report unanswered requests. |
+
+## The torture's list of scratch objects
+
+`torture-7` with seed 93 broke "P4 own keys only" 103 times, and no other rule. Each was the deletion of a key such as `tidemark/probes/RANDOM-1`.
+Since 0dcf73fa, a node that starts while one bucket is down compares each other bucket alone, with a probe whose name ends in that bucket's index. The checker did not know that form, and no torture with several buckets had met it.
+So the checker was wrong. It now allows one digit after a probe's 26 random letters, and nothing else more.
+The same record was then judged again, and had no violation.

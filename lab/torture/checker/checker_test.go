@@ -160,6 +160,9 @@ var allowed = map[string]func(story){
 	"the plain story":               func(story) {},
 	"a pin that beats the sweep":    func(s story) { s.pinAt(45) },
 	"a pin that loses to the sweep": func(s story) { s.refusedPinAt(45, layerCondemned) },
+	"a probe of one bucket is deleted": func(s story) {
+		s.at(53, "probe", h.Event{Op: h.Delete, Keys: []string{"tidemark/probes/ABCDEFGHIJKLMNOPQRSTUVWXYZ-1"}})
+	},
 	"a retry after the release": func(s story) {
 		e := s.again("pin", 60)
 		e.Things[0].Gone = true
@@ -275,6 +278,9 @@ var forbidden = map[Rule]map[string]func(story){
 	OwnKeysOnly: {
 		"a backup is swept": func(s story) { s["sweep root"].Keys = []string{"backups/1"} },
 		"a decoy is gone":   func(s story) { s["empty bucket"].Keys = nil },
+		"a stranger's object beside the probes is deleted": func(s story) {
+			s.at(53, "probe", h.Event{Op: h.Delete, Keys: []string{"tidemark/probes/notes-1"}})
+		},
 	},
 	Linearizable: {
 		"a publish is forgotten":          func(s story) { refuse(s["get"], notFound) },

@@ -197,7 +197,7 @@ func (c *checker) addRead(e *history.Event) {
 }
 
 // scratchKey matches the objects that nodes write only to delete them again.
-var scratchKey = regexp.MustCompile(`^tidemark/(probes/[A-Z2-7]{26}(-[A-Z2-7]{26})?|ballast/([0-9]{2}-[0-9]{2}|whole|trial))$`)
+var scratchKey = regexp.MustCompile(`^tidemark/(probes/[A-Z2-7]{26}(-[A-Z2-7]{26}|-[0-9])?|ballast/([0-9]{2}-[0-9]{2}|whole|trial))$`)
 
 // addDelete records a DELETE. Only a condemned layer may be named in one, so it counts even if the
 // store never carried it out.
