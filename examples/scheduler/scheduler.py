@@ -62,15 +62,21 @@ class Scheduler:
         box = self.sandboxes.get(name)
         if box.writer and box.writer_host != host:
             self._check_open(host)
+            self._make_room(box, host)
             self._stop(box, save=True)
         return self._open(box, host, take_over=box.generation)
 
-    def _open(self, box: Sandbox, host: str, *, take_over: int = 0) -> str:
+    def _make_room(self, box: Sandbox, host: str) -> Volume | None:
+        """Retires a host's old volume of a sandbox, or returns the volume if it is the writer. It may refuse, so stop nothing before it."""
         volume = self._volume(box, host)
         # The caller's reading of the sandbox may be older than the volume.
         if volume and not writes(volume, latest := self.sandboxes.get(box.id)):
             self._retire(volume, latest, host)  # A host has come back with a volume that was deposed meanwhile.
-            volume = None
+            return None
+        return volume
+
+    def _open(self, box: Sandbox, host: str, *, take_over: int = 0) -> str:
+        volume = self._make_room(box, host)
         if not volume:
             grant = self.cluster.sign_grant(host, sandbox=box, take_over=take_over)
             volume = self.agents[host].open_volume(box.id, grant=grant)
@@ -136,7 +142,7 @@ class Scheduler:
                     volume.extend(self.cluster.sign_grant(host, snapshot=volume.info.snapshot, namespace=box.namespace))
             volume.extend(self.cluster.sign_grant(host, sandbox=rescued))
             save_recovered(volume, rescued.name)
-        elif self._may_be_forgotten(volume, box):
+        elif not self._is_given_up(volume, box):
             raise errors.UnsavedWritesError(
                 "the volume stays open, because a salvage may have made the catalog forget its work; "
                 "save it with --save-as, as docs/how-to/salvage.md says, or close it with --discard"
@@ -146,21 +152,32 @@ class Scheduler:
                 volume.close()  # Nothing shows that the sandbox was deleted, so a VM that runs is left alone.
         volume.close(discard=True)
 
-    def _may_be_forgotten(self, volume: Volume, box: Sandbox | None) -> bool:
-        """A sandbox that a salvage has lost is not found, like one that was deleted. But a deletion is remembered for an hour."""
-        if box and (box.generation < generation_of(volume) or box.sequence < sequence_of(volume)):
+    def _is_given_up(self, volume: Volume, box: Sandbox | None) -> bool:
+        """A volume may be discarded only if it is empty, or if something shows that the catalog has forgotten none of its work.
+
+        Not finding something shows nothing, because what a salvage has lost looks like what was deleted over an hour ago.
+        """
+        if is_emptied_by_reboot(volume):
             return True
-        if box and not volume.info.error:  # A volume whose layers the catalog has lost says so.
+        if box and (box.generation < generation_of(volume) or box.sequence < sequence_of(volume)):
             return False
         if not sequence_of(volume):
-            return not box and volume.info.error.startswith(errors.NotGrantedError.reason)  # The catalog has lost its grant.
-        try:
-            self.cluster.get_snapshot(volume.info.snapshot)
-        except errors.SnapshotDeletedError:
-            return False
-        except errors.NotFoundError:
+            return box is not None or has_its_grant(volume)
+        if box and has_its_layers(volume):
             return True
-        return False
+        return self._knows(volume.info.snapshot)
+
+    def _knows(self, snapshot: str) -> bool:
+        """A volume names no snapshot if its host stopped during a checkpoint."""
+        if not snapshot:
+            return False
+        try:
+            self.cluster.get_snapshot(snapshot)
+        except errors.SnapshotDeletedError:
+            return True
+        except errors.NotFoundError:
+            return False
+        return True
 
     def _create_empty(self, name: str) -> Sandbox:
         """Numbers the name if it has a checkpoint. That may be an interrupted rescue's, but nothing proves it."""
@@ -174,6 +191,7 @@ class Scheduler:
         """Cordons a host, and moves its sandboxes to the targets with all their work.
 
         One that cannot be saved runs on where it is. If this is killed, those that were on their way stay suspended until `run`.
+        It ends with a `sweep`, so it fails if a volume that may have an only copy stays behind.
         """
         self._check_targets(host, targets)
         agent = Agent(self.sockets[host])  # Saving may take longer than PATIENCE.
@@ -182,6 +200,7 @@ class Scheduler:
 
         def move(box: Sandbox, target: str) -> str:
             if box.id in volumes and writes(volumes[box.id], box):
+                self._make_room(box, target)
                 volumes[box.id].suspend()
                 # Its place may not be free yet, if the host cannot reach the catalog any more.
                 return self._open(box, target, take_over=box.generation)
@@ -190,6 +209,7 @@ class Scheduler:
             return self._open(box, target)
 
         self._move_all(host, targets, move)
+        self.sweep(host)
 
     def uncordon(self, host: str) -> None:
         self._check_hosts(host)
@@ -274,6 +294,23 @@ def is_of_earlier_boot(volume: Volume) -> bool:
     """Unless it was recovered, the agent lists such a volume as deposed, and with no layers."""
     is_deposed = volume.info.sandbox is not None and volume.info.sandbox.deposed
     return volume.info.recovered or (is_deposed and not volume.info.depth)
+
+
+def is_emptied_by_reboot(volume: Volume) -> bool:
+    """A damaged volume has no layers either, but its files can be put back."""
+    return not volume.info.recovered and "the machine has restarted" in volume.info.error
+
+
+def has_its_grant(volume: Volume) -> bool:
+    """A salvage that forgets a sandbox takes its volume's grant too. The reboot's error hides that in a recovered volume."""
+    return not volume.info.recovered and not volume.info.error.startswith(errors.NotGrantedError.reason)
+
+
+def has_its_layers(volume: Volume) -> bool:
+    """The agent reports a lost layer or grant ahead of a checkpoint that the catalog has refused."""
+    refusals = (errors.SandboxTakenError, errors.SandboxMovedError, errors.GrantLapsedError)
+    prefixes = tuple(f"checkpoint of volume {volume.name}: {refusal.reason}" for refusal in refusals)
+    return not volume.info.error or volume.info.error.startswith(prefixes)
 
 
 def main() -> None:

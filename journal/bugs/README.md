@@ -51,6 +51,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | `namespace delete --now` destroys what is undeleted while it runs. | Fixed in part | `TestANamespacesDeletionSparesWhatComesBackFromTheTrashThatItHasFound` and `TestAHeldUpDeletionOfANamespaceUndoesNoUndeletion` in `test` | It fails if it meets an undeletion in the trash. | [Journal](../../journal/bugs/a-namespaces-deletion-undid-an-undeletion.md) |
 | Lost data | `salvage --database` read an old primary that was first in the URL. | Fixed | `TestReadingTheShardsTakesNoOldPrimary` in `internal/engine/postgres` | It asks every host, and refuses beside two primaries. | [Journal](../../journal/bugs/a-salvage-read-an-old-primary.md) |
 | Lost data | The example scheduler discarded the volumes whose work a salvage had forgotten. | Fixed | `TestASweepKeepsWhatASalvageHasForgotten` in `internal/agent` | A volume whose sandbox was purged over an hour before the sweep must be closed by hand. | [Journal](../../journal/bugs/the-example-scheduler-discarded-what-a-salvage-forgot.md) |
+| Lost data | After a salvage and a reboot, it still discarded the synced writes of a sandbox with no checkpoint. Its `sweep` and `run` also failed for good beside harmless volumes, and `drain` left synced writes behind. | Fixed | `TestASweepKeepsTheSyncedWritesOfAForgottenSandboxAfterAReboot`, `TestASweepClosesAVolumeThatARebootEmptiedDuringACheckpoint`, `TestADeposedVolumeWhoseCheckpointWasPrunedHoldsUpNoSandbox` and `TestADrainLeavesNoSyncedWritesBehind` in `internal/agent` | The recovered volume of a purged sandbox with no checkpoint must be closed by hand. | [Journal](../../journal/bugs/the-example-scheduler-kept-and-discarded-the-wrong-volumes.md) |
+| Lost data | Its `sweep` discards the writes of a forgotten sandbox with no checkpoint, if the agent has not yet noticed the salvage. | Open | `TestASweepKeepsAForgottenSandboxBeforeItsAgentHasNoticed` in `internal/agent` |  | [Journal](../../journal/bugs/the-example-scheduler-cannot-tell-a-deletion-from-a-salvage.md) |
 | Lost data | A tool that read a VM's state hid its Firecracker, whose drive was then not synced. | Fixed | `TestAToolThatReadsAVMsStateDoesNotHideItsFirecracker` in `internal/agent` | None. | [Journal](../../journal/bugs/a-tool-hid-a-running-firecracker.md) |
 | Lost data | It still does if the whole disk was copied after the last heartbeat that the catalog remembers. | Open | `TestACloneOfASilentHostsDiskFencesNobody` in `internal/agent` |  | [Journal](../../journal/bugs/a-clone-with-the-same-identifiers-fenced-its-original.md) |
 | Lost data | The host's `sync` and `sync -f` do not sync a volume. | Open | `TestASyncOfTheWholeMountKeepsItsWrites` in `internal/agent` |  | [Journal](../../journal/bugs/synced-writes-got-no-fsync.md) |
@@ -356,6 +358,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Leak | After a recovery, deletion waits for an agent whose state directory was deleted. | Open | `TestDeletionDoesNotWaitForTheTicketOfADeletedStateDirectory` in `internal/agent` |  | [Journal](../../journal/bugs/a-deleted-state-directory-leaves-its-ticket.md) |
 | Leak | A pin that a proxy has repeated can leave a hold. | Open | `TestAPinThatAProxyHasRepeatedLeavesNoHold` in `client` |  | [Journal](../../journal/bugs/a-proxy-repeats-a-pin.md) |
 | Leak | After a shard has had no leader, its expiries run late until one leader has lasted for a token window. | Open | `TestExpiriesCatchUpThoughLeadersKeepChanging` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/expiries-lag-after-an-outage.md) |
+| Leak | The example scheduler keeps some volumes whose sandbox or checkpoint was deleted. | Open | `TestASweepClosesTheRecoveredVolumeOfAPurgedSandbox` in `internal/agent` |  | [Journal](../../journal/bugs/the-example-scheduler-cannot-tell-a-deletion-from-a-salvage.md) |
 | Leak | A saved volume stayed for good if a shard was away while its host booted. | Fixed | `TestASavedVolumeIsDroppedOnceTheCatalogAnswersAfterAReboot` in `internal/agent` | The catalog is asked every ten seconds about each volume whose checkpoint is unconfirmed or gone. | [Journal](../../journal/bugs/a-saved-volume-stayed-after-a-silent-boot.md) |
 | Leak | Under grants, a checkpoint by the previous version could not be confirmed after a reboot or a fence. | Fixed | `TestARebootDropsASavedVolumeThatHasNoReceiptWhereHostsNeedGrants` in `internal/agent` | A server that finds such a volume reads its journal once more. | [Journal](../../journal/bugs/an-older-checkpoint-could-not-be-confirmed.md) |
 | Leak | A node with `memory_full` still takes new sandboxes. | Fixed | `TestATenantThatFillsTheRowsIsStoppedAlone` in `test` | Sandboxes, names and an empty namespace's rule can get `catalog_full`. | [Journal](../../journal/bugs/one-tenant-filled-the-rows.md) |

@@ -33,4 +33,4 @@ The scheduler discarded every volume that was not its sandbox's writer. A forgot
 
 ## Limits
 
-A sandbox with no checkpoint leaves no tombstone. If its VM has ended and the agent reports no lost grant, its unsaved writes are discarded like those of any deposed writer.
+That rule [was mended later](the-example-scheduler-kept-and-discarded-the-wrong-volumes.md), and [two cases stay open](the-example-scheduler-cannot-tell-a-deletion-from-a-salvage.md).
