@@ -257,10 +257,12 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | If each request to the store took over 30 s, `push --parent` never ended. | Fixed | `TestTheCheckOfAnIndexEndsOnAStoreThatIsSlow` in `volume/cache` | After a long outage, a request that hangs is replaced later. | [Journal](../../journal/bugs/the-check-of-an-index-never-ended-on-a-slow-link.md) |
 | Hang | An agent of cb26539d whose settings name only removed nodes finds no node after its upgrade. | Open | `TestANewServerFindsTheNodesThoughItsPredecessorLeftNoList` in `internal/agent` |  | [Journal](../../journal/bugs/an-old-agent-leaves-no-nodes.md) |
 | Hang | Captures that ran at once filled a small state disk to its last block. | Fixed | `TestWritesThatWaitForACaptureLeaveItRoomToGoOn` in `internal/agent` | Buffers and waiting writes find the disk full about 8 MiB sooner. | [Journal](../../journal/bugs/captures-overshoot-the-floor.md) |
+| Slight | A QEMU's capture failed if its buffer was refused, although it needs none. | Fixed | `TestAQEMUWhoseBufferIsRefusedIsSavedWithoutOne` in `internal/agent/vmm` | None. | [Journal](../../journal/bugs/a-refused-buffer-failed-a-qemus-capture.md) |
 | Slight | A capture failed while another VM's upload had the state disk's room. | Fixed | `TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas` in `internal/agent` | Its VM may stay paused for that wait. | [Journal](../../journal/bugs/a-capture-did-not-wait-for-anothers-upload.md) |
 | Hang | After a restart of the server, no other volume's checkpoint resumed a QEMU that then stopped for lack of room. | Fixed | `TestAnotherVolumesCheckpointResumesAQEMUThatHasRunSinceItMayHaveLeft` in `internal/agent` | A refused write reads a file in `/proc`. | [Journal](../../journal/bugs/a-qemu-stayed-stopped-after-a-restart.md) |
+| Hang | About 240 large writes that wait for room keep all of the mount's buffers, and starve the capture that they wait for. | Open | `TestWritesThatWaitForACaptureLeaveItABuffer` in `internal/agent/fusedev` |  | [Journal](../../journal/bugs/waiting-writes-keep-all-buffers.md) |
 | Hang | A QEMU that stopped for lack of room under an earlier server waits for a checkpoint of its own volume. | Open | `TestAnotherVolumesCheckpointResumesAQEMUThatStoppedUnderTheLastServer` in `internal/agent` |  | [Journal](../../journal/bugs/stopped-qemu-outlasts-its-server.md) |
-| Hang | Draining upgraded nodes during an upgrade can leave a shard of format 12 with only voters of cb26539d. | Fixed in part | `TestAnUpgradedNodeMayNotLeaveItsShardsToEarlierNodes`, `TestTheLastUpgradedVoterDoesNotHandOverToBeRemoved` and `TestNoPlanRemovesTheLastUpgradedVoter` in `internal/engine/raft/cluster` | An upgraded node cannot be drained until the upgrade is over. | [Journal](../../journal/bugs/a-drain-took-the-last-upgraded-voter.md) |
+| Hang | Draining upgraded nodes during an upgrade can leave a shard of format 12 with only voters of cb26539d. | Fixed in part | `TestAnUpgradedNodeMayNotLeaveItsShardsToEarlierNodes`, `TestTheLastUpgradedVoterDoesNotHandOverToBeRemoved` and `TestNoPlanRemovesTheLastUpgradedVoter` in `internal/engine/raft/cluster` | An upgraded node cannot be drained until the upgrade is over. A founder that died on cb26539d must first be removed with `node remove`. | [Journal](../../journal/bugs/a-drain-took-the-last-upgraded-voter.md) |
 | Hang | A volume was closed under a VM that shared its read-only drive. | Fixed | `TestAVolumeIsNotClosedUnderAVMThatSharesItsDrive` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Hang | A VM whose only drive was a read-only file of another volume could not be saved. | Fixed | `TestAVMMayShareAReadOnlyFileOfAnotherVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-read-only-drive-kept-a-vm-from-being-saved.md) |
 | Hang | A QEMU or an unattached Firecracker whose only drive was in another volume could not be saved. | Fixed | `TestAQEMUWhoseOnlyDriveIsSharedIsSavedInItsOwnVolume`, `TestAnUnattachedFirecrackerThatSharesADriveIsSavedUnlessItMayBeTheLenders` in `internal/agent` | None. | [Journal](../../journal/bugs/readers-of-another-volume-were-misjudged.md) |

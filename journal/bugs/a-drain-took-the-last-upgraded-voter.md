@@ -19,6 +19,9 @@ That voter cannot serve the shard, and gives the lead back. By our reading of th
 
 Both only decline to act, and neither applies among nodes of one version. The cost is that an upgraded node cannot be drained until the upgrade is over, and that a shard can keep a fourth voter until then.
 
+A later tester (a model) found a further cost, in one run. Four of five founders were upgraded, and the fifth died on cb26539d. Its replicas were rebuilt, but a drain was still refused after five times `replace_after`.
+`earlierInService` counts a dead node by its last report, and a founder is never forgotten. The error names that node and says to remove it. That worked at once, and then so did the drain. So the rule stays, and the changelog has the step.
+
 ## What is left
 
 A node of cb26539d still accepts the order, and the drain then waits for another voter's upgrade. If that version wins an election meanwhile, as when the upgraded voter restarts or dies, it can remove that voter.

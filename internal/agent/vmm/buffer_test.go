@@ -10,13 +10,19 @@ import (
 	"github.com/tidemark/tidemark/internal/base/testreport"
 )
 
-func TestABufferLeavesTheRoomForRecords(t *testing.T) {
-	const diskSize, floor = 16 << 20, 256 << 10
+// smallDisk returns the directory of a new file system of so many bytes.
+func smallDisk(t *testing.T, size int) string {
 	dir := t.TempDir()
-	if err := syscall.Mount("none", dir, "tmpfs", 0, fmt.Sprint("size=", diskSize+floor/2)); err != nil {
+	if err := syscall.Mount("none", dir, "tmpfs", 0, fmt.Sprint("size=", size)); err != nil {
 		testreport.CannotRun(t, "this test needs to mount a tmpfs: ", err)
 	}
 	t.Cleanup(func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) })
+	return dir
+}
+
+func TestABufferLeavesTheRoomForRecords(t *testing.T) {
+	const diskSize, floor = 16 << 20, 256 << 10
+	dir := smallDisk(t, diskSize+floor/2)
 	disk := room.NewDisk(dir, nil)
 	fitting, err := newBuffer(disk, dir, diskSize, diskSize-1<<20, NewAllowance(0))
 	must(t, err)
@@ -27,5 +33,18 @@ func TestABufferLeavesTheRoomForRecords(t *testing.T) {
 	}
 	if !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("a buffer that leaves half of the floor got %v", err)
+	}
+}
+
+func TestAQEMUWhoseBufferIsRefusedIsSavedWithoutOne(t *testing.T) {
+	// The volume's own disk has room, so the capture asks for a buffer.
+	full := smallDisk(t, pageSize)
+	h := newHost(t)
+	s := startStandIn(t, h, h.snapshotOf(t, noise(16)))
+	s.options.WorkDir = full
+	s.page(7)[0]++
+	s.checkpoint(t)
+	if s.isStopped() {
+		t.Error("the VM was left stopped")
 	}
 }

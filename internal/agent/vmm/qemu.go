@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -117,6 +118,9 @@ func (c *capture) prepare(ctx context.Context) error {
 		return nil
 	}
 	c.pages, err = newBuffer(c.volume.Room(), c.options.WorkDir, c.mapping.size, estimate.bytes()+growth, c.options.Allowance)
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil // Available includes the floor, which a buffer may not take, and others use the disk too
+	}
 	return err
 }
 
