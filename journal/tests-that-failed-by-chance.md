@@ -112,3 +112,6 @@ Running each test alone, up to 200 times in one process, found more than running
 | `TestASecondRebuildOfOneReplicaWaitsForTheFirst` | The first offer timed out while the process stood still. The test took the next one for a second at once. | It asks again only within `rebuildRetry` of the first request. |
 
 `TestTheNodeHangsUpOnAClientThatDoesNotRead` and `TestASlowReaderStallsNoBatch` are unchanged. They need about 5 and 1.5 s of CPU, and exceeded their limit of 20 s only with nearly 40 processes on the six cores.
+
+**`TestKeepLastReclaimsTheFormerChainOfASandbox` is unchanged, and its failure is not explained.** It failed in five runs while seven copies of `lab/bench` shared the six cores, and passed in three under less load.
+Each failed run missed thousands of requests, had no violation, and left some garbage unreclaimed. A publish that timed out may have kept a layer that the benchmark took for garbage, but that is only a guess.
