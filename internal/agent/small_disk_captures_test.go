@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -207,8 +208,11 @@ func TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas(t *testing.T) {
 	var stat syscall.Statfs_t
 	w.check(syscall.Statfs(h.State, &stat))
 	w.check(os.WriteFile(filepath.Join(h.State, "filler"), make([]byte, max(0, int64(stat.Bavail)*stat.Bsize-belowTheFloor)), 0o600))
+	var isCapturing atomic.Bool
+	g.change(func() { g.duringCreate = func() { isCapturing.Store(true) } })
 	began := time.Now()
 	second := h.beginCommand("checkpoint", "second", "--firecracker", g.socket)
+	w.eventually("the second capture has begun", func() bool { return isCapturing.Load() || second.isDone() })
 	second.endsWithin(2 * moment)
 	resume()
 	w.check(first.await())
