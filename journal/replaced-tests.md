@@ -425,6 +425,7 @@ Now the store fails every read of the object, so no verdict can come and the sto
 
 The write-ahead log's tests copied a disk while its files changed. They now take [one moment of it](tests-that-failed-by-chance.md#a-power-cut-that-took-two-moments).
 A second model agreed, by reading, that the test was wrong. Two planted bugs failed the old helper in 60 of 60 and 7 of 40 runs, and the new one in 60 of 60 and 10 of 40.
+
 ## A salvage that moved the keyring
 
 `TestRestoringABackupBringsNoRetiredMasterKeyBack` and `TestASalvageMovesTheKeyringOnlyToAMasterKeyThatTheClusterHasUsed` demanded that a salvage move the keyring to the file's last key if a disk had seen that in use.
@@ -465,3 +466,26 @@ The second is now `TestASalvageNeedsTheKeyringUnderTheLastMasterKey`, and has on
 Since 0dcf73fa, a node that starts while one bucket is down compares each other bucket alone, with a probe whose name ends in that bucket's index. The checker did not know that form, and no torture with several buckets had met it.
 So the checker was wrong. It now allows one digit after a probe's 26 random letters, and nothing else more.
 The same record was then judged again, and had no violation.
+
+## A second reading of the changes since 33d1b561
+
+A model that wrote none of them read the tests' diff up to 485675fc. Its verdicts are **model-labelled**. It found no test that was eased without cause, and none that asserts nothing.
+It planted 20 bugs, mostly those of the table above. The tests caught 19, in every run. The 24 tests of that table then passed 30 runs each under the race detector, on three busy cores.
+
+| Change | Was the test wrong? | Verdict |
+|---|---|---|
+| d45584b0: twelve tests of the SDK run in virtual time | Those that failed were. They counted tries that a slow machine rightly repeats. | As strict: only their set-up has changed. Bugs were planted for nine. They no longer use sockets, which the SDK's other tests do. |
+| Among those, `TestCallsThatAreTurnedAwayShareOneBudgetAndAllGetThroughLater` | It was not seen to fail. | **Stricter.** With each call pacing itself, it failed in 20 of 20 runs, and the old one in 2 of 10. Neither notices if holding back earns 25 times as much. |
+| d45584b0, ab607232: seven tests of the store run in virtual time | Yes. The fake bucket has no lock, and dates an object anew at each listing. | As strict. Bugs were planted for four. They no longer meet a hedged HEAD by chance. |
+| d45584b0: `TestANewHostIsLearntWhileTheFileOfHostsHangs` | Yes. It left a save running in its directory. | As strict, and it catches a `catchUp` that waits. It still gives `catchUp` 2 s of real time. |
+| d45584b0: `TestASecondRebuildOfOneReplicaWaitsForTheFirst` | Yes. A new offer is right once the first has failed. | As strict on a machine that runs: the planted bug made all ten offers. One that stands still for 500 ms after the first request proves nothing in that run. |
+| 4b6df176: three tests of the cache | Yes. A hedged request is no miss. | As strict. Each caught its planted bug. |
+| 28566ba5, 440f0345: a salvage no longer moves the keyring | Yes. With the keys swapped, the case that demanded a move is the one that brings a retired key back. | As strict, by reading. The demands on the keyring at the end are unchanged. |
+| a7437a94: the torture's checker knows the probe of one bucket | Yes. `newProbeName` makes such names. | As strict, by reading. It takes one digit where the product allows four, so it can only accuse too much. |
+| `TestReadingTheShardsPassesASilentHost`, `TestTheFilesOfAnUnreleasedVersionAreRefused`, `TestCapturesThatAreUnderWayTogetherLeaveTheFloor` | No | Stricter, by reading. |
+| `TestQEMUIsCheckpointedAndForked` | No | As strict, by reading. It follows a refusal's new wording. |
+
+**One new test could fail by chance.** `TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas` gave its second command a second to start, and then let the upload end.
+With that second cut to under 120 ms, it got `ENOSPC` in 2 of 24 runs. We take that for [the gap that the fix leaves](bugs/a-capture-did-not-wait-for-anothers-upload.md#fix), an upload that ends just before the first refusal. That gap stays open, and has no test of its own.
+The second now starts once the capture has begun. The test passed 30 runs of 30 under the race detector, and failed 3 of 3 with the fix taken out. That change has had no second reader.
+It still excuses any error that comes after 15 s, so it would miss a capture that waits out its whole limit and then fails.
