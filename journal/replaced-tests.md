@@ -470,7 +470,7 @@ The same record was then judged again, and had no violation.
 ## A second reading of the changes since 33d1b561
 
 A model that wrote none of them read the tests' diff up to 485675fc. Its verdicts are **model-labelled**. It found no test that was eased without cause, and none that asserts nothing.
-It planted 20 bugs, mostly those of the table above. The tests caught 19, in every run. The 24 tests of that table then passed 30 runs each under the race detector, on three busy cores.
+It planted 19 bugs, mostly from [the table of unit tests](#unit-tests-that-failed-on-starved-cores). The tests caught 18, in every run. The 24 tests of that table then passed 30 runs each under the race detector, on three busy cores.
 
 | Change | Was the test wrong? | Verdict |
 |---|---|---|
