@@ -433,6 +433,11 @@ A second model agreed, by reading, that the test was wrong. Two planted bugs fai
 The second is now `TestASalvageNeedsTheKeyringUnderTheLastMasterKey`, and has one more case.
 `TestARetiredMasterKeyOpensNoRootKeyThatASalvagePutsBack` got the same refusal and rotation, and its demands at the end are unchanged too.
 
+## An unattached VM that shares a drive
+
+`TestAnUnattachedFirecrackerThatSharesADriveIsSavedUnlessItMayBeTheLenders` required a save that [let a wrong socket kill a VM](bugs/a-wrong-socket-killed-an-unattached-vm.md).
+Its refusal is now required for both kinds of lender, in `TestAnUnattachedVMThatOnlyReadsAnotherVolumeIsNotTakenForAVolumesOwn`. Its save is `TestAnUnattachedFirecrackerWhoseOnlyDriveIsSharedIsSaved`, which is marked as expected to fail.
+
 ## Unit tests that failed on starved cores
 
 [Their causes](tests-that-failed-by-chance.md#unit-tests-on-starved-cores) were in the tests. Those that now run in virtual time have the same steps, numbers and demands. Each test failed with the bug beside it planted.

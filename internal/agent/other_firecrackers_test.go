@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestAToolThatReadsAVMsStateDoesNotHideItsFirecracker(t *testing.T) {
@@ -69,8 +71,13 @@ func TestAVMThatSharesAVolumesDriveIsNotTakenForItsOwn(t *testing.T) {
 // startReadingQEMU starts a QEMU on a new volume "vm". Its only disk is that of the volume "root", and is read-only.
 func (h host) startReadingQEMU() *qemu {
 	h.create("vm", map[string]int64{"memory": qemuMemory})
-	cmd, dir := h.qemuCommand("vm")
-	*diskOption(cmd) = "id=disk,if=none,format=raw,readonly=on,file=" + h.Path("root", "disk")
+	return h.startQEMUThatReads("vm", "root")
+}
+
+// startQEMUThatReads starts a QEMU on a volume. Its only disk is the lender's, and is read-only.
+func (h host) startQEMUThatReads(volume, lender string) *qemu {
+	cmd, dir := h.qemuCommand(volume)
+	*diskOption(cmd) = "id=disk,if=none,format=raw,readonly=on,file=" + h.Path(lender, "disk")
 	q := h.launchQEMU(cmd, dir)
 	q.awaitRunning()
 	return q
@@ -137,24 +144,64 @@ func TestAQEMUWhoseOnlyDriveIsSharedIsSavedInItsOwnVolume(t *testing.T) {
 	q.wantCheckpoint(h, "vm")
 }
 
-func TestAnUnattachedFirecrackerThatSharesADriveIsSavedUnlessItMayBeTheLenders(t *testing.T) {
+// startUnattachedReader starts a Firecracker whose only drive is the disk of a volume. The test's own process plays it.
+func (h host) startUnattachedReader(lender string) *fakeFirecracker {
+	shared, err := os.Open(h.Path(lender, "disk"))
+	h.w.check(err)
+	h.w.Cleanup(func() { shared.Close() })
+	f := h.w.startFirecracker(filepath.Dir(h.State), noise(mib))
+	f.run(1)
+	return f
+}
+
+func TestAnUnattachedVMThatOnlyReadsAnotherVolumeIsNotTakenForAVolumesOwn(t *testing.T) {
+	for name, lender := range map[string]files{
+		"a lender with no memory": {"disk": noise(page)},
+		"a lender with memory":    {"disk": noise(page), "memory": noise(mib)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			h := w.startHost()
+			h.open("root", w.push(lender))
+			h.create("sibling", map[string]int64{"memory": mib})
+			f := h.startUnattachedReader("root")
+			// A suspension asks the same check, but would kill the test if that failed.
+			h.wantRefusal(1, "start such a VM with `volume qemu` or `volume firecracker`", "checkpoint", "sibling", "--firecracker", f.socket)
+		})
+	}
+}
+
+func TestAnUnattachedFirecrackerWhoseOnlyDriveIsSharedIsSaved(t *testing.T) {
+	bug := knownbug.Open(t, "unattached-reader-is-not-saved")
 	w := newWorld(t, 1)
 	h := w.startHost()
 	h.open("root", w.push(files{"disk": noise(page)}))
-	h.open("other", w.push(files{"disk": noise(page), "memory": noise(mib)}))
 	h.create("vm", map[string]int64{"memory": mib})
-	// In this test, the test's own process is the Firecracker.
+	f := h.startUnattachedReader("root")
+	output, err := w.tidemark(h.command("checkpoint", "vm", "--firecracker", f.socket)...)
+	if err != nil && strings.Contains(output, "may run in another volume") {
+		bug.Fatalf("its own socket was refused: %s", output)
+	}
+	w.check(err)
+	if !bytes.Equal(w.savedMemory(output), f.memory) {
+		t.Fatal("the checkpoint has other memory than the VM")
+	}
+}
+
+func TestAnUnattachedVMWithNoDriveIsNotTakenForAVolumesOwn(t *testing.T) {
+	bug := knownbug.Open(t, "wrong-socket-of-an-unattached-vm")
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": mib})
+	h.create("sibling", map[string]int64{"memory": mib})
 	f := w.startFirecracker(filepath.Dir(h.State), noise(mib))
 	f.run(1)
-	shared, err := os.Open(h.Path("other", "disk"))
-	w.check(err)
-	h.wantRefusal(1, "may run in another volume", "checkpoint", "vm", "--firecracker", f.socket)
-	w.check(shared.Close())
-	shared, err = os.Open(h.Path("root", "disk"))
-	w.check(err)
-	defer shared.Close()
-	if !bytes.Equal(w.savedMemory(h.volume("checkpoint", "vm", "--firecracker", f.socket)), f.memory) {
-		t.Fatal("the checkpoint has other memory than the VM")
+	output, err := w.tidemark(h.command("checkpoint", "sibling", "--firecracker", f.socket)...)
+	if err == nil {
+		bug.Fatalf("a VM that nothing ties to the volume was saved as its snapshot %s", output)
+	}
+	if !strings.Contains(output, "another volume") {
+		t.Fatalf("the checkpoint failed for another reason: %s", output)
 	}
 }
 

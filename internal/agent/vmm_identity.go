@@ -62,9 +62,8 @@ func (a *agent) checkUnclaimed(ctx context.Context, v *volume.Volume, pid int, o
 		if theirs == pid || writes || a.fs.OwnFirecracker(other) == pid {
 			return fmt.Errorf("process %d is the VMM of another volume, %s, and not that of %s", pid, other.Name(), v.Name())
 		}
-		// Reading counts only if nothing else shows the VM's volume, and the one that it reads is free for a VM.
-		isFree := cmp.Or(theirs, a.fs.OwnFirecracker(other)) == 0 && other.Mapped() != nil
-		if isFree && !hasOwnFile && (reads || a.fs.RunningFirecracker(other) == pid) {
+		// VMs that share a read-only drive look alike, so the socket of any of them would pass for v's.
+		if !hasOwnFile && (reads || a.fs.RunningFirecracker(other) == pid) {
 			return fmt.Errorf("process %d reads the files of volume %s, so its VM may run in another volume than %s; "+
 				"start such a VM with `volume qemu` or `volume firecracker`", pid, other.Name(), v.Name())
 		}

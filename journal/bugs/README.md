@@ -145,6 +145,8 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | With PostgreSQL, a node that reaches no leader said that it was ready. | Fixed | `TestANodeThatReachesNoLeaderIsNotReady` in `internal/server` | None. | [Journal](../../journal/bugs/a-node-that-is-cut-off-says-it-is-ready.md) |
 | Wrong answer | A late `SetName` that was not begun, from a fast clock, replaces a name that came back. | Open | `TestALateSwapFromAFastClockLeavesANameThatCameBack` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/a-late-swap-replaces-a-name-that-came-back.md) |
 | Wrong answer | A repeated checkpoint with no `id` saves a later volume of its name. | Open | `TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain` in `internal/agent` |  | [Journal](../../journal/bugs/a-checkpoints-token-reaches-a-later-volume.md) |
+| Wrong answer | A wrong socket saved and killed another volume's unattached VM, if its only drive was shared. | Fixed | `TestAnUnattachedVMThatOnlyReadsAnotherVolumeIsNotTakenForAVolumesOwn` in `internal/agent` | Such a VM cannot be saved. | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
+| Wrong answer | A wrong socket is accepted if its VM is unattached and has no drive. | Open | `TestAnUnattachedVMWithNoDriveIsNotTakenForAVolumesOwn` in `internal/agent` |  | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
 | Wrong answer | A close took a read-only drive from a running QEMU, or persistent memory from a Firecracker. | Fixed | `TestAVolumeIsNotClosedUnderAQEMUThatReadsItsDrive`, `TestAVolumeIsNotClosedUnderAVMThatOnlyMapsItsFile` in `internal/agent` | A close may look at every process. | [Journal](../../journal/bugs/readers-of-another-volume-were-misjudged.md) |
 | Wrong answer | After a reboot, the advised `--as-is` saved a VMM's `state` beside a newer disk if no file was called `memory`. | Fixed | `TestARescueLeavesNoOutdatedVMToResume` in `internal/agent` | The file is renamed even if the VM was saved after the last write. | [Journal](../../journal/bugs/a-rescue-guessed-from-names.md) |
 | Wrong answer | If the leader changes during a deletion that began just after an undeletion, the deletion can get `snapshot_undeleted`. | Open | `TestAnUndeletionKeepsItsAgeUnderANewLeader` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/a-new-leader-refused-a-deletion-after-an-undeletion.md) |
@@ -265,7 +267,9 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | Draining upgraded nodes during an upgrade can leave a shard of format 12 with only voters of cb26539d. | Fixed in part | `TestAnUpgradedNodeMayNotLeaveItsShardsToEarlierNodes`, `TestTheLastUpgradedVoterDoesNotHandOverToBeRemoved` and `TestNoPlanRemovesTheLastUpgradedVoter` in `internal/engine/raft/cluster` | An upgraded node cannot be drained until the upgrade is over. A founder that died on cb26539d must first be removed with `node remove`. | [Journal](../../journal/bugs/a-drain-took-the-last-upgraded-voter.md) |
 | Hang | A volume was closed under a VM that shared its read-only drive. | Fixed | `TestAVolumeIsNotClosedUnderAVMThatSharesItsDrive` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Hang | A VM whose only drive was a read-only file of another volume could not be saved. | Fixed | `TestAVMMayShareAReadOnlyFileOfAnotherVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-read-only-drive-kept-a-vm-from-being-saved.md) |
-| Hang | A QEMU or an unattached Firecracker whose only drive was in another volume could not be saved. | Fixed | `TestAQEMUWhoseOnlyDriveIsSharedIsSavedInItsOwnVolume`, `TestAnUnattachedFirecrackerThatSharesADriveIsSavedUnlessItMayBeTheLenders` in `internal/agent` | None. | [Journal](../../journal/bugs/readers-of-another-volume-were-misjudged.md) |
+| Hang | An unattached VM whose only drive is in another volume cannot be saved. | Open | `TestAnUnattachedFirecrackerWhoseOnlyDriveIsSharedIsSaved` in `internal/agent` |  | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
+| Hang | Two VMs that read each other's volumes cannot be suspended. | Open | `TestVMsThatReadEachOthersVolumesAreSuspended` in `internal/agent` |  | [Journal](../../journal/bugs/mutual-readers-are-not-suspended.md) |
+| Hang | A QEMU of `volume qemu` whose only drive was in another volume could not be saved. | Fixed | `TestAQEMUWhoseOnlyDriveIsSharedIsSavedInItsOwnVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/readers-of-another-volume-were-misjudged.md) |
 | Hang | A capture that outgrew the state disk failed the writes of every guest, and left their QEMUs stopped. | Fixed | `TestAGuestWaitsForTheRoomThatACaptureHasTaken` in `internal/agent` | On a full disk, guests' writes wait. | [Journal](../../journal/bugs/an-offload-took-the-guests-room.md) |
 | Hang | Running VMs are lost if both of the agent's processes are killed without systemd. | Open | `TestAVMsMemorySurvivesAKillOfBothProcesses` in `internal/agent` |  | [Journal](../../journal/bugs/a-kill-of-both-processes-ends-running-vms.md) |
 | Hang | A second reboot blocked the example's rescue for good. | Fixed | `TestARescueLeavesAnEarlierOnesSandboxAlone` in `internal/agent` | The same work can be in two sandboxes. | [Journal](../../journal/bugs/a-second-reboot-blocked-a-rescue.md) |

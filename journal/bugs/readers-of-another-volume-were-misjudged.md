@@ -1,9 +1,9 @@
 # VMs that only read another volume's files were misjudged
 
-- **Status:** fixed
+- **Status:** fixed, apart from [unattached VMs](a-wrong-socket-killed-an-unattached-vm.md)
 - **Found by:** A tester (a model).
-- **Tests:** `TestAVolumeIsNotClosedUnderAQEMUThatReadsItsDrive`, `TestAVolumeIsNotClosedUnderAVMThatOnlyMapsItsFile`, `TestAQEMUWhoseOnlyDriveIsSharedIsSavedInItsOwnVolume`,
-  `TestAnUnattachedFirecrackerThatSharesADriveIsSavedUnlessItMayBeTheLenders` and `TestAReaderNeitherKeepsOutAVolumesOwnVMNorGetsItKilled` in `internal/agent`
+- **Tests:** `TestAVolumeIsNotClosedUnderAQEMUThatReadsItsDrive`, `TestAVolumeIsNotClosedUnderAVMThatOnlyMapsItsFile`, `TestAQEMUWhoseOnlyDriveIsSharedIsSavedInItsOwnVolume`
+  and `TestAReaderNeitherKeepsOutAVolumesOwnVMNorGetsItKilled` in `internal/agent`
 - **Cost:** A close or a suspension looks at every process if a file of the volume is open for reading, or if the volume is from an earlier server. Not measured. A suspension that is refused keeps its VM paused for 3 s.
 
 ## How it showed
@@ -19,11 +19,13 @@ Two questions were mixed: who needs a volume's files, and whose VM a process run
 ## Fix
 
 - `DescribeOtherVM` says who needs the files: any Firecracker, QEMU or user of KVM that has one open or mapped. A close asks it, and so does a suspension, before it saves and before it kills.
-- `checkVMM` says whose VM it is, by the strongest sign: registration, then writing or loading, then reading. Reading ties a process to a volume only if that has a memory file and no VMM of its own.
+- `checkVMM` says whose VM it is, by the strongest sign: registration, then writing or loading, then reading. At first it accepted a process that only read a volume with no memory file, which [killed the wrong VM](a-wrong-socket-killed-an-unattached-vm.md).
 
 ## Options that were not built
 
 - Refusing a close under any reader. A close under a program that only reads a file has always succeeded.
 - A note for each reader. That is a new stored file, and would miss a descriptor that was passed to the VMM.
 - Ignoring reads in `checkVMM`. A VM whose own drives are all read-only could then be saved into a sibling, by a wrong socket.
-  So a VM that the agent has neither started nor attached is still refused if all that it shows is a read of a volume with a memory file and no VM. The error says how to start it.
+  So a VM that the agent has neither started nor attached is still refused if all that it shows is a read of another volume. The error says how to start it.
+
+The refusal of a suspension also keeps [two VMs that read each other's volumes](mutual-readers-are-not-suspended.md) from being suspended.
