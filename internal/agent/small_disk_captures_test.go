@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // startBusyFirecracker starts one whose guest has changed all of its memory.
@@ -195,8 +196,9 @@ func TestDisksAreSavedWithoutAVMWhoseCaptureHasFilledTheDisk(t *testing.T) {
 	}
 }
 
-func TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas(t *testing.T) {
-	w := newWorld(t, 1)
+// saveBesideAnUpload saves a VM while another's upload has the state disk's room, and is stalled for some time.
+// It checks the snapshot if there is one.
+func saveBesideAnUpload(w *world, stall time.Duration) (took time.Duration, _ error) {
 	const size, belowTheFloor = 8*mib - 320<<10, 112 << 10
 	h := w.startHostOnSmallDisk(8 * mib)
 	h.create("first", map[string]int64{"memory": size})
@@ -213,15 +215,28 @@ func TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas(t *testing.T) {
 	began := time.Now()
 	second := h.beginCommand("checkpoint", "second", "--firecracker", g.socket)
 	w.eventually("the second capture has begun", func() bool { return isCapturing.Load() || second.isDone() })
-	second.endsWithin(2 * moment)
+	second.endsWithin(stall)
 	resume()
 	w.check(first.await())
 	err := second.await()
-	const longestWait = 15 * time.Second
-	if err != nil && time.Since(began) > longestWait {
-		t.Log("the upload has outlasted the capture's wait:", err)
-		return
+	took = time.Since(began)
+	if err == nil {
+		w.wantSnapshot(string(bytes.TrimSpace(second.data)), files{"memory": g.memory, "state": g.devices})
 	}
-	w.check(err)
-	w.wantSnapshot(string(bytes.TrimSpace(second.data)), files{"memory": g.memory, "state": g.devices})
+	return took, err
+}
+
+const longestWaitForAnUpload = 15 * time.Second
+
+func TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas(t *testing.T) {
+	if took, err := saveBesideAnUpload(newWorld(t, 1), 2*moment); err != nil && took <= longestWaitForAnUpload {
+		t.Fatal(err)
+	}
+}
+
+func TestACaptureOutwaitsALongUploadOfAnotherVM(t *testing.T) {
+	bug := knownbug.Open(t, "capture-fails-beside-a-long-upload")
+	if _, err := saveBesideAnUpload(newWorld(t, 1), longestWaitForAnUpload+5*time.Second); err != nil {
+		bug.Fatalf("the second checkpoint got %v", err)
+	}
 }

@@ -260,7 +260,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | An agent of cb26539d whose settings name only removed nodes finds no node after its upgrade. | Open | `TestANewServerFindsTheNodesThoughItsPredecessorLeftNoList` in `internal/agent` |  | [Journal](../../journal/bugs/an-old-agent-leaves-no-nodes.md) |
 | Hang | Captures that ran at once filled a small state disk to its last block. | Fixed | `TestWritesThatWaitForACaptureLeaveItRoomToGoOn` in `internal/agent` | Buffers and waiting writes find the disk full about 8 MiB sooner. | [Journal](../../journal/bugs/captures-overshoot-the-floor.md) |
 | Slight | A QEMU's capture failed if its buffer was refused, although it needs none. | Fixed | `TestAQEMUWhoseBufferIsRefusedIsSavedWithoutOne` in `internal/agent/vmm` | None. | [Journal](../../journal/bugs/a-refused-buffer-failed-a-qemus-capture.md) |
-| Slight | A capture failed while another VM's upload had the state disk's room. | Fixed | `TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas` in `internal/agent` | Its VM may stay paused for that wait. | [Journal](../../journal/bugs/a-capture-did-not-wait-for-anothers-upload.md) |
+| Slight | A capture failed while another VM's upload had the state disk's room. | Fixed in part | `TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas` and `TestACaptureOutwaitsALongUploadOfAnotherVM` in `internal/agent` | Its VM may stay paused for that wait. | [Journal](../../journal/bugs/a-capture-did-not-wait-for-anothers-upload.md) |
 | Hang | After a restart of the server, no other volume's checkpoint resumed a QEMU that then stopped for lack of room. | Fixed | `TestAnotherVolumesCheckpointResumesAQEMUThatHasRunSinceItMayHaveLeft` in `internal/agent` | A refused write reads a file in `/proc`. | [Journal](../../journal/bugs/a-qemu-stayed-stopped-after-a-restart.md) |
 | Hang | About 240 large writes that wait for room keep all of the mount's buffers, and starve the capture that they wait for. | Open | `TestWritesThatWaitForACaptureLeaveItABuffer` in `internal/agent/fusedev` |  | [Journal](../../journal/bugs/waiting-writes-keep-all-buffers.md) |
 | Hang | A QEMU that stopped for lack of room under an earlier server waits for a checkpoint of its own volume. | Open | `TestAnotherVolumesCheckpointResumesAQEMUThatStoppedUnderTheLastServer` in `internal/agent` |  | [Journal](../../journal/bugs/stopped-qemu-outlasts-its-server.md) |

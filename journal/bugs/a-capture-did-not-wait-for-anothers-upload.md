@@ -1,8 +1,8 @@
 # A capture did not wait for another VM's upload
 
-- **Status:** fixed
+- **Status:** fixed in part; the rest is `capture-fails-beside-a-long-upload`
 - **Found by:** `TestVMsThatOutgrowTheStateDiskAreSavedAtOnce`, which failed once on a busy machine.
-- **Tests:** `TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas` in `internal/agent`
+- **Tests:** `TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas` and, for the rest, `TestACaptureOutwaitsALongUploadOfAnotherVM` in `internal/agent`
 - **Cost:** A write of a capture that would have failed at once can wait for 15 s, and its VM may be paused meanwhile.
 
 ## How it showed
