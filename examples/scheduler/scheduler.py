@@ -105,6 +105,9 @@ class Scheduler:
     def sweep(self, host: str) -> None:
         """Closes a host's deposed volumes, whose holds keep layers, and renews the others' grants. Run it every hour."""
         self._check_hosts(host)
+        self._sweep(host, self._retire)
+
+    def _sweep(self, host: str, retire: Callable[[Volume, Sandbox | None, str], None]) -> None:
         failures = []
         for volume in self.agents[host].list_volumes():
             if volume.info.sandbox:
@@ -115,7 +118,7 @@ class Scheduler:
                     if box and writes(volume, box):
                         volume.extend(self.cluster.sign_grant(host, namespace=box.namespace))
                     elif box or self._reads_namespace_of(volume):
-                        self._retire(volume, box, host)
+                        retire(volume, box, host)
                 except TidemarkError as error:  # The other volumes still need their grants.
                     failures.append(f"{volume.name}: {error}")
         if failures:
@@ -191,7 +194,7 @@ class Scheduler:
         """Cordons a host, and moves its sandboxes to the targets with all their work.
 
         One that cannot be saved runs on where it is. If this is killed, those that were on their way stay suspended until `run`.
-        It ends with a `sweep`, so it fails if a volume that may have an only copy stays behind.
+        It fails if a volume that may have an only copy stays behind, such as a deposed one with unsaved writes.
         """
         self._check_targets(host, targets)
         agent = Agent(self.sockets[host])  # Saving may take longer than PATIENCE.
@@ -209,7 +212,14 @@ class Scheduler:
             return self._open(box, target)
 
         self._move_all(host, targets, move)
-        self.sweep(host)
+        self._sweep(host, self._vacate)
+
+    def _vacate(self, volume: Volume, box: Sandbox | None, host: str) -> None:
+        """Is `_retire` for a drain, which gives up no write of this boot, even a deposed volume's."""
+        if is_of_earlier_boot(volume):
+            self._retire(volume, box, host)
+        else:
+            volume.close()
 
     def uncordon(self, host: str) -> None:
         self._check_hosts(host)

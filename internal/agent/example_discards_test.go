@@ -182,3 +182,27 @@ func TestADrainLeavesNoSyncedWritesBehind(t *testing.T) {
 	examplePython(h, s.credential)("-c", drainWithNoTarget)
 	w.wantSnapshot(w.sandbox(rescued).Head, content)
 }
+
+// failingDrain is drainWithNoTarget, and must name the volume "vm" as it fails.
+const failingDrain = `
+import sys
+try:
+    exec(sys.argv[1])
+except SystemExit as failure:
+    sys.exit(0 if "vm: " in str(failure) else f"the drain said {failure}")
+sys.exit("the drain has succeeded")
+`
+
+func TestADrainDiscardsNoWritesOfADeposedVolume(t *testing.T) {
+	s := newSchedulerIn(startWorld(t, 1, withGrants, withSandboxes))
+	w, h := s.w, s.host
+	w.run("sandbox", "create", "ml/box", w.push(files{"disk": noise(page)}))
+	s.openBox("vm")
+	w.check(os.WriteFile(h.Path("vm", "disk"), noise(page), 0o600))
+	box := w.sandbox("ml/box")
+	h.volume("open", "next", "--grant", s.signed(client.Grant{Sandbox: box.Id, TakeOver: box.Generation}, time.Hour))
+	examplePython(h, s.credential)("-c", failingDrain, drainWithNoTarget)
+	if h.listed("vm") == nil {
+		t.Error("the only copy of the writes is gone")
+	}
+}

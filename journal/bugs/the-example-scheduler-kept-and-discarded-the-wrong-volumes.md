@@ -23,3 +23,8 @@ One function, `_is_given_up`, decides for all commands, and it needs a reason to
 A move asks that of its target before it stops anything. `drain` ends with a `sweep`, which saves a recovered volume or fails.
 
 The function reads the text of the agent's error, since a listing has no field for its cause. [Two cases stay open](the-example-scheduler-cannot-tell-a-deletion-from-a-salvage.md).
+
+## That sweep was a loss
+
+The next tester drained a running host that had been fenced by mistake. The sweep discarded its synced writes and the drain exited 0, in 4 of 4 runs. It did so too just after a salvage. The drain had kept those volumes before.
+A drain now retires only what an earlier boot has left. It closes the others without discarding, and fails if they have unsaved writes (`TestADrainDiscardsNoWritesOfADeposedVolume`).
