@@ -22,12 +22,12 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
-| Lost data | 90 | 85 | 5 |
-| Wrong answer | 93 | 88 | 5 |
+| Lost data | 101 | 92 | 9 |
+| Wrong answer | 99 | 92 | 7 |
 | Hole | 19 | 13 | 6 |
-| Hang | 83 | 78 | 5 |
-| Leak | 32 | 25 | 7 |
-| Slight | 62 | 59 | 3 |
+| Hang | 95 | 85 | 10 |
+| Leak | 33 | 25 | 8 |
+| Slight | 69 | 64 | 5 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
