@@ -15,3 +15,4 @@ Models that tested 61b201be and its successors left these leads. Each was seen o
 | `salvage --database` | With `target_session_attrs=read-write`, it prints a false line about a loss for each healthy standby. |
 | `CreateSandbox` | It succeeded while its source was being deleted and that deletion freed its name, which no serial order explains. No data was lost. |
 | Late requests | By reading, a late `SetNodeDuty` can undo a later one. A sandbox's expiry ignores the hour's grace after an undeletion. |
+| The example's discards | `sweep` discards the recovered volume of a sandbox that is only in the trash. `run` and `drain` discard a deposed volume's writes on their target. Both are by design, and may be more than users expect. |

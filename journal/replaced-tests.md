@@ -494,3 +494,8 @@ It planted 19 bugs, mostly from [the table of unit tests](#unit-tests-that-faile
 With that second cut to under 120 ms, it got `ENOSPC` in 2 of 24 runs. We take that for [the gap that the fix leaves](bugs/a-capture-did-not-wait-for-anothers-upload.md#fix), an upload that ends just before the first refusal. That gap stays open, and has no test of its own.
 The second now starts once the capture has begun. The test passed 30 runs of 30 under the race detector, and failed 3 of 3 with the fix taken out. That change has had no second reader.
 It still excuses any error that comes after 15 s, so it would miss a capture that waits out its whole limit and then fails.
+
+## A second reading of three changes
+
+A model that wrote none of them found the wait for the second capture, its move into `saveBesideAnUpload`, and the split of the test of an unattached reader as strict as before, with planted bugs.
+Two gaps stay. A capture that sleeps for 15 s and then fails passes the test of an upload. No test shows any more that a refused reader can be saved whole afterwards.

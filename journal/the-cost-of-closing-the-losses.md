@@ -97,3 +97,14 @@ The same commands later ran on cb26539d and 33d1b561.
 
 So the benchmark calls all three new runs "not held", although it served the rate. That fix is the likely cause, but it was not timed alone. The same commit reads the clock once for each Raft message, which does not show in pins.
 The fix stays, because the bug was a wrong answer. Capacity was not measured again, since the search counts only rates that are held.
+
+`benchvm -rounds 2 long` ran alone on cb26539d and 0aefe9af, three times each. It includes the fixes to captures on a full disk.
+
+| In each run | cb26539d | 0aefe9af |
+|---|---|---|
+| A turn of work: the pause, in ms | 11.4, 12.9, 10.8 | 13.2, 12.4, **15.0** |
+| Until it is durable, in ms | 189, 181, 182 | **312, 319, 337** |
+| 10 MiB changed: until it is durable, in ms | 213, 203, 223 | **271, 263, 281** |
+| 1 GiB changed: until it is durable, in s | 2.98, 2.86, 2.95 | 3.05, **3.34, 3.24** |
+
+These are close to the figures of 33d1b561 and b1949c4d above.

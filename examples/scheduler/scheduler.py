@@ -215,8 +215,9 @@ class Scheduler:
         self._sweep(host, self._vacate)
 
     def _vacate(self, volume: Volume, box: Sandbox | None, host: str) -> None:
-        """Is `_retire` for a drain, which gives up no write of this boot, even a deposed volume's."""
-        if is_of_earlier_boot(volume):
+        """Is `_retire` for a drain, which gives up no write, even a deposed volume's."""
+        can_be_rescued = volume.info.recovered and box and not box.deleted
+        if can_be_rescued or is_emptied_by_reboot(volume):
             self._retire(volume, box, host)
         else:
             volume.close()

@@ -206,3 +206,17 @@ func TestADrainDiscardsNoWritesOfADeposedVolume(t *testing.T) {
 		t.Error("the only copy of the writes is gone")
 	}
 }
+
+func TestADrainKeepsTheSyncedWritesOfASandboxInTheTrash(t *testing.T) {
+	s := startRebootableScheduler(t)
+	w, h := s.w, s.host
+	content := files{"disk": noise(4 * page)}
+	w.run("sandbox", "create", "ml/box", w.push(content))
+	s.openBox("vm")
+	h.writeAndCrash(content)
+	w.run("sandbox", "delete", "ml/box")
+	examplePython(h, s.credential)("-c", failingDrain, drainWithNoTarget)
+	if !h.listed("vm").GetRecovered() {
+		t.Error("the only copy of the synced writes is gone")
+	}
+}

@@ -27,4 +27,6 @@ The function reads the text of the agent's error, since a listing has no field f
 ## That sweep was a loss
 
 The next tester drained a running host that had been fenced by mistake. The sweep discarded its synced writes and the drain exited 0, in 4 of 4 runs. It did so too just after a salvage. The drain had kept those volumes before.
-A drain now retires only what an earlier boot has left. It closes the others without discarding, and fails if they have unsaved writes (`TestADrainDiscardsNoWritesOfADeposedVolume`).
+A first mend retired only what an earlier boot had left. Another tester showed that this still discarded the recovered volume of a sandbox in the trash, and a damaged volume after a salvage.
+A drain now retires only what it can rescue, or what a reboot has emptied. It closes the others without discarding, and fails if they have unsaved writes.
+The tests are `TestADrainDiscardsNoWritesOfADeposedVolume` and `TestADrainKeepsTheSyncedWritesOfASandboxInTheTrash`. The damaged volume has only the tester's script.
