@@ -13,7 +13,7 @@ const ProtocolHeader = "Tidemark-Protocol"
 const (
 	// Protocol is the number of the protocol that this build speaks. It rises by one with each release.
 	// Protocol 1 is that of the first release, which sends no number.
-	Protocol = 3
+	Protocol = 4
 	// OldestProtocol is the oldest that nodes and agents serve.
 	OldestProtocol = 1
 	// newestProtocol is that of the next release, which runs beside this one while a cluster is upgraded.

@@ -33,7 +33,7 @@ func TestEachRowIsVisitedOnceHoweverOftenTheLeaderChanges(t *testing.T) {
 		tx.DecodeRow(k, value, &visits)
 		tx.PutRow(k, &schema.Pointer{To: visits.To + 1})
 	}}
-	for format, wantVisits := range map[int]uint64{8: 1, 9: 1, 10: 1, 11: 0, schema.FormatVersion: 0} {
+	for format, wantVisits := range map[int]uint64{8: 1, 9: 1, 10: 1, 11: 0, 12: 0, schema.FormatVersion: 0} {
 		for limit := 1; limit <= rowsInTable+1; limit++ {
 			rows := memory.New()
 			inNewEpoch(t, rows, func(tx *catalog.Tx) {

@@ -35,7 +35,7 @@ func (s State) NeedsItsOwnVersion() bool {
 }
 
 // raiseFormat gives the state the present format. The commit that stores this also stores that the rows have yet to follow.
-// The rows of format 11 need no step, and a migration that its leaders had begun goes on.
+// The rows of formats 11 and 12 need no step, and a migration that its leaders had begun goes on.
 func (s *State) raiseFormat() {
 	if s.Version != 0 && s.Version < FirstShippedFormat {
 		s.Migration = Migration{From: s.Version}

@@ -37,8 +37,8 @@ func (tx *Tx) AgeRecent(life int64) {
 
 // FormatVersion must be raised with every change to how rows are stored, and with every rule that
 // an older leader would break. That includes a new table which protects something, since an older
-// leader would ignore it. The rows of format 9 are read like those of format 10, and those of 11 like those of 12.
-const FormatVersion = 12
+// leader would ignore it. The rows of format 9 are read like those of format 10, and those of 11 and 12 like those of 13.
+const FormatVersion = 13
 
 // FirstShippedFormat is the first format whose shards keep a log in the bucket.
 const FirstShippedFormat = 11

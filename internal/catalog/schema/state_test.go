@@ -28,7 +28,7 @@ func loadStored(t *testing.T, stored []byte) error {
 }
 
 func TestOnlyThePresentAndThePreviousFormatAreRead(t *testing.T) {
-	for _, version := range []int{8, 9, 10, 11, FormatVersion} {
+	for _, version := range []int{8, 9, 10, 11, 12, FormatVersion} {
 		if err := loadStored(t, Encode(&State{Version: version})); err != nil {
 			t.Fatal(err)
 		}

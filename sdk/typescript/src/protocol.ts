@@ -1,4 +1,4 @@
 // Code generated from api/ by `make generate`. DO NOT EDIT.
 
 /** The header with which each request states its protocol. */
-export const protocolHeader = { "Tidemark-Protocol": "3" };
+export const protocolHeader = { "Tidemark-Protocol": "4" };

@@ -1,4 +1,4 @@
 # Code generated from api/ by `make generate`. DO NOT EDIT.
 """The header with which each request states its protocol."""
 
-PROTOCOL_HEADER = {"Tidemark-Protocol": "3"}
+PROTOCOL_HEADER = {"Tidemark-Protocol": "4"}
