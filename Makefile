@@ -339,13 +339,13 @@ sdk-tools:
 		|| { apt-get update && apt-get install -y --no-install-recommends python3-build python3-mypy python3-pip python3-setuptools python3-wheel; }
 	@command -v npm >/dev/null || { apt-get update && apt-get install -y --no-install-recommends nodejs npm; }
 
-VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo v0.0.0-g$$(git rev-parse --short HEAD))
+VERSION := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/base/version/version.go)
 GOARCH ?= $(shell go env GOARCH)
 
 # Without cgo, the cache of rows would be on Go's heap, which lengthens the p99 (journal/cache-without-cgo.md).
 dist/tidemark:
 	rm -rf dist
-	CGO_ENABLED=1 go build -trimpath -ldflags '-X github.com/tidemark/tidemark/internal/base/version.release=$(VERSION)' -o dist/ ./cmd/...
+	CGO_ENABLED=1 go build -trimpath -o dist/ ./cmd/...
 
 release: dist/tidemark $(call stamp,$(NFPM)) ## Make an archive, a .deb and an .rpm in dist/, for this machine's architecture, and the SDKs' packages
 	for shell in bash zsh fish; do dist/tidemark completion $$shell > dist/completion.$$shell || exit; done

@@ -1,11 +1,10 @@
-# docker build -f deploy/Dockerfile --build-arg VERSION=$(git describe --tags --always) -t tidemark .
+# docker build -f deploy/Dockerfile -t tidemark .
 FROM golang:1.26-bookworm AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-ARG VERSION=unknown
-RUN make dist/tidemark VERSION=$VERSION && mkdir /empty
+RUN make dist/tidemark && mkdir /empty
 
 FROM gcr.io/distroless/base-debian12:nonroot
 COPY --from=build /src/dist/tidemark /usr/bin/tidemark

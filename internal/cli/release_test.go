@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/base/version"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
@@ -15,7 +16,7 @@ func TestWhatAReleaseNeeds(t *testing.T) {
 		t.Error(err)
 	}
 	for args, want := range map[string]string{
-		"--version":                     "tidemark version (devel)",
+		"--version":                     "tidemark version " + version.Release,
 		"completion bash":               "__start_tidemark",
 		"__complete wh":                 "why\t",
 		"serve --json --config nowhere": "config nowhere:",

@@ -2,7 +2,7 @@
 
 Reviewers reproduced 146 bugs at 1d1ce3a, and more were found while those were fixed. This table has them all, worst first.
 Each links to its file in the journal, which tells how it showed, what caused it, how it was fixed or what was tried, and what is left.
-[The README](../../README.md#known-issues) describes the open ones in a user's words. Their tests are [marked as expected to fail](../../lab/knownbug/knownbug.go).
+[The known issues](../../docs/reference/known-issues.md) describe the open ones in a user's words. Their tests are [marked as expected to fail](../../lab/knownbug/knownbug.go).
 
 | Class | Bugs | Fixed | Open |
 |---|--:|--:|--:|
@@ -27,7 +27,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Hole | 19 | 13 | 6 |
 | Hang | 95 | 85 | 10 |
 | Leak | 33 | 25 | 8 |
-| Slight | 69 | 64 | 5 |
+| Slight | 70 | 64 | 6 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
@@ -37,6 +37,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | A late try of a refused fence takes effect after a change of leader, or beside another that comes 20 s apart. | Open | `TestARefusedFenceStaysRefusedAfterAFailover` in `internal/hosts` |  | [Journal](../../journal/bugs/a-refused-fence-took-effect-later.md) |
 | Lost data | A report of damage holds up no save after a change of leader, while its shard is silent, or just after a false report of that layer. | Open | `TestAReportOfDamageOutlivesItsLeader` in `test` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Lost data | A snapshot was confirmed on a damaged layer in the seconds after a reader had reported it. | Fixed | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` and `TestASaveOnAnotherShardWaitsForTheVerdictOnAReport` in `test`; `TestAHangingSuspectHoldsUpOnlyItsOwnSaves` in `internal/collector` | Saves on a reported layer wait until a node has read it whole. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
+| Slight | While a role's keys are not replaced, new URLs last for minutes, and `status` is well. | Open | `TestKeysThatAreReplacedLateAreReported` in `internal/store/s3` |  | [Journal](../../journal/bugs/keys-that-are-replaced-late.md) |
 | Slight | A checkpoint that was once named, and was just undeleted, outlives its sandbox's purge by up to an hour. | Open | `TestAnEarlierUndeletionSparesNoCheckpointOfAPurgedSandbox` in `internal/catalog/sandbox` |  | [Journal](../../journal/bugs/an-undeleted-checkpoint-outlives-a-purge.md) |
 | Slight | A call that gave up could lose the cause of its failures, so that `prune` waited 80 s longer. | Fixed | `TestATryThatMeetsTheDeadlineHidesNoEarlierCause` in `client/route` | None. | [Journal](../../journal/bugs/a-deadline-hid-why-a-call-had-failed.md) |
 | Slight | A recovered sandbox volume that is refused its hold needs a fence by hand. | Open | `TestARecoveredSandboxThatWasRefusedItsHoldTakesItsGrant` in `internal/agent` |  | [Journal](../../journal/bugs/a-recovered-sandbox-waits-for-its-fence.md) |

@@ -9,7 +9,7 @@
 //		bug.Fatalf("the snapshot has other bytes")
 //	}
 //
-// The bug also needs a line among the README's known issues, which ends with its ID, as in <!-- K10 -->.
+// The bug also needs a line in docs/reference/known-issues.md, which ends with its ID, as in <!-- K10 -->.
 // Once it is fixed, remove that line, and replace bug.Fatalf with t.Fatalf.
 package knownbug
 

@@ -1,11 +1,14 @@
 package docs
 
 import (
+	"fmt"
 	"path"
 	"regexp"
 	"strings"
 	"testing"
 )
+
+const knownIssues = "docs/reference/known-issues.md"
 
 // inTests returns the first group of each match in all Go tests.
 func inTests(t *testing.T, pattern *regexp.Regexp) map[string]bool {
@@ -20,19 +23,30 @@ func inTests(t *testing.T, pattern *regexp.Regexp) map[string]bool {
 	return found
 }
 
-func TestTheREADMEHasJustTheOpenBugs(t *testing.T) {
+func TestTheKnownIssuesAreJustTheOpenBugs(t *testing.T) {
 	open := inTests(t, regexp.MustCompile(`knownbug\.Open\(\w+, "([^"]+)"`))
-	_, issues, _ := strings.Cut(read(t, "README.md"), "## Known issues")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+	issues := read(t, knownIssues)
 	for id := range open {
 		if !strings.Contains(issues, "<!-- "+id+" -->") {
-			t.Errorf("the README's known issues need a line that ends with <!-- %s -->", id)
+			t.Errorf("%s needs a line that ends with <!-- %s -->", knownIssues, id)
 		}
 	}
 	for _, match := range regexp.MustCompile(`<!-- (\S+) -->`).FindAllStringSubmatch(issues, -1) {
 		if !open[match[1]] {
-			t.Errorf("the README lists the bug %s, which no test marks as open", match[1])
+			t.Errorf("%s lists the bug %s, which no test marks as open", knownIssues, match[1])
 		}
+	}
+}
+
+func TestTheREADMECountsTheLossesAndWrongAnswers(t *testing.T) {
+	count := func(heading string) int {
+		_, section, _ := strings.Cut(read(t, knownIssues), "\n## "+heading+"\n")
+		section, _, _ = strings.Cut(section, "\n## ")
+		return strings.Count(section, "\n- ")
+	}
+	want := fmt.Sprintf(`%d ways? to lose data and %d wrong answers?`, count("Lost data"), count("Wrong answers"))
+	if !regexp.MustCompile(" " + want).MatchString(read(t, "README.md")) {
+		t.Errorf("the README must match %q", want)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // The end-to-end test cannot hold a busy machine to these bounds, so this one has a clock of its own.
@@ -33,4 +35,18 @@ func TestASessionIsReplacedAtHalfItsLife(t *testing.T) {
 			t.Errorf("it fetched %d sessions in the life of five", fetches.Load())
 		}
 	})
+}
+
+// EC2 promises new keys only five minutes before the old ones end.
+func TestKeysThatAreReplacedLateAreReported(t *testing.T) {
+	bug := knownbug.Open(t, "keys-that-are-replaced-late")
+	cache := &credentialCache{
+		clockOffset: func() time.Duration { return 0 },
+		fetch: func(context.Context) (aws.Credentials, error) {
+			return aws.Credentials{CanExpire: true, Expires: time.Now().Add(6 * time.Minute)}, nil
+		},
+	}
+	if cache.current().err == nil {
+		bug.Errorf("new URLs last %v, and nothing reports that", cache.session().Left)
+	}
 }
