@@ -37,11 +37,18 @@ func (s sample) make(t *testing.T) {
 	dir := t.TempDir()
 	u := beginUpgradeWith(t, localtest.BinaryAt(t, s.commit), local.Options{Dir: dir, Engine: s.engine, Port: s.port})
 	u.format = s.format
+	if s.past != usual {
+		u.neverWaitForTheStore()
+	}
+	since12 := u.fillSince12()
 	u.fillBeforeUpgrade()
-	text, err := json.MarshalIndent(u.sampleContents(), "", "\t")
+	text, err := json.MarshalIndent(u.sampleContents(since12), "", "\t")
 	u.check(err)
 	u.check(os.WriteFile(filepath.Join(dir, sampleContentsName), text, 0o600))
 
+	if s.past == neverWaitedKilled {
+		u.killAll()
+	}
 	for _, node := range u.cluster.Nodes() {
 		node.Stop()
 	}
@@ -59,6 +66,17 @@ func (s sample) make(t *testing.T) {
 	mustRun(t, exec.Command("tar", slices.Concat([]string{"--sparse", "--mtime=1 hour ago", "-czf", s.archive(), "-C", dir}, kept)...))
 }
 
+// neverWaitForTheStore restarts the nodes with a setting that row format 12 was the last to have.
+func (u *upgrade) neverWaitForTheStore() {
+	for _, node := range u.cluster.Nodes() {
+		node.Stop()
+		settings, err := os.ReadFile(node.Config)
+		u.check(err)
+		u.check(os.WriteFile(node.Config, append([]byte("wait_for_store = \"never\"\n"), settings...), 0o600))
+		u.restart(node)
+	}
+}
+
 // freeDatabasePorts lets the databases take any ports at their next start.
 func (u *upgrade) freeDatabasePorts(plan string) {
 	text, err := os.ReadFile(plan)
@@ -67,10 +85,10 @@ func (u *upgrade) freeDatabasePorts(plan string) {
 	u.check(os.WriteFile(plan, text, 0o600))
 }
 
-func (u *upgrade) sampleContents() sampleContents {
+func (u *upgrade) sampleContents(since12 storedSince12) sampleContents {
 	c := sampleContents{
-		Backup: u.backup, Namespaces: []string{u.namespace(), u.tenant.namespace, "default", "sandbox"},
-		Files: u.files, Disk: u.disk, Since11: u.since11,
+		Backup: u.backup, Namespaces: []string{u.namespace(), u.tenant.namespace, "default", "sandbox", namespaceSince12},
+		Files: u.files, Disk: u.disk, Since11: u.since11, Since12: since12,
 		APIKey: u.tenant.secret, Tenant: u.tenant.namespace, Fenced: u.fenced.ID(),
 		Holder: u.host.ID(), PinToken: u.pinRequest.Token, PinHold: u.pinned.Id, Hold: u.hold.ID(),
 	}

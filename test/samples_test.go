@@ -32,20 +32,34 @@ type sample struct {
 	commit string
 	engine string
 	port   int // of its store; a node's URL is its name, so the ports are part of the data
+	past   past
 }
+
+// A past says how a sample's nodes ran and ended. It is part of the sample's name.
+type past string
+
+const (
+	usual             past = ""
+	neverWaited       past = "-never" // they had wait_for_store = "never"
+	neverWaitedKilled past = "-never-killed"
+)
 
 var samples = []sample{
-	{8, "1d1ce3ae69d6e60f878918ad1621e86cd445969c", config.EngineRaft, 8810},
-	{8, "1d1ce3ae69d6e60f878918ad1621e86cd445969c", config.EnginePostgres, 8815},
-	{9, "902e18d1bf9a49a4a0e05ef8c7e5a2b941cbc9b4", config.EngineRaft, 8820},
-	{9, "902e18d1bf9a49a4a0e05ef8c7e5a2b941cbc9b4", config.EnginePostgres, 8825},
-	{10, "1eaaa1345da0d85c44d91c990da7258e0ac9859a", config.EngineRaft, 8830},
-	{10, "1eaaa1345da0d85c44d91c990da7258e0ac9859a", config.EnginePostgres, 8835},
-	{11, "cb26539d63158d61adcfc848031902add8ec718e", config.EngineRaft, 8840},
-	{11, "cb26539d63158d61adcfc848031902add8ec718e", config.EnginePostgres, 8845},
+	{8, "1d1ce3ae69d6e60f878918ad1621e86cd445969c", config.EngineRaft, 8810, usual},
+	{8, "1d1ce3ae69d6e60f878918ad1621e86cd445969c", config.EnginePostgres, 8815, usual},
+	{9, "902e18d1bf9a49a4a0e05ef8c7e5a2b941cbc9b4", config.EngineRaft, 8820, usual},
+	{9, "902e18d1bf9a49a4a0e05ef8c7e5a2b941cbc9b4", config.EnginePostgres, 8825, usual},
+	{10, "1eaaa1345da0d85c44d91c990da7258e0ac9859a", config.EngineRaft, 8830, usual},
+	{10, "1eaaa1345da0d85c44d91c990da7258e0ac9859a", config.EnginePostgres, 8835, usual},
+	{11, "cb26539d63158d61adcfc848031902add8ec718e", config.EngineRaft, 8840, usual},
+	{11, "cb26539d63158d61adcfc848031902add8ec718e", config.EnginePostgres, 8845, usual},
+	{12, "e669cc450837c1b0a8e750dcf4057154e55e6e80", config.EngineRaft, 8850, usual},
+	{12, "e669cc450837c1b0a8e750dcf4057154e55e6e80", config.EnginePostgres, 8855, usual},
+	{12, "e669cc450837c1b0a8e750dcf4057154e55e6e80", config.EngineRaft, 8860, neverWaited},
+	{12, "e669cc450837c1b0a8e750dcf4057154e55e6e80", config.EngineRaft, 8865, neverWaitedKilled},
 }
 
-func (s sample) name() string    { return fmt.Sprintf("format-%d-%s", s.format, s.engine) }
+func (s sample) name() string    { return fmt.Sprintf("format-%d-%s%s", s.format, s.engine, s.past) }
 func (s sample) archive() string { return filepath.Join("testdata", s.name()+".tar.gz") }
 
 // These files of an archive are not the cluster's own.
@@ -72,6 +86,7 @@ type sampleContents struct {
 	Objects           []string // of that hold's layers, and of that family's
 
 	Since11 storedSince11 `json:",omitzero"`
+	Since12 storedSince12 `json:",omitzero"`
 }
 
 // TestStoredDataOpens starts today's nodes on each sample, and then salvages its backup and its disks.
@@ -88,9 +103,17 @@ func TestStoredDataOpens(t *testing.T) {
 				w := enter(t, localtest.Start(t, local.Options{Dir: dir, Configure: quickPasses}))
 				w.checkSampleSnapshots(want)
 				w.checkSampleHolds(want)
+				if s.past == neverWaitedKilled {
+					w.checkTheDoubtAboutOthers(want.Since12)
+					want.Catalog = slices.DeleteFunc(want.Catalog, func(line string) bool { return strings.HasPrefix(line, want.Since12.Unheld+" ") })
+				}
 				w.checkSampleGoesOn(want)
 				w.checkSince11(want.Since11)
+				w.checkSince12(want.Since12)
 			})
+			if s.past == neverWaited {
+				return // Its bucket and its rows are like those of the other samples.
+			}
 			t.Run("Backup", func(t *testing.T) {
 				dir, want := s.unpack(t)
 				s.salvage(t, dir, "--to", want.Backup).checkSampleSnapshots(want)
