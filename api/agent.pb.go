@@ -699,13 +699,14 @@ func (x *PrepareQemuRequest) GetForce() bool {
 }
 
 type PrepareQemuResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Memory        string                 `protobuf:"bytes,1,opt,name=memory,proto3" json:"memory,omitempty"` // the path of the file to map, with share=off; it can be opened only for reading
-	MemoryBytes   int64                  `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	Socket        string                 `protobuf:"bytes,3,opt,name=socket,proto3" json:"socket,omitempty"` // the path at which QEMU is to serve QMP
-	State         string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`   // the path of the stream for -incoming, or empty if the VM is to boot
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Memory          string                 `protobuf:"bytes,1,opt,name=memory,proto3" json:"memory,omitempty"` // the path of the file to map, with share=off; it can be opened only for reading
+	MemoryBytes     int64                  `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	Socket          string                 `protobuf:"bytes,3,opt,name=socket,proto3" json:"socket,omitempty"`                                              // the path at which QEMU is to serve QMP
+	State           string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`                                                // the path of the stream for -incoming, or empty if the VM is to boot
+	HasGenerationId bool                   `protobuf:"varint,70,opt,name=has_generation_id,json=hasGenerationId,proto3" json:"has_generation_id,omitempty"` // the saved VM has the device vmgenid, through which its guest learns to reseed its randomness
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PrepareQemuResponse) Reset() {
@@ -764,6 +765,13 @@ func (x *PrepareQemuResponse) GetState() string {
 		return x.State
 	}
 	return ""
+}
+
+func (x *PrepareQemuResponse) GetHasGenerationId() bool {
+	if x != nil {
+		return x.HasGenerationId
+	}
+	return false
 }
 
 // Attaches the agent to a Firecracker that has no VM, so that checkpoints copy only what has changed, and
@@ -2196,12 +2204,13 @@ const file_agent_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"~\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"\xaa\x01\n" +
 	"\x13PrepareQemuResponse\x12\x16\n" +
 	"\x06memory\x18\x01 \x01(\tR\x06memory\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x16\n" +
 	"\x06socket\x18\x03 \x01(\tR\x06socket\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"\xcb\x01\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12*\n" +
+	"\x11has_generation_id\x18F \x01(\bR\x0fhasGenerationId\"\xcb\x01\n" +
 	"\x18AttachFirecrackerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12:\n" +

@@ -139,6 +139,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Trying to break pointers, balloons, holes and hedges](breaking-the-data-path.md)
 - [Trying to break the last changes](breaking-the-last-changes.md)
 - [Testing real VMMs, and refreshing forks](real-vmms.md)
+- [A generation ID for each fork](generation-ids.md)
 - [Three suspicions about VMMs that were tried](suspicions-about-vmms.md)
 - [Switching the tracked capture on](switching-tracking-on.md)
 - [Copying a VM's pages into its volume](copying-pages.md)

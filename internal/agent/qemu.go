@@ -85,6 +85,8 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 		if err != nil {
 			return nil, err
 		}
+		saved, _ := vmm.Recorded(ctx, v) // only --force gets here with an unreadable one, which vouches for nothing
+		resp.HasGenerationId = saved != nil && saved.GenerationID
 	}
 	if resp.State != "" && !a.hasHadQEMU(v) {
 		if err := a.fs.WatchState(v); err != nil {

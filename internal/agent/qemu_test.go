@@ -67,7 +67,9 @@ func (h host) startQEMU(volume string) *qemu {
 // launchQEMU starts a command from qemuCommand, and connects to its monitor.
 func (h host) launchQEMU(cmd *exec.Cmd, dir string) *qemu {
 	q := &qemu{w: h.w, cmd: cmd, events: dir + "/events"}
-	cmd.Stderr = h.w.Output()
+	if cmd.Stderr == nil {
+		cmd.Stderr = h.w.Output()
+	}
 	h.w.check(cmd.Start())
 	h.w.Cleanup(q.kill)
 	h.w.eventually("QEMU's monitor answers", func() bool {

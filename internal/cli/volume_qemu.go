@@ -32,7 +32,8 @@ func init() {
 		Short: "Run QEMU on a volume, and resume the VM that is saved in it",
 		Long: `This command becomes QEMU. It adds the arguments for the VM's memory, for a monitor
 through which checkpoints reach the VM, and for its saved state. If the volume has no
-state, the VM boots.
+state, the VM boots. On q35 and pc it also adds a generation ID, which makes each
+fork reseed its randomness.
 
 Describe the machine with the same arguments each time, but leave out -m. The volume's
 memory file sets the size. docs/how-to/qemu.md is the guide.`,
@@ -60,6 +61,10 @@ memory file sets the size. docs/how-to/qemu.md is the guide.`,
 			return err
 		}
 		defer lock.Close()
+		if resp.State != "" && !resp.HasGenerationId {
+			fmt.Fprintln(cmd.ErrOrStderr(), "This VM was saved with no record of a generation ID, so assume that it shares its randomness with its other forks. "+
+				"Refresh it, or boot it on q35 or pc. See docs/how-to/forks.md.")
+		}
 		launch := vmm.Launch{
 			Memory: resp.Memory, MemorySize: resp.MemoryBytes, QMP: resp.Socket, State: resp.State,
 			Version: req.Version, Opener: []string{"/proc/self/exe", "volume", qemuOpener.Name(), resp.Memory}, Lock: lock,

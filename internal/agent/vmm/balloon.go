@@ -2,8 +2,6 @@ package vmm
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,13 +26,10 @@ const (
 
 // balloonIn returns the Balloon for some arguments of QEMU.
 func balloonIn(arguments []string) Balloon {
-	mention := func(text string) bool {
-		return slices.ContainsFunc(arguments, func(argument string) bool { return strings.Contains(argument, text) })
-	}
 	switch {
-	case !mention("virtio-balloon"):
+	case !mentions(arguments, "virtio-balloon"):
 		return NoBalloon
-	case mention("free-page-reporting"), mention("-readconfig"):
+	case mentions(arguments, "free-page-reporting"), mentions(arguments, "-readconfig"):
 		return FreesOverHoles
 	}
 	return FreesAnyPage

@@ -34,6 +34,8 @@ type Description struct {
 	// Emulated says that the VMM emulated the guest's processor, so that the host's does not matter.
 	Emulated bool `json:"emulated,omitempty"`
 	CPU      CPU  `json:"cpu"`
+	// GenerationID says that a QEMU's guest is told of each resume. Firecracker tells every guest.
+	GenerationID bool `json:"generation_id,omitempty"`
 }
 
 // A CPU describes a host's processor. It comes from CPUID, so it does not depend on the kernel's

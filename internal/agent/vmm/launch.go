@@ -125,7 +125,7 @@ func (l Launch) Exec(program string, arguments []string) error {
 			return fmt.Errorf("passing %s on to QEMU: %w", l.Lock.Name(), err)
 		}
 	}
-	argv := slices.Concat([]string{program}, arguments, l.Arguments(stateFD))
+	argv := slices.Concat([]string{program}, arguments, generationArguments(arguments), l.Arguments(stateFD))
 	if isAdopted {
 		return l.startDaemon(argv, listener)
 	}

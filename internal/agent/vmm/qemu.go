@@ -214,6 +214,7 @@ func (c *capture) addDevices() error {
 	if err != nil {
 		return err
 	}
+	c.description.GenerationID = hasGenerationID(state)
 	return c.description.Record(c.checkpoint)
 }
 

@@ -1355,6 +1355,8 @@ export interface PrepareQemuResponse {
   socket: string;
   /** the path of the stream for -incoming, or empty if the VM is to boot */
   state: string;
+  /** the saved VM has the device vmgenid, through which its guest learns to reseed its randomness */
+  hasGenerationId: boolean;
 }
 
 /** Something that an operator should know about. docs/how-to/monitoring.md lists the kinds. */

@@ -1019,6 +1019,7 @@ const schema: Schema = {
     memoryBytes: { type: "number" },
     socket: { type: "string" },
     state: { type: "string" },
+    hasGenerationId: { type: "boolean" },
   },
   Problem: {
     kind: { type: "string" },

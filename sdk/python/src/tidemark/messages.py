@@ -1449,6 +1449,8 @@ class PrepareQemuResponse:
     """the path at which QEMU is to serve QMP"""
     state: str = ""
     """the path of the stream for -incoming, or empty if the VM is to boot"""
+    has_generation_id: bool = False
+    """the saved VM has the device vmgenid, through which its guest learns to reseed its randomness"""
 
 
 @dataclass(frozen=True, kw_only=True)
