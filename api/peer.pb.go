@@ -871,6 +871,7 @@ type ShardLoad struct {
 	AgeMs int64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// In a request, the loads of the other sleeping shards that the same node leads.
 	Others        []*SleepingLoad `protobuf:"bytes,280,rep,name=others,proto3" json:"others,omitempty"`
+	OnlyAsks      bool            `protobuf:"varint,40,opt,name=only_asks,json=onlyAsks,proto3" json:"only_asks,omitempty"` // The request is from a node that leads no shard, and has no load.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +941,13 @@ func (x *ShardLoad) GetOthers() []*SleepingLoad {
 	return nil
 }
 
+func (x *ShardLoad) GetOnlyAsks() bool {
+	if x != nil {
+		return x.OnlyAsks
+	}
+	return false
+}
+
 type SleepingLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1004,6 +1012,7 @@ type CompareLoadsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        uint32                 `protobuf:"varint,1,opt,name=shards,proto3" json:"shards,omitempty"`
 	Loads         []*ShardLoad           `protobuf:"bytes,2,rep,name=loads,proto3" json:"loads,omitempty"`
+	ShardsInUse   uint32                 `protobuf:"varint,40,opt,name=shards_in_use,json=shardsInUse,proto3" json:"shards_in_use,omitempty"` // how many, from the first, are given new layers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1059,13 @@ func (x *CompareLoadsResponse) GetLoads() []*ShardLoad {
 		return x.Loads
 	}
 	return nil
+}
+
+func (x *CompareLoadsResponse) GetShardsInUse() uint32 {
+	if x != nil {
+		return x.ShardsInUse
+	}
+	return 0
 }
 
 // Puts the shard on shard 0's list, and returns a page of the fences that it must copy.
@@ -5682,20 +5698,22 @@ const file_peer_proto_rawDesc = "" +
 	"\x18WriteFinalRecordResponse\"\x14\n" +
 	"\x12CountShardsRequest\"-\n" +
 	"\x13CountShardsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\rR\x06shards\"\x9e\x01\n" +
+	"\x06shards\x18\x01 \x01(\rR\x06shards\"\xbb\x01\n" +
 	"\tShardLoad\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06layers\x18\x02 \x01(\x03R\x06layers\x12\x18\n" +
 	"\abacklog\x18\x03 \x01(\x01R\abacklog\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\x03R\x05ageMs\x122\n" +
-	"\x06others\x18\x98\x02 \x03(\v2\x19.tidemark.v1.SleepingLoadR\x06others\"V\n" +
+	"\x06others\x18\x98\x02 \x03(\v2\x19.tidemark.v1.SleepingLoadR\x06others\x12\x1b\n" +
+	"\tonly_asks\x18( \x01(\bR\bonlyAsks\"V\n" +
 	"\fSleepingLoad\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06layers\x18\x02 \x01(\x03R\x06layers\x12\x18\n" +
-	"\abacklog\x18\x03 \x01(\x01R\abacklog\"\\\n" +
+	"\abacklog\x18\x03 \x01(\x01R\abacklog\"\x80\x01\n" +
 	"\x14CompareLoadsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x01(\rR\x06shards\x12,\n" +
-	"\x05loads\x18\x02 \x03(\v2\x16.tidemark.v1.ShardLoadR\x05loads\"s\n" +
+	"\x05loads\x18\x02 \x03(\v2\x16.tidemark.v1.ShardLoadR\x05loads\x12\"\n" +
+	"\rshards_in_use\x18( \x01(\rR\vshardsInUse\"s\n" +
 	"\x10JoinShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\fafter_holder\x18\x02 \x01(\rR\vafterHolder\x12&\n" +

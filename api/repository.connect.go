@@ -1,7 +1,7 @@
 // Tidemark's public API, served by Connect (gRPC and plain HTTP/JSON on one port).
 // Every node answers every call.
 //
-// IDs are opaque, URL-safe strings and are never reused. A `token` is a UUIDv7 that the
+// IDs are opaque, URL-safe strings and are never reused. A `token` is a UUIDv7, or a UUIDv8 that names a shard, that the
 // caller makes once per request and sends again with every retry.
 //
 // An error's message starts with its reason and a colon, and the reason is also a typed

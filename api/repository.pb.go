@@ -1,7 +1,7 @@
 // Tidemark's public API, served by Connect (gRPC and plain HTTP/JSON on one port).
 // Every node answers every call.
 //
-// IDs are opaque, URL-safe strings and are never reused. A `token` is a UUIDv7 that the
+// IDs are opaque, URL-safe strings and are never reused. A `token` is a UUIDv7, or a UUIDv8 that names a shard, that the
 // caller makes once per request and sends again with every retry.
 //
 // An error's message starts with its reason and a colon, and the reason is also a typed
@@ -2272,8 +2272,11 @@ type PinResponse struct {
 	PackedChain *PackedChain           `protobuf:"bytes,15,opt,name=packed_chain,json=packedChain,proto3" json:"packed_chain,omitempty"`
 	// the key of the last layer, if that is encrypted; it decrypts the whole chain
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Many build on the held layer, so its children are best spread over the shards. See AddLayersRequest.
+	Popular         bool  `protobuf:"varint,40,opt,name=popular,proto3" json:"popular,omitempty"`
+	PublishedUnixMs int64 `protobuf:"varint,41,opt,name=published_unix_ms,json=publishedUnixMs,proto3" json:"published_unix_ms,omitempty"` // only between shards: the date of the latest snapshot of the chain
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PinResponse) Reset() {
@@ -2360,6 +2363,20 @@ func (x *PinResponse) GetEncryptionKey() []byte {
 		return x.EncryptionKey
 	}
 	return nil
+}
+
+func (x *PinResponse) GetPopular() bool {
+	if x != nil {
+		return x.Popular
+	}
+	return false
+}
+
+func (x *PinResponse) GetPublishedUnixMs() int64 {
+	if x != nil {
+		return x.PublishedUnixMs
+	}
+	return 0
 }
 
 // When and how to get the next URLs for a hold, with GetHold.
@@ -3172,12 +3189,14 @@ func (x *ListHoldsResponse) GetShardsInDoubt() []uint32 {
 
 // Stacks open layers on `parent`, in order, and grants a hold on the last of them.
 type AddLayersRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Token   string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Holder  string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	Parent  string                 `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"` // empty starts a new chain
-	Layers  []*LayerSpec           `protobuf:"bytes,4,rep,name=layers,proto3" json:"layers,omitempty"`
-	Presign bool                   `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"` // as in PinRequest; only open layers under an unreleased hold get a URL
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If it names a shard, the layers are added there, and their parent must be sealed unless it is there too. Otherwise the cluster
+	// may forward a new chain or a popular parent's child, which takes one more write to the bucket. See docs/how-to/api.md.
+	Token   string       `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Holder  string       `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Parent  string       `protobuf:"bytes,3,opt,name=parent,proto3" json:"parent,omitempty"` // empty starts a new chain
+	Layers  []*LayerSpec `protobuf:"bytes,4,rep,name=layers,proto3" json:"layers,omitempty"`
+	Presign bool         `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"` // as in PinRequest; only open layers under an unreleased hold get a URL
 	// To renew URLs, repeat the request with the ID of the hold that it granted. Then it never
 	// makes a hold, even if the catalog has lost the first one, which it reports as released.
 	Hold string `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`
@@ -3355,6 +3374,7 @@ type AddLayersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hold          *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
 	Layers        []*Layer               `protobuf:"bytes,2,rep,name=layers,proto3" json:"layers,omitempty"`
+	PopularParent bool                   `protobuf:"varint,40,opt,name=popular_parent,json=popularParent,proto3" json:"popular_parent,omitempty"` // as `popular` in PinResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3401,6 +3421,13 @@ func (x *AddLayersResponse) GetLayers() []*Layer {
 		return x.Layers
 	}
 	return nil
+}
+
+func (x *AddLayersResponse) GetPopularParent() bool {
+	if x != nil {
+		return x.PopularParent
+	}
+	return false
 }
 
 // Verifies the stored bytes of the layer and of its open ancestors, and makes them pinnable.
@@ -5207,9 +5234,10 @@ type GetTopologyRequest struct {
 	Brief  bool     `protobuf:"varint,50,opt,name=brief,proto3" json:"brief,omitempty"`
 	Shards []uint32 `protobuf:"varint,51,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	// The `version` of an earlier reply. The reply is brief if `nodes` and `leaders` are still the same.
-	KnownVersion  string `protobuf:"bytes,280,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnownVersion   string `protobuf:"bytes,280,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	ListOpenShards bool   `protobuf:"varint,40,opt,name=list_open_shards,json=listOpenShards,proto3" json:"list_open_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetTopologyRequest) Reset() {
@@ -5263,6 +5291,13 @@ func (x *GetTopologyRequest) GetKnownVersion() string {
 	return ""
 }
 
+func (x *GetTopologyRequest) GetListOpenShards() bool {
+	if x != nil {
+		return x.ListOpenShards
+	}
+	return false
+}
+
 type GetTopologyResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Repository    string                 `protobuf:"bytes,1,opt,name=repository,proto3" json:"repository,omitempty"`
@@ -5272,6 +5307,7 @@ type GetTopologyResponse struct {
 	LeaderOf      map[uint32]string      `protobuf:"bytes,50,rep,name=leader_of,json=leaderOf,proto3" json:"leader_of,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only in a brief reply, and only those that are known
 	Protocol      uint32                 `protobuf:"varint,67,opt,name=protocol,proto3" json:"protocol,omitempty"`                                                                                           // the one that the node speaks; 0 if that is the first
 	IssuesTickets bool                   `protobuf:"varint,70,opt,name=issues_tickets,json=issuesTickets,proto3" json:"issues_tickets,omitempty"`                                                            // whether TakeTicket is of any use
+	OpenShards    []uint32               `protobuf:"varint,40,rep,packed,name=open_shards,json=openShards,proto3" json:"open_shards,omitempty"`                                                              // if asked for: those that are known to be well, and to want new layers
 	Version       string                 `protobuf:"bytes,280,opt,name=version,proto3" json:"version,omitempty"`                                                                                             // identifies `nodes` and `leaders`; empty if the request was brief
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5354,6 +5390,13 @@ func (x *GetTopologyResponse) GetIssuesTickets() bool {
 		return x.IssuesTickets
 	}
 	return false
+}
+
+func (x *GetTopologyResponse) GetOpenShards() []uint32 {
+	if x != nil {
+		return x.OpenShards
+	}
+	return nil
 }
 
 func (x *GetTopologyResponse) GetVersion() string {
@@ -5617,7 +5660,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x06ticket\x18G \x01(\fR\x06ticket\x12\x1b\n" +
 	"\bunwanted\x18\xb6\x01 \x01(\bR\bunwanted\x12'\n" +
 	"\x0fchecks_receipts\x18H \x01(\bR\x0echecksReceiptsB\b\n" +
-	"\x06target\"\x89\x03\n" +
+	"\x06target\"\xcf\x03\n" +
 	"\vPinResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x122\n" +
 	"\x06opened\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\x06opened\x12'\n" +
@@ -5627,7 +5670,9 @@ const file_repository_proto_rawDesc = "" +
 	"\vpacked_urls\x18\x0e \x01(\v2\x17.tidemark.v1.PackedURLsR\n" +
 	"packedUrls\x12;\n" +
 	"\fpacked_chain\x18\x0f \x01(\v2\x18.tidemark.v1.PackedChainR\vpackedChain\x12%\n" +
-	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\":\n" +
+	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\x12\x18\n" +
+	"\apopular\x18( \x01(\bR\apopular\x12*\n" +
+	"\x11published_unix_ms\x18) \x01(\x03R\x0fpublishedUnixMs\":\n" +
 	"\aRenewal\x12\x19\n" +
 	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\"z\n" +
@@ -5724,10 +5769,11 @@ const file_repository_proto_rawDesc = "" +
 	"citedHolds\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12%\n" +
 	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\x12\x1b\n" +
-	"\bunwanted\x18\xb6\x01 \x01(\bR\bunwanted\"f\n" +
+	"\bunwanted\x18\xb6\x01 \x01(\bR\bunwanted\"\x8d\x01\n" +
 	"\x11AddLayersResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12*\n" +
-	"\x06layers\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x06layers\"\x8d\x01\n" +
+	"\x06layers\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x06layers\x12%\n" +
+	"\x0epopular_parent\x18( \x01(\bR\rpopularParent\"\x8d\x01\n" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\tR\x05layer\x12\x1a\n" +
 	"\buploaded\x18\x02 \x01(\bR\buploaded\x12\x1f\n" +
@@ -5892,11 +5938,12 @@ const file_repository_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\v2\x11.tidemark.v1.NameR\x05names\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1d\n" +
 	"\n" +
-	"has_hidden\x18\x03 \x01(\bR\thasHidden\"h\n" +
+	"has_hidden\x18\x03 \x01(\bR\thasHidden\"\x92\x01\n" +
 	"\x12GetTopologyRequest\x12\x14\n" +
 	"\x05brief\x182 \x01(\bR\x05brief\x12\x16\n" +
 	"\x06shards\x183 \x03(\rR\x06shards\x12$\n" +
-	"\rknown_version\x18\x98\x02 \x01(\tR\fknownVersion\"\xed\x02\n" +
+	"\rknown_version\x18\x98\x02 \x01(\tR\fknownVersion\x12(\n" +
+	"\x10list_open_shards\x18( \x01(\bR\x0elistOpenShards\"\x8e\x03\n" +
 	"\x13GetTopologyResponse\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -5906,7 +5953,9 @@ const file_repository_proto_rawDesc = "" +
 	"\vnow_unix_ms\x18\x0e \x01(\x03R\tnowUnixMs\x12K\n" +
 	"\tleader_of\x182 \x03(\v2..tidemark.v1.GetTopologyResponse.LeaderOfEntryR\bleaderOf\x12\x1a\n" +
 	"\bprotocol\x18C \x01(\rR\bprotocol\x12%\n" +
-	"\x0eissues_tickets\x18F \x01(\bR\rissuesTickets\x12\x19\n" +
+	"\x0eissues_tickets\x18F \x01(\bR\rissuesTickets\x12\x1f\n" +
+	"\vopen_shards\x18( \x03(\rR\n" +
+	"openShards\x12\x19\n" +
 	"\aversion\x18\x98\x02 \x01(\tR\aversion\x1a;\n" +
 	"\rLeaderOfEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

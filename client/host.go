@@ -106,6 +106,9 @@ func (h *Host) addLayers(ctx context.Context, req *api.AddLayersRequest, sources
 	}
 	defer done()
 	req.Token = token
+	if h.grant == "" && h.beside == "" {
+		req.Token = h.c.rpc.TokenToAdd(ctx, req.Parent).String()
+	}
 	req.Holder = h.id
 	req.Grant = h.grant
 	req.CitedHolds = h.cited

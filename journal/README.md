@@ -28,6 +28,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [One check of versions, one migration, and samples of data](versions.md)
 - [Dividing the catalog](dividing-the-catalog.md)
 - [Sharding](sharding.md)
+- [A token names its shard](named-shards.md)
 - [When to forward a child](forwarding.md)
 - [Names, labels and times](names.md)
 - [Names without shard 0](names-without-shard-0.md)

@@ -81,7 +81,11 @@ func (r *Router) FenceHosts(ctx context.Context, req *api.FenceHostsRequest) (*a
 }
 
 func (r *Router) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
-	return call(ctx, r, shardOf(cmp.Or(req.GetSnapshot(), req.GetLayer(), req.GetSandbox())), (*mux.Client).Pin, req)
+	reply, err := call(ctx, r, shardOf(cmp.Or(req.GetSnapshot(), req.GetLayer(), req.GetSandbox())), (*mux.Client).Pin, req)
+	if reply.GetPopular() {
+		r.NotePopular(reply.Hold.GetLayer())
+	}
+	return reply, err
 }
 
 func (r *Router) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
@@ -110,6 +114,9 @@ func (r *Router) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api
 
 func (r *Router) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
 	to := shardOf(cmp.Or(req.GetHold(), req.GetBeside(), req.GetParent(), req.GetHolder()))
+	if shard, named := ids.ShardOfToken(req.GetToken()); named {
+		to.shard = int(shard)
+	}
 	if ticket := r.tickets.toRenew(req); ticket != nil {
 		sent := proto.CloneOf(req)
 		sent.Ticket = ticket
@@ -117,7 +124,11 @@ func (r *Router) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api
 			return reply, err
 		}
 	}
-	return call(ctx, r, to, (*mux.Client).AddLayers, req)
+	reply, err := call(ctx, r, to, (*mux.Client).AddLayers, req)
+	if reply.GetPopularParent() {
+		r.NotePopular(req.Parent)
+	}
+	return reply, err
 }
 
 func (r *Router) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {

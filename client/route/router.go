@@ -30,6 +30,7 @@ var ErrClosed = errors.New("the client is closed")
 // A Router is a client of both services. It is safe for concurrent use.
 type Router struct {
 	tickets    tickets
+	spreader   spreader
 	http       *http.Client
 	seeds      []string
 	life       context.Context

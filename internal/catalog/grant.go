@@ -215,6 +215,12 @@ func (req Add) onlyKeepsTerms() bool {
 	return isOneEmptyLayer && req.Parent.Serial == 0 && req.Terms != ""
 }
 
+// mayBeForwarded reports whether the request leaves the choice of a shard to the cluster, and that choice is worth a write to the bucket.
+func (req Add) mayBeForwarded() bool {
+	_, namesShard := req.Token.NamedShard()
+	return !namesShard && !req.FewSiblings && !req.onlyKeepsTerms()
+}
+
 // Added is the answer to an Add: the layers and their hold or, if Forwarded,
 // the shard that must be asked instead.
 type Added struct {
@@ -230,6 +236,7 @@ type Added struct {
 // Add creates open layers and a hold on the last of them. They are committed before any byte is
 // uploaded, so an upload is protected from its start (I4). Add runs on the shard of the parent,
 // or on the holder's home shard for a root, and may forward the request (link.go).
+// If the token names a shard, the layers stay on that one.
 func (tx *Tx) Add(req Add) (Added, error) {
 	req.Payer.OnlyHost = req.onlyKeepsTerms() && req.Payer.Host != ""
 	var parent schema.Layer
@@ -254,7 +261,7 @@ func (tx *Tx) Add(req Add) (Added, error) {
 			return schema.TokenRecord{}, err
 		}
 		// Only a token's first record can be that of a forward.
-		if !req.FewSiblings && !tx.HasToken(schema.FirstRecord(req.Token)) {
+		if req.mayBeForwarded() && !tx.HasToken(schema.FirstRecord(req.Token)) {
 			if to := policy.ChooseShard(&tx.Tx, req.Token, parent); to != tx.Shard {
 				return schema.TokenRecord{Outcome: schema.OutcomeForwarded, Shard: to}, nil
 			}

@@ -40,6 +40,7 @@ func (n NeedLink) Error() string { return fmt.Sprintf("the link to %v waits for 
 type LinkAnswer struct {
 	Token      ids.Token
 	Chain      []schema.Entry // if the hold is in force
+	Published  int64          // policy.LastPublished of the parent
 	EarlyHold  uint64         // its serial, unless it is shipped
 	Group      uint64         // of the parent's shard
 	ParentGone bool
@@ -47,7 +48,8 @@ type LinkAnswer struct {
 	Expired    bool // the parent's shard finds the token too old
 }
 
-// AddForwarded decides an Add that another shard has handed to this one.
+// AddForwarded decides an Add whose parent, if it has one, is on another shard. That shard has handed
+// it to this one, or else the request itself names this shard.
 func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
@@ -126,6 +128,7 @@ func (tx *Tx) AttachLink(request ids.Token, parent ids.Layer, answer LinkAnswer)
 		link.State = schema.Sealed
 		link.EarlyHold = answer.EarlyHold
 		link.Depth = uint8(len(answer.Chain))
+		link.Published = answer.Published
 		link.SetCopies(answer.Chain)
 		tx.PutLayer(link)
 		return link, nil

@@ -74,6 +74,9 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 	if err := tx.State.Serving(); err != nil {
 		return rec, err
 	}
+	if shard, named := req.Token.NamedShard(); named && shard != tx.Shard {
+		return rec, schema.TokenMismatch // This needs no record, since it never changes.
+	}
 	fingerprint := tx.fingerprint(req)
 	id, decided, err := tx.findRecord(req, &rec)
 	switch {

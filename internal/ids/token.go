@@ -7,7 +7,7 @@ import (
 	"github.com/google/uuid"
 )
 
-// A Token is the UUIDv7 that identifies one request across its retries.
+// A Token is the UUID that identifies one request across its retries.
 // Tokens sort by the time at which they were made.
 type Token [16]byte
 
@@ -31,12 +31,40 @@ func FarAhead(token string) bool {
 	return malformed == nil && time.Until(time.UnixMilli(t.UnixMilli())) > wrongClockMargin
 }
 
-// The UUID's version keeps the tokens of callers and of links apart. A link's token is easy to
-// predict. If a caller were allowed to send one, it could use the token up before the link does.
+// A UUIDv7 names no shard. In a UUIDv8, the twelve bits after the version are a shard. That is the link's
+// own in a link's token, and the only one that may decide the request in a caller's.
 const (
 	callerVersion = 7
-	linkVersion   = 8
+	shardVersion  = 8
 )
+
+// callerBit, in the byte of the UUID's variant, tells a caller's UUIDv8 from a link's. A link's token is easy to
+// predict. If a caller were allowed to send one, it could use the token up before the link does.
+// There it is bit 61 of a serial, which a shard reaches after thirty million epochs.
+const callerBit = 0x20
+
+// For returns a token like t that only one shard may decide. A retry cannot go anywhere else, so no
+// shard has to record the choice (I8).
+func (t Token) For(shard Shard) Token {
+	be.PutUint16(t[6:], shardVersion<<12|uint16(shard))
+	t[8] |= callerBit
+	return t
+}
+
+// NamedShard returns the shard that was given to For, if any was.
+func (t Token) NamedShard() (shard Shard, named bool) {
+	return t.Shard(), uuid.UUID(t).Version() == shardVersion && t[8]&callerBit != 0
+}
+
+// ShardOfToken is NamedShard for a token's text, and is quick if that names none.
+func ShardOfToken(s string) (shard Shard, named bool) {
+	const versionAt = 14
+	if len(s) <= versionAt || s[versionAt] != '0'+shardVersion {
+		return 0, false
+	}
+	t, malformed := ParseToken(s)
+	return t.Shard(), malformed == nil
+}
 
 // TokenAt returns a caller's token for a time, made unique by the other two values.
 func TokenAt(unixMilli int64, shard Shard, serial uint64) Token {
@@ -45,7 +73,7 @@ func TokenAt(unixMilli int64, shard Shard, serial uint64) Token {
 
 // LinkTokenAt returns the token of a link's pin. ParseToken refuses it.
 func LinkTokenAt(unixMilli int64, shard Shard, serial uint64) Token {
-	return tokenAt(linkVersion, unixMilli, shard, serial)
+	return tokenAt(shardVersion, unixMilli, shard, serial)
 }
 
 func tokenAt(version uuid.Version, unixMilli int64, shard Shard, serial uint64) Token {
@@ -56,17 +84,29 @@ func tokenAt(version uuid.Version, unixMilli int64, shard Shard, serial uint64) 
 }
 
 // ParseToken reads a caller's token in the usual form of a UUID.
-func ParseToken(s string) (Token, error) { return parseToken(s, callerVersion) }
+func ParseToken(s string) (Token, error) {
+	t, isUUID := parseUUID(s)
+	_, named := t.NamedShard()
+	isCallers := named || uuid.UUID(t).Version() == callerVersion
+	if !isUUID || !isCallers {
+		return Token{}, fmt.Errorf("%.64q is not a UUIDv7; make one for each request and send it again with every retry", s)
+	}
+	return t, nil
+}
 
 // ParseLinkToken reads a token that LinkTokenAt made.
-func ParseLinkToken(s string) (Token, error) { return parseToken(s, linkVersion) }
-
-func parseToken(s string, version uuid.Version) (Token, error) {
-	u, err := uuid.Parse(s)
-	if err != nil || len(s) != 36 || u.Version() != version || u.Variant() != uuid.RFC4122 {
-		return Token{}, fmt.Errorf("%.64q is not a UUIDv%d; make one for each request and send it again with every retry", s, version)
+func ParseLinkToken(s string) (Token, error) {
+	t, isUUID := parseUUID(s)
+	_, named := t.NamedShard()
+	if !isUUID || named || uuid.UUID(t).Version() != shardVersion {
+		return Token{}, fmt.Errorf("%.64q is not the token of a link", s)
 	}
-	return Token(u), nil
+	return t, nil
+}
+
+func parseUUID(s string) (_ Token, ok bool) {
+	u, err := uuid.Parse(s)
+	return Token(u), err == nil && len(s) == 36 && u.Variant() == uuid.RFC4122
 }
 
 func (t Token) String() string { return uuid.UUID(t).String() }

@@ -18,3 +18,24 @@ func TestTokensFollowAClockThatIsPutBack(t *testing.T) {
 		}
 	})
 }
+
+func TestATokenNamesItsShardAndIsNeverALinks(t *testing.T) {
+	plain := NewToken()
+	if _, named := ShardOfToken(plain.String()); named {
+		t.Errorf("%v names a shard", plain)
+	}
+	for _, shard := range []Shard{0, 7, MaxShards - 1} {
+		text := plain.For(shard).String()
+		token, err := ParseToken(text)
+		if got, named := ShardOfToken(text); err != nil || !named || got != shard || token.UnixMilli() != plain.UnixMilli() {
+			t.Errorf("%s is for shard %d, and names %d (%v)", text, shard, got, err)
+		}
+		if _, err := ParseLinkToken(text); err == nil {
+			t.Errorf("%s passes for a link's", text)
+		}
+		link := LinkTokenAt(plain.UnixMilli(), shard, 1<<60).String()
+		if _, named := ShardOfToken(link); named {
+			t.Errorf("%s passes for a caller's", link)
+		}
+	}
+}

@@ -76,6 +76,12 @@ func (s *sleepers) asleep() []*server.Local {
 	return slices.DeleteFunc(slices.Collect(maps.Values(s.led)), func(l *server.Local) bool { return !l.Rest.Resting() })
 }
 
+func (s *sleepers) leadsNothing() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.led) == 0
+}
+
 func (s *sleepers) task(peers api.PeerServiceClient) task.Task {
 	return task.Task{Name: "stand in for sleeping shards", Step: func(ctx context.Context) (time.Duration, error) {
 		return standInEvery, s.standIn(ctx, peers)
@@ -91,7 +97,10 @@ func (s *sleepers) standIn(ctx context.Context, peers api.PeerServiceClient) err
 		loads = append(loads, local.IdleLoad())
 	}
 	if len(loads) == 0 {
-		return nil
+		if !s.leadsNothing() {
+			return nil
+		}
+		loads = append(loads, &api.ShardLoad{OnlyAsks: true}) // Hosts ask any node which shards take new layers.
 	}
 	ctx, cancel := context.WithTimeout(ctx, loadsLast)
 	defer cancel()

@@ -93,6 +93,7 @@ type Router struct {
 	spreadHolders        atomic.Uint32 // other nodes know the holders up to this number
 	peers                sync.Map      // URL → *peer
 
+	loads   atomic.Pointer[heardLoads]
 	anchors atomic.Uint32 // how many shards resolve the names of sandboxes; 0 until that is known
 
 	syncs    syncRounds

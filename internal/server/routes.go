@@ -28,11 +28,14 @@ func shardOf(request any) (uint32, error) {
 		}
 		return shardNamed("snapshot", req.GetSnapshot())
 	case *api.AddLayersRequest:
+		named, namesShard := ids.ShardOfToken(req.Token)
 		switch {
 		case req.Hold != "":
 			return shardNamed("hold", req.Hold)
 		case req.Beside != "":
 			return shardNamed("beside", req.Beside)
+		case namesShard:
+			return uint32(named), nil
 		case req.Parent == "":
 			return shardNamed("holder", req.Holder)
 		}
@@ -182,10 +185,6 @@ func (c calls) ReleaseLink(ctx context.Context, req *api.ReleaseLinkRequest) (*a
 
 func (c calls) CountShards(ctx context.Context, req *api.CountShardsRequest) (*api.CountShardsResponse, error) {
 	return via((*Local).CountShards, (*peer).CountShards).on(ctx, c, 0, req)
-}
-
-func (c calls) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
-	return via((*Local).CompareLoads, (*peer).CompareLoads).on(ctx, c, 0, req)
 }
 
 func (c calls) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.JoinShardResponse, error) {

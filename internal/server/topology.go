@@ -18,6 +18,9 @@ func (c calls) GetTopology(_ context.Context, req *api.GetTopologyRequest) (*api
 	}
 	topology := &api.GetTopologyResponse{Repository: string(c.repository), NowUnixMs: now.UnixMilli(), Protocol: api.Protocol}
 	topology.IssuesTickets = true
+	if req.GetListOpenShards() {
+		topology.OpenShards = c.openShards()
+	}
 	if !req.GetBrief() {
 		nodes, leaders := c.engine.Nodes(), make([]string, c.engine.Shards())
 		for id := range leaders {

@@ -96,7 +96,12 @@ func (c *pinCall) Reply(ctx context.Context, decided error) (proto.Message, erro
 	if decided != nil {
 		return nil, decided
 	}
-	return c.s.pinReply(ctx, c.req, c.hold, c.chain)
+	reply, err := c.s.pinReply(ctx, c.req, c.hold, c.chain)
+	if err != nil {
+		return nil, err
+	}
+	reply.Popular = !c.hold.Released && c.s.popularity.note(c.s.Arbiter, c.hold.Layer)
+	return reply, nil
 }
 
 // decideIfAnswered decides a pin that may have been lost, provided that its ticket has no more receipts to present.

@@ -53,6 +53,8 @@ type addCall struct {
 	decided func() // from limitHolds
 	added   catalog.Added
 	base    *chainOrder // for its publish
+
+	popularParent bool
 }
 
 func (c *addCall) Prepare(ctx context.Context) (err error) {
@@ -68,8 +70,9 @@ func (c *addCall) Prepare(ctx context.Context) (err error) {
 		if err := s.checkNumber(ctx, add.Holder); err != nil {
 			return err
 		}
-		if add.Parent.Serial != 0 {
-			add.FewSiblings = !s.isBusyParent(add.Parent)
+		if add.Parent.Serial != 0 && add.Parent.Shard == s.ID {
+			c.popularParent = s.popularity.note(s.Arbiter, add.Parent)
+			add.FewSiblings = !c.popularParent
 		}
 		// A forward waits for the bucket, so a stalled shard keeps its layers.
 		add.FewSiblings = add.FewSiblings || req.Beside != "" || s.Owner.Stalled()
@@ -92,7 +95,8 @@ func (c *addCall) isPlaced() bool {
 		return true
 	}
 	parentIsElsewhere := c.add.Parent.Serial != 0 && c.add.Parent.Shard != c.s.ID
-	return c.req.Beside != "" && parentIsElsewhere
+	_, namesShard := c.add.Token.NamedShard()
+	return parentIsElsewhere && (namesShard || c.req.Beside != "")
 }
 
 func (c *addCall) Decide(tx *catalog.Tx) error { return c.s.beginLinking(tx, c.decide) }
@@ -112,6 +116,20 @@ func (c *addCall) decide(tx *catalog.Tx) (err error) {
 }
 
 func (c *addCall) Reply(ctx context.Context, decided error) (proto.Message, error) {
+	reply, err := c.reply(ctx, decided)
+	if err != nil {
+		return nil, err
+	}
+	reply.PopularParent = c.popularParent && c.parentIsSealed()
+	return reply, nil
+}
+
+func (c *addCall) parentIsSealed() bool {
+	parent, _ := c.s.Arbiter.Committed().LayerOrLink(c.add.Parent.Serial)
+	return parent.State == schema.Sealed
+}
+
+func (c *addCall) reply(ctx context.Context, decided error) (*api.AddLayersResponse, error) {
 	linksFor := firm
 	if c.isPlaced() {
 		linksFor = c.add.Caller
@@ -217,11 +235,4 @@ func (s *Shard) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.Ge
 		return nil, err
 	}
 	return &api.GetLayerResponse{Layer: s.layerReply(layer)}, nil
-}
-
-// isBusyParent reports whether a layer has many children, and has lately been given another.
-// Most parents get only one or two, and counting those would cost a cold read each time.
-func (s *Shard) isBusyParent(parent ids.Layer) bool {
-	previous := schema.Slot(s.recentParents[:], parent.Serial).Swap(parent.Serial)
-	return previous == parent.Serial && policy.HasManyChildren(s.Arbiter.Committed().View, parent)
 }

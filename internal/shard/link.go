@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -122,6 +123,7 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.NeedLink, caller cat
 		return answer, err
 	}
 	f := newForm("chain")
+	answer.Published = pinned.PublishedUnixMs
 	for _, progress := range pinned.Hold.GetSettlement().GetProgress() {
 		answer.EarlyHold = progress.Awaits
 		answer.Group = progress.Group
@@ -155,7 +157,12 @@ func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 		return nil, err
 	}
 	reply.Hold.Settlement = s.settlement(hold.Stamp)
-	return reply, nil
+	if hold.Released {
+		return reply, nil
+	}
+	view := s.Arbiter.Committed()
+	reply.PublishedUnixMs = policy.LastPublished(view.View, hold.Layer)
+	return reply, view.Err()
 }
 
 // ReleaseLink ends the hold of another shard's link.

@@ -16,7 +16,10 @@ import (
 
 // CompareLoads records some shards' loads, and returns the loads of all shards. It runs on shard 0.
 func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.CompareLoadsResponse, error) {
-	reported := []*api.ShardLoad{req}
+	var reported []*api.ShardLoad
+	if !req.OnlyAsks {
+		reported = append(reported, req)
+	}
 	for _, l := range req.Others {
 		reported = append(reported, &api.ShardLoad{Shard: l.Shard, Layers: l.Layers, Backlog: l.Backlog})
 	}
@@ -31,7 +34,7 @@ func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.Comp
 			registry.ListShard(tx, ids.Shard(l.Shard)) // in case a salvage has lost the record of its joining
 			policy.HearLoad(&tx.Tx, parseLoad(l))
 		}
-		reply := &api.CompareLoadsResponse{Shards: uint32(tx.State.Shards)}
+		reply := &api.CompareLoadsResponse{Shards: uint32(tx.State.Shards), ShardsInUse: uint32(policy.ShardsInUse(&tx.Tx))}
 		for _, l := range policy.Loads(&tx.Tx) {
 			reply.Loads = append(reply.Loads, loadMessage(l))
 		}
@@ -103,6 +106,18 @@ func HearLoads(tx *catalog.Tx, all *api.CompareLoadsResponse, age time.Duration)
 		load.Age += age.Milliseconds()
 		policy.HearLoad(&tx.Tx, load)
 	}
+}
+
+// OpenShards returns the shards that take new layers, by a reply that shard 0 gave some time ago.
+func OpenShards(all *api.CompareLoadsResponse, age time.Duration) (open []uint32) {
+	for _, l := range all.Loads {
+		load := parseLoad(l)
+		load.Age += age.Milliseconds()
+		if l.Shard < all.ShardsInUse && policy.TakesLayers(load) {
+			open = append(open, l.Shard)
+		}
+	}
+	return open
 }
 
 func parseLoad(l *api.ShardLoad) schema.ShardLoad {

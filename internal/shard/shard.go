@@ -106,13 +106,12 @@ type Shard struct {
 	// fences is used only on shard 0.
 	fences fenceDelivery
 
-	recent recentChains
-	chains chainOrders
-	// recentParents has the serials of layers that were lately given a child.
-	recentParents [1 << 13]atomic.Uint64
-	keyScan       keyScan
-	agreement     agreement
-	replacements  replacements
+	recent       recentChains
+	chains       chainOrders
+	popularity   popularity
+	keyScan      keyScan
+	agreement    agreement
+	replacements replacements
 	// hasForeignLosses is false only if TableForeignLoss is empty, as it nearly always is.
 	hasForeignLosses atomic.Bool
 	keptNumbers      sync.Map // the holders of which keepNumber has reminded shard 0

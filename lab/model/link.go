@@ -72,6 +72,9 @@ func linkNext(s link, emit step[link]) {
 	s.links(do)
 }
 
+// namesShard reports whether a request goes straight to shard B, so that shard A never hears of its token.
+func namesShard(t int) bool { return t == 0 && (is("named") || is("shardNotInToken")) }
+
 // requests offers the steps of each request, from its arrival at shard A to the deletion of the
 // child that it made.
 func (s link) requests(do step[link]) {
@@ -79,6 +82,8 @@ func (s link) requests(do step[link]) {
 		n := s
 		v := ""
 		switch {
+		case namesShard(t):
+			n.r[t].sent = true
 		case r.forwardA:
 		case s.horizonA:
 			v = answer(&n.r[t].told, expired, r.held)
@@ -87,6 +92,9 @@ func (s link) requests(do step[link]) {
 			n.r[t].sent = true
 		}
 		do("requestAtA", t, false, n, v)
+		if n := s; is("shardNotInToken") && namesShard(t) && !s.horizonA && !s.head {
+			do("retryNamesA", t, false, n, answer(&n.r[t].told, refusedCondemned, false))
+		}
 		alone := is("forwardExpiresAlone")
 		n = s
 		if r.forwardA && s.horizonA && (alone || s.horizonB && r.recordB == undecided) {

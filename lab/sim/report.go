@@ -18,6 +18,7 @@ const (
 	deposedAsked         path = "a deposed arbiter got a call"
 	rootForwarded        path = "a root was forwarded"
 	childForwarded       path = "a popular parent's child was forwarded"
+	childNamedShard      path = "a child's token named another shard than its parent's"
 	forwardExpired       path = "a forward expired"
 	linkReleased         path = "a link was released"
 	linkPinReleased      path = "a link's pin was repeated after its release"

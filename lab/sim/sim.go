@@ -59,7 +59,7 @@ var (
 	}}
 	// Linked schedules are ordinary ones whose settings make races between links likely.
 	Linked = Family{(*world).linked, []path{
-		rootForwarded, childForwarded, forwardExpired, linkReleased, linkPinReleased, linkPinExpired, linkParentGone, pinnedUnderLink,
+		rootForwarded, childForwarded, childNamedShard, forwardExpired, linkReleased, linkPinReleased, linkPinExpired, linkParentGone, pinnedUnderLink,
 	}}
 	// Ages are ordinary schedules with late publishes, copies and merges, whose dates are checked.
 	Ages = Family{(*world).ages, []path{followedAcrossShards, copiedAcrossShards, datedByForeignHold}}

@@ -72,9 +72,17 @@ func (w *world) newRequest(r request) *request {
 		at += w.skew(w.mix.ClientsAhead)
 	}
 	r.token = ids.TokenAt(startTime.Add(at).UnixMilli(), clientShard, w.rand.Uint64()>>2)
+	if r.mayNameShard() && r.token.Serial()%3 == 0 {
+		r.token = r.token.For(ids.Shard(r.token.Serial() / 3 % uint64(w.mix.Shards)))
+	}
 	w.early.prepare(&r)
 	w.oracle.requests = append(w.oracle.requests, &r)
 	return &r
+}
+
+// mayNameShard reports whether an SDK might choose the shard for a request.
+func (r *request) mayNameShard() bool {
+	return r.verb == add && r.beside == "" && (r.layer == nil || r.layer.sealed != 0)
 }
 
 func (r *request) clientCall(w *world) clientCall {
@@ -84,6 +92,10 @@ func (r *request) clientCall(w *world) clientCall {
 	}
 	if r.beside != "" {
 		to = shardOf(r.beside)
+	}
+	if shard, named := r.token.NamedShard(); named {
+		w.reachIf(r.layer != nil && shard != to, childNamedShard)
+		to = shard
 	}
 	return clientCall{to, r.String, func(n *node, asked moment) error {
 		if r.arrived == 0 {

@@ -11,6 +11,8 @@ import (
 const (
 	// A parent with this many children has its next ones spread over the shards.
 	popular = 8
+	// A layer with this many holds is about to have that many children, as when a crowd of VMs has started from it.
+	crowd = 32
 
 	// Forwarding costs a second commit. Shards whose backlogs are below idle can afford
 	// that, so they share evenly. Otherwise a shard forwards only if it has busier times the
@@ -70,6 +72,16 @@ func isPopular(tx *schema.Tx, parent uint64) bool {
 // HasManyChildren reports whether a layer is popular enough to have its next children spread over the shards.
 func HasManyChildren(v *schema.View, parent ids.Layer) bool {
 	return v.CountReferences(parent.Serial, schema.ByChild, popular) == popular
+}
+
+// IsInDemand reports whether a layer has many children, or will soon have.
+func IsInDemand(v *schema.View, layer ids.Layer) bool {
+	return HasManyChildren(v, layer) || v.CountReferences(layer.Serial, schema.ByHold, crowd) == crowd
+}
+
+// TakesLayers reports whether a shard's last report invites new layers.
+func TakesLayers(l schema.ShardLoad) bool {
+	return l.Age < loadLife && l.Backlog != Unwell(l.Shard).Backlog
 }
 
 // Unwell returns the load that a shard reports so that nothing is forwarded to it.

@@ -108,6 +108,9 @@ func (h *Host) Pin(ctx context.Context, snapshot string) (*Hold, error) {
 		return nil, err
 	}
 	hold.held = h.held(reply.Hold)
+	if reply.Popular {
+		h.sdk.NotePopular(hold.head)
+	}
 	hold.chain = reply.PackedChain
 	hold.repository = ids.Repository(reply.PackedChain.GetRepository())
 	hold.urls = reply.PackedUrls
@@ -191,16 +194,24 @@ type Draft struct {
 
 // AddLayers adds layers on the head of one of the holder's holds, or starts a chain if both IDs are empty.
 func (h *Host) AddLayers(ctx context.Context, namespace, hold, parent string, sources []client.Source) (*Draft, error) {
-	req := &api.AddLayersRequest{Token: ids.NewToken().String(), Holder: h.id, Parent: parent, Presign: true, Namespace: namespace, Ticket: h.ticket}
+	token := h.sdk.TokenToAdd(ctx, parent)
+	req := &api.AddLayersRequest{Token: token.String(), Holder: h.id, Parent: parent, Presign: true, Namespace: namespace, Ticket: h.ticket}
 	if hold != "" {
 		req.CitedHolds = []string{hold}
 	}
 	for _, s := range sources {
 		req.Layers = append(req.Layers, s.Spec)
 	}
-	reply, err := grant(ctx, h, addLayers, cmp.Or(parent, h.id), req, (*route.Router).AddLayers)
+	onItsShard := cmp.Or(parent, h.id)
+	if shard, named := token.NamedShard(); named {
+		onItsShard = ids.Layer{Shard: shard}.String()
+	}
+	reply, err := grant(ctx, h, addLayers, onItsShard, req, (*route.Router).AddLayers)
 	if err != nil {
 		return nil, err
+	}
+	if reply.PopularParent {
+		h.sdk.NotePopular(parent)
 	}
 	return &Draft{held: h.held(reply.Hold), layers: reply.Layers, sources: sources, add: req}, nil
 }

@@ -54,6 +54,8 @@ export interface Actor {
 
 /** Stacks open layers on `parent`, in order, and grants a hold on the last of them. */
 export interface AddLayersRequest {
+  /** If it names a shard, the layers are added there, and their parent must be sealed unless it is there too. Otherwise the cluster
+   * may forward a new chain or a popular parent's child, which takes one more write to the bucket. See docs/how-to/api.md. */
   token: string;
   holder: string;
   /** empty starts a new chain */
@@ -93,6 +95,8 @@ export interface AddLayersRequest {
 export interface AddLayersResponse {
   hold?: Hold;
   layers: Layer[];
+  /** as `popular` in PinResponse */
+  popularParent: boolean;
 }
 
 /** Something for which the agent has been waiting for five seconds or more. */
@@ -731,6 +735,7 @@ export interface GetTopologyRequest {
   shards: number[];
   /** The `version` of an earlier reply. The reply is brief if `nodes` and `leaders` are still the same. */
   knownVersion: string;
+  listOpenShards: boolean;
 }
 
 export interface GetTopologyResponse {
@@ -747,6 +752,8 @@ export interface GetTopologyResponse {
   protocol: number;
   /** whether TakeTicket is of any use */
   issuesTickets: boolean;
+  /** if asked for: those that are known to be well, and to want new layers */
+  openShards: number[];
   /** identifies `nodes` and `leaders`; empty if the request was brief */
   version: string;
 }
@@ -1285,6 +1292,10 @@ export interface PinResponse {
   packedChain?: PackedChain;
   /** the key of the last layer, if that is encrypted; it decrypts the whole chain */
   encryptionKey: Uint8Array;
+  /** Many build on the held layer, so its children are best spread over the shards. See AddLayersRequest. */
+  popular: boolean;
+  /** only between shards: the date of the latest snapshot of the chain */
+  publishedUnixMs: number;
 }
 
 /** Says what deleting some snapshots, or all that a namespace has, would free once they have left the trash. It changes nothing.

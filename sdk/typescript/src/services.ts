@@ -334,6 +334,7 @@ const schema: Schema = {
   AddLayersResponse: {
     hold: { type: "Hold", shape: "optional" },
     layers: { type: "Layer", shape: "list" },
+    popularParent: { type: "boolean" },
   },
   AgentWait: {
     what: { type: "string" },
@@ -668,6 +669,7 @@ const schema: Schema = {
     brief: { type: "boolean" },
     shards: { type: "number", shape: "list" },
     knownVersion: { type: "string" },
+    listOpenShards: { type: "boolean" },
   },
   GetTopologyResponse: {
     repository: { type: "string" },
@@ -677,6 +679,7 @@ const schema: Schema = {
     leaderOf: { type: "string", shape: "map" },
     protocol: { type: "number" },
     issuesTickets: { type: "boolean" },
+    openShards: { type: "number", shape: "list" },
     version: { type: "string" },
   },
   HeartbeatCredential: {
@@ -981,6 +984,8 @@ const schema: Schema = {
     packedUrls: { type: "PackedURLs", shape: "optional" },
     packedChain: { type: "PackedChain", shape: "optional" },
     encryptionKey: { type: "Uint8Array" },
+    popular: { type: "boolean" },
+    publishedUnixMs: { type: "number" },
   },
   PlanDeletionRequest: {
     namespace: { type: "string" },

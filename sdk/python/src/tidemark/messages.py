@@ -31,6 +31,8 @@ class Actor:
 class AddLayersRequest:
     """Stacks open layers on `parent`, in order, and grants a hold on the last of them."""
     token: str = ""
+    """If it names a shard, the layers are added there, and their parent must be sealed unless it is there too. Otherwise the cluster
+    may forward a new chain or a popular parent's child, which takes one more write to the bucket. See docs/how-to/api.md."""
     holder: str = ""
     parent: str = ""
     """empty starts a new chain"""
@@ -70,6 +72,8 @@ class AddLayersRequest:
 class AddLayersResponse:
     hold: Hold | None = None
     layers: list[Layer] = field(default_factory=list)
+    popular_parent: bool = False
+    """as `popular` in PinResponse"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -771,6 +775,7 @@ class GetTopologyRequest:
     shards: list[int] = field(default_factory=list)
     known_version: str = ""
     """The `version` of an earlier reply. The reply is brief if `nodes` and `leaders` are still the same."""
+    list_open_shards: bool = False
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -788,6 +793,8 @@ class GetTopologyResponse:
     """the one that the node speaks; 0 if that is the first"""
     issues_tickets: bool = False
     """whether TakeTicket is of any use"""
+    open_shards: list[int] = field(default_factory=list)
+    """if asked for: those that are known to be well, and to want new layers"""
     version: str = ""
     """identifies `nodes` and `leaders`; empty if the request was brief"""
 
@@ -1373,6 +1380,10 @@ class PinResponse:
     packed_chain: PackedChain | None = None
     encryption_key: builtins.bytes = b""
     """the key of the last layer, if that is encrypted; it decrypts the whole chain"""
+    popular: bool = False
+    """Many build on the held layer, so its children are best spread over the shards. See AddLayersRequest."""
+    published_unix_ms: int = 0
+    """only between shards: the date of the latest snapshot of the chain"""
 
 
 @dataclass(frozen=True, kw_only=True)
