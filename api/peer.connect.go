@@ -82,6 +82,8 @@ const (
 	PeerServiceReadNameCopyProcedure = "/tidemark.v1.PeerService/ReadNameCopy"
 	// PeerServiceListHostsProcedure is the fully-qualified name of the PeerService's ListHosts RPC.
 	PeerServiceListHostsProcedure = "/tidemark.v1.PeerService/ListHosts"
+	// PeerServiceHearHostsProcedure is the fully-qualified name of the PeerService's HearHosts RPC.
+	PeerServiceHearHostsProcedure = "/tidemark.v1.PeerService/HearHosts"
 	// PeerServiceReadLivenessProcedure is the fully-qualified name of the PeerService's ReadLiveness
 	// RPC.
 	PeerServiceReadLivenessProcedure = "/tidemark.v1.PeerService/ReadLiveness"
@@ -212,6 +214,7 @@ type PeerServiceClient interface {
 	CopyNames(context.Context, *CopyNamesRequest) (*CopyNamesResponse, error)
 	ReadNameCopy(context.Context, *ReadNameCopyRequest) (*ReadNameCopyResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
+	HearHosts(context.Context, *HearHostsRequest) (*HearHostsResponse, error)
 	ReadLiveness(context.Context, *ReadLivenessRequest) (*ReadLivenessResponse, error)
 	ReportDoubt(context.Context, *ReportDoubtRequest) (*ReportDoubtResponse, error)
 	VoidLinks(context.Context, *VoidLinksRequest) (*VoidLinksResponse, error)
@@ -378,6 +381,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceListHostsProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("ListHosts")),
+			connect.WithClientOptions(opts...),
+		),
+		hearHosts: connect.NewClient[HearHostsRequest, HearHostsResponse](
+			httpClient,
+			baseURL+PeerServiceHearHostsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("HearHosts")),
 			connect.WithClientOptions(opts...),
 		),
 		readLiveness: connect.NewClient[ReadLivenessRequest, ReadLivenessResponse](
@@ -650,6 +659,7 @@ type peerServiceClient struct {
 	copyNames             *connect.Client[CopyNamesRequest, CopyNamesResponse]
 	readNameCopy          *connect.Client[ReadNameCopyRequest, ReadNameCopyResponse]
 	listHosts             *connect.Client[ListHostsRequest, ListHostsResponse]
+	hearHosts             *connect.Client[HearHostsRequest, HearHostsResponse]
 	readLiveness          *connect.Client[ReadLivenessRequest, ReadLivenessResponse]
 	reportDoubt           *connect.Client[ReportDoubtRequest, ReportDoubtResponse]
 	voidLinks             *connect.Client[VoidLinksRequest, VoidLinksResponse]
@@ -858,6 +868,15 @@ func (c *peerServiceClient) ReadNameCopy(ctx context.Context, req *ReadNameCopyR
 // ListHosts calls tidemark.v1.PeerService.ListHosts.
 func (c *peerServiceClient) ListHosts(ctx context.Context, req *ListHostsRequest) (*ListHostsResponse, error) {
 	response, err := c.listHosts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// HearHosts calls tidemark.v1.PeerService.HearHosts.
+func (c *peerServiceClient) HearHosts(ctx context.Context, req *HearHostsRequest) (*HearHostsResponse, error) {
+	response, err := c.hearHosts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1254,6 +1273,7 @@ type PeerServiceHandler interface {
 	CopyNames(context.Context, *CopyNamesRequest) (*CopyNamesResponse, error)
 	ReadNameCopy(context.Context, *ReadNameCopyRequest) (*ReadNameCopyResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
+	HearHosts(context.Context, *HearHostsRequest) (*HearHostsResponse, error)
 	ReadLiveness(context.Context, *ReadLivenessRequest) (*ReadLivenessResponse, error)
 	ReportDoubt(context.Context, *ReportDoubtRequest) (*ReportDoubtResponse, error)
 	VoidLinks(context.Context, *VoidLinksRequest) (*VoidLinksResponse, error)
@@ -1416,6 +1436,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceListHostsProcedure,
 		svc.ListHosts,
 		connect.WithSchema(peerServiceMethods.ByName("ListHosts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceHearHostsHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceHearHostsProcedure,
+		svc.HearHosts,
+		connect.WithSchema(peerServiceMethods.ByName("HearHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceReadLivenessHandler := connect.NewUnaryHandlerSimple(
@@ -1704,6 +1730,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceReadNameCopyHandler.ServeHTTP(w, r)
 		case PeerServiceListHostsProcedure:
 			peerServiceListHostsHandler.ServeHTTP(w, r)
+		case PeerServiceHearHostsProcedure:
+			peerServiceHearHostsHandler.ServeHTTP(w, r)
 		case PeerServiceReadLivenessProcedure:
 			peerServiceReadLivenessHandler.ServeHTTP(w, r)
 		case PeerServiceReportDoubtProcedure:
@@ -1869,6 +1897,10 @@ func (UnimplementedPeerServiceHandler) ReadNameCopy(context.Context, *ReadNameCo
 
 func (UnimplementedPeerServiceHandler) ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListHosts is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) HearHosts(context.Context, *HearHostsRequest) (*HearHostsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.HearHosts is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ReadLiveness(context.Context, *ReadLivenessRequest) (*ReadLivenessResponse, error) {

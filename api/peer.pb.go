@@ -4286,6 +4286,201 @@ func (*ReportLossesResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{73}
 }
 
+// Many hosts' heartbeats and answers to roll calls, which a node relays to shard 0 together.
+type HearHostsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hosts         []*Presence            `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HearHostsRequest) Reset() {
+	*x = HearHostsRequest{}
+	mi := &file_peer_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HearHostsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HearHostsRequest) ProtoMessage() {}
+
+func (x *HearHostsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HearHostsRequest.ProtoReflect.Descriptor instead.
+func (*HearHostsRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{74}
+}
+
+func (x *HearHostsRequest) GetHosts() []*Presence {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+type HearHostsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hosts         []*PresenceReply       `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"` // in the order of the request
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HearHostsResponse) Reset() {
+	*x = HearHostsResponse{}
+	mi := &file_peer_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HearHostsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HearHostsResponse) ProtoMessage() {}
+
+func (x *HearHostsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HearHostsResponse.ProtoReflect.Descriptor instead.
+func (*HearHostsResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{75}
+}
+
+func (x *HearHostsResponse) GetHosts() []*PresenceReply {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+// One of the two is set.
+type Presence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Heartbeat     *HeartbeatRequest      `protobuf:"bytes,1,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	RollCall      *AnswerRollCallRequest `protobuf:"bytes,2,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Presence) Reset() {
+	*x = Presence{}
+	mi := &file_peer_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Presence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Presence) ProtoMessage() {}
+
+func (x *Presence) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Presence.ProtoReflect.Descriptor instead.
+func (*Presence) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *Presence) GetHeartbeat() *HeartbeatRequest {
+	if x != nil {
+		return x.Heartbeat
+	}
+	return nil
+}
+
+func (x *Presence) GetRollCall() *AnswerRollCallRequest {
+	if x != nil {
+		return x.RollCall
+	}
+	return nil
+}
+
+// Neither is set if the call must be relayed by itself.
+type PresenceReply struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Heartbeat     *HeartbeatResponse      `protobuf:"bytes,1,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	RollCall      *AnswerRollCallResponse `protobuf:"bytes,2,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PresenceReply) Reset() {
+	*x = PresenceReply{}
+	mi := &file_peer_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PresenceReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PresenceReply) ProtoMessage() {}
+
+func (x *PresenceReply) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PresenceReply.ProtoReflect.Descriptor instead.
+func (*PresenceReply) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *PresenceReply) GetHeartbeat() *HeartbeatResponse {
+	if x != nil {
+		return x.Heartbeat
+	}
+	return nil
+}
+
+func (x *PresenceReply) GetRollCall() *AnswerRollCallResponse {
+	if x != nil {
+		return x.RollCall
+	}
+	return nil
+}
+
 // Asks which of a shard's own layers are still missing or damaged.
 type ConfirmLossesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4297,7 +4492,7 @@ type ConfirmLossesRequest struct {
 
 func (x *ConfirmLossesRequest) Reset() {
 	*x = ConfirmLossesRequest{}
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4309,7 +4504,7 @@ func (x *ConfirmLossesRequest) String() string {
 func (*ConfirmLossesRequest) ProtoMessage() {}
 
 func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4322,7 +4517,7 @@ func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{74}
+	return file_peer_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ConfirmLossesRequest) GetShard() uint32 {
@@ -4348,7 +4543,7 @@ type ConfirmLossesResponse struct {
 
 func (x *ConfirmLossesResponse) Reset() {
 	*x = ConfirmLossesResponse{}
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4555,7 @@ func (x *ConfirmLossesResponse) String() string {
 func (*ConfirmLossesResponse) ProtoMessage() {}
 
 func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4568,7 @@ func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{75}
+	return file_peer_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ConfirmLossesResponse) GetLayers() []string {
@@ -4394,7 +4589,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4406,7 +4601,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4419,7 +4614,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{76}
+	return file_peer_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -4446,7 +4641,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4458,7 +4653,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4471,7 +4666,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{77}
+	return file_peer_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -4504,7 +4699,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4516,7 +4711,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4529,7 +4724,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{78}
+	return file_peer_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -4592,7 +4787,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[79]
+	mi := &file_peer_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4604,7 +4799,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[79]
+	mi := &file_peer_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4617,7 +4812,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{79}
+	return file_peer_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -4643,7 +4838,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4655,7 +4850,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4668,7 +4863,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{80}
+	return file_peer_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4687,7 +4882,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4699,7 +4894,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4712,7 +4907,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{81}
+	return file_peer_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -4732,7 +4927,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4744,7 +4939,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4757,7 +4952,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{82}
+	return file_peer_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -4785,7 +4980,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4797,7 +4992,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4810,7 +5005,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{83}
+	return file_peer_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -4840,7 +5035,7 @@ type PlanShardDeletionRequest struct {
 
 func (x *PlanShardDeletionRequest) Reset() {
 	*x = PlanShardDeletionRequest{}
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4852,7 +5047,7 @@ func (x *PlanShardDeletionRequest) String() string {
 func (*PlanShardDeletionRequest) ProtoMessage() {}
 
 func (x *PlanShardDeletionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4865,7 +5060,7 @@ func (x *PlanShardDeletionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanShardDeletionRequest.ProtoReflect.Descriptor instead.
 func (*PlanShardDeletionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{84}
+	return file_peer_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *PlanShardDeletionRequest) GetShard() uint32 {
@@ -4906,7 +5101,7 @@ type PlanShardDeletionResponse struct {
 
 func (x *PlanShardDeletionResponse) Reset() {
 	*x = PlanShardDeletionResponse{}
-	mi := &file_peer_proto_msgTypes[85]
+	mi := &file_peer_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4918,7 +5113,7 @@ func (x *PlanShardDeletionResponse) String() string {
 func (*PlanShardDeletionResponse) ProtoMessage() {}
 
 func (x *PlanShardDeletionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[85]
+	mi := &file_peer_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4931,7 +5126,7 @@ func (x *PlanShardDeletionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanShardDeletionResponse.ProtoReflect.Descriptor instead.
 func (*PlanShardDeletionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{85}
+	return file_peer_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *PlanShardDeletionResponse) GetPlan() *PlanDeletionResponse {
@@ -4965,7 +5160,7 @@ type NamespaceDeletionPage struct {
 
 func (x *NamespaceDeletionPage) Reset() {
 	*x = NamespaceDeletionPage{}
-	mi := &file_peer_proto_msgTypes[86]
+	mi := &file_peer_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4977,7 +5172,7 @@ func (x *NamespaceDeletionPage) String() string {
 func (*NamespaceDeletionPage) ProtoMessage() {}
 
 func (x *NamespaceDeletionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[86]
+	mi := &file_peer_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4990,7 +5185,7 @@ func (x *NamespaceDeletionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamespaceDeletionPage.ProtoReflect.Descriptor instead.
 func (*NamespaceDeletionPage) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{86}
+	return file_peer_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *NamespaceDeletionPage) GetNamespace() string {
@@ -5069,7 +5264,7 @@ type EventPlace struct {
 
 func (x *EventPlace) Reset() {
 	*x = EventPlace{}
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5081,7 +5276,7 @@ func (x *EventPlace) String() string {
 func (*EventPlace) ProtoMessage() {}
 
 func (x *EventPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5094,7 +5289,7 @@ func (x *EventPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventPlace.ProtoReflect.Descriptor instead.
 func (*EventPlace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{87}
+	return file_peer_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *EventPlace) GetLineage() uint64 {
@@ -5178,7 +5373,7 @@ type EventCursor struct {
 
 func (x *EventCursor) Reset() {
 	*x = EventCursor{}
-	mi := &file_peer_proto_msgTypes[88]
+	mi := &file_peer_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5190,7 +5385,7 @@ func (x *EventCursor) String() string {
 func (*EventCursor) ProtoMessage() {}
 
 func (x *EventCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[88]
+	mi := &file_peer_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5203,7 +5398,7 @@ func (x *EventCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCursor.ProtoReflect.Descriptor instead.
 func (*EventCursor) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{88}
+	return file_peer_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *EventCursor) GetPlaces() []*EventPlace {
@@ -5231,7 +5426,7 @@ type FindEventPlaceRequest struct {
 
 func (x *FindEventPlaceRequest) Reset() {
 	*x = FindEventPlaceRequest{}
-	mi := &file_peer_proto_msgTypes[89]
+	mi := &file_peer_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5243,7 +5438,7 @@ func (x *FindEventPlaceRequest) String() string {
 func (*FindEventPlaceRequest) ProtoMessage() {}
 
 func (x *FindEventPlaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[89]
+	mi := &file_peer_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5256,7 +5451,7 @@ func (x *FindEventPlaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindEventPlaceRequest.ProtoReflect.Descriptor instead.
 func (*FindEventPlaceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{89}
+	return file_peer_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *FindEventPlaceRequest) GetShard() uint32 {
@@ -5296,7 +5491,7 @@ type ListShardEventsRequest struct {
 
 func (x *ListShardEventsRequest) Reset() {
 	*x = ListShardEventsRequest{}
-	mi := &file_peer_proto_msgTypes[90]
+	mi := &file_peer_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5308,7 +5503,7 @@ func (x *ListShardEventsRequest) String() string {
 func (*ListShardEventsRequest) ProtoMessage() {}
 
 func (x *ListShardEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[90]
+	mi := &file_peer_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5321,7 +5516,7 @@ func (x *ListShardEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardEventsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{90}
+	return file_peer_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *ListShardEventsRequest) GetShard() uint32 {
@@ -5391,7 +5586,7 @@ type ListShardEventsResponse struct {
 
 func (x *ListShardEventsResponse) Reset() {
 	*x = ListShardEventsResponse{}
-	mi := &file_peer_proto_msgTypes[91]
+	mi := &file_peer_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5403,7 +5598,7 @@ func (x *ListShardEventsResponse) String() string {
 func (*ListShardEventsResponse) ProtoMessage() {}
 
 func (x *ListShardEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[91]
+	mi := &file_peer_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5416,7 +5611,7 @@ func (x *ListShardEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardEventsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{91}
+	return file_peer_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ListShardEventsResponse) GetEvents() []*Event {
@@ -5451,7 +5646,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[92]
+	mi := &file_peer_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5463,7 +5658,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[92]
+	mi := &file_peer_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5476,7 +5671,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{92}
+	return file_peer_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -5514,7 +5709,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[93]
+	mi := &file_peer_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5526,7 +5721,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[93]
+	mi := &file_peer_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5539,7 +5734,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{93}
+	return file_peer_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -5583,7 +5778,7 @@ type SnapshotChoice struct {
 
 func (x *SnapshotChoice) Reset() {
 	*x = SnapshotChoice{}
-	mi := &file_peer_proto_msgTypes[94]
+	mi := &file_peer_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5595,7 +5790,7 @@ func (x *SnapshotChoice) String() string {
 func (*SnapshotChoice) ProtoMessage() {}
 
 func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[94]
+	mi := &file_peer_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5608,7 +5803,7 @@ func (x *SnapshotChoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChoice.ProtoReflect.Descriptor instead.
 func (*SnapshotChoice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{94}
+	return file_peer_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *SnapshotChoice) GetLabel() string {
@@ -5644,7 +5839,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\x1a\rsandbox.proto\x1a\x12sandbox_peer.proto\x1a\rtenants.proto\x1a\x11ticket_peer.proto\"\xa8\x02\n" +
+	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\x1a\rsandbox.proto\x1a\x12sandbox_peer.proto\x1a\rtenants.proto\x1a\fticket.proto\x1a\x11ticket_peer.proto\"\xa8\x02\n" +
 	"\x13AddForwardedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.AddLayersRequestR\arequest\x127\n" +
@@ -5925,7 +6120,17 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x16\n" +
 	"\x06layers\x18\x03 \x03(\tR\x06layers\"\x16\n" +
-	"\x14ReportLossesResponse\"D\n" +
+	"\x14ReportLossesResponse\"?\n" +
+	"\x10HearHostsRequest\x12+\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x15.tidemark.v1.PresenceR\x05hosts\"E\n" +
+	"\x11HearHostsResponse\x120\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x1a.tidemark.v1.PresenceReplyR\x05hosts\"\x88\x01\n" +
+	"\bPresence\x12;\n" +
+	"\theartbeat\x18\x01 \x01(\v2\x1d.tidemark.v1.HeartbeatRequestR\theartbeat\x12?\n" +
+	"\troll_call\x18\x02 \x01(\v2\".tidemark.v1.AnswerRollCallRequestR\brollCall\"\x8f\x01\n" +
+	"\rPresenceReply\x12<\n" +
+	"\theartbeat\x18\x01 \x01(\v2\x1e.tidemark.v1.HeartbeatResponseR\theartbeat\x12@\n" +
+	"\troll_call\x18\x02 \x01(\v2#.tidemark.v1.AnswerRollCallResponseR\brollCall\"D\n" +
 	"\x14ConfirmLossesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06layers\x18\x02 \x03(\tR\x06layers\"/\n" +
@@ -6037,7 +6242,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
-	"\x0fLIVENESS_SILENT\x10\x022\xd9&\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\xa5'\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -6058,7 +6263,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vCloseHolder\x12\x1f.tidemark.v1.CloseHolderRequest\x1a .tidemark.v1.CloseHolderResponse\x12J\n" +
 	"\tCopyNames\x12\x1d.tidemark.v1.CopyNamesRequest\x1a\x1e.tidemark.v1.CopyNamesResponse\x12S\n" +
 	"\fReadNameCopy\x12 .tidemark.v1.ReadNameCopyRequest\x1a!.tidemark.v1.ReadNameCopyResponse\x12J\n" +
-	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12S\n" +
+	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12J\n" +
+	"\tHearHosts\x12\x1d.tidemark.v1.HearHostsRequest\x1a\x1e.tidemark.v1.HearHostsResponse\x12S\n" +
 	"\fReadLiveness\x12 .tidemark.v1.ReadLivenessRequest\x1a!.tidemark.v1.ReadLivenessResponse\x12P\n" +
 	"\vReportDoubt\x12\x1f.tidemark.v1.ReportDoubtRequest\x1a .tidemark.v1.ReportDoubtResponse\x12J\n" +
 	"\tVoidLinks\x12\x1d.tidemark.v1.VoidLinksRequest\x1a\x1e.tidemark.v1.VoidLinksResponse\x12H\n" +
@@ -6115,7 +6321,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 98)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
 var file_peer_proto_goTypes = []any{
 	(Liveness)(0),                        // 0: tidemark.v1.Liveness
 	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
@@ -6192,243 +6398,259 @@ var file_peer_proto_goTypes = []any{
 	(*CheckKeptResponse)(nil),            // 72: tidemark.v1.CheckKeptResponse
 	(*ReportLossesRequest)(nil),          // 73: tidemark.v1.ReportLossesRequest
 	(*ReportLossesResponse)(nil),         // 74: tidemark.v1.ReportLossesResponse
-	(*ConfirmLossesRequest)(nil),         // 75: tidemark.v1.ConfirmLossesRequest
-	(*ConfirmLossesResponse)(nil),        // 76: tidemark.v1.ConfirmLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),     // 77: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),    // 78: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),             // 79: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                   // 80: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),            // 81: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),        // 82: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),       // 83: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),        // 84: tidemark.v1.ListShardHoldsRequest
-	(*PlanShardDeletionRequest)(nil),     // 85: tidemark.v1.PlanShardDeletionRequest
-	(*PlanShardDeletionResponse)(nil),    // 86: tidemark.v1.PlanShardDeletionResponse
-	(*NamespaceDeletionPage)(nil),        // 87: tidemark.v1.NamespaceDeletionPage
-	(*EventPlace)(nil),                   // 88: tidemark.v1.EventPlace
-	(*EventCursor)(nil),                  // 89: tidemark.v1.EventCursor
-	(*FindEventPlaceRequest)(nil),        // 90: tidemark.v1.FindEventPlaceRequest
-	(*ListShardEventsRequest)(nil),       // 91: tidemark.v1.ListShardEventsRequest
-	(*ListShardEventsResponse)(nil),      // 92: tidemark.v1.ListShardEventsResponse
-	(*ListShardNamespacesRequest)(nil),   // 93: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),    // 94: tidemark.v1.ListShardSnapshotsRequest
-	(*SnapshotChoice)(nil),               // 95: tidemark.v1.SnapshotChoice
-	nil,                                  // 96: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	nil,                                  // 97: tidemark.v1.NamespaceDeletionPage.NameSumsEntry
-	nil,                                  // 98: tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
-	(*AddLayersRequest)(nil),             // 99: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 100: tidemark.v1.Terms
-	(*Name)(nil),                         // 101: tidemark.v1.Name
-	(*Dropped)(nil),                      // 102: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 103: tidemark.v1.Relative
-	(*Hold)(nil),                         // 104: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 105: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 106: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 107: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 108: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 109: tidemark.v1.ListHoldsRequest
-	(*PlanDeletionRequest)(nil),          // 110: tidemark.v1.PlanDeletionRequest
-	(*PlanDeletionResponse)(nil),         // 111: tidemark.v1.PlanDeletionResponse
-	(*DeleteSandboxRequest)(nil),         // 112: tidemark.v1.DeleteSandboxRequest
-	(*Event)(nil),                        // 113: tidemark.v1.Event
-	(*ListNamespacesRequest)(nil),        // 114: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 115: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 116: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 117: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 118: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 119: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 120: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 121: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 122: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 123: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 124: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 125: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 126: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 127: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 128: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 129: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 130: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 131: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 132: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 133: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 134: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 135: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 136: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 137: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 138: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 139: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 140: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 141: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 142: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 143: tidemark.v1.ListNamespacesResponse
+	(*HearHostsRequest)(nil),             // 75: tidemark.v1.HearHostsRequest
+	(*HearHostsResponse)(nil),            // 76: tidemark.v1.HearHostsResponse
+	(*Presence)(nil),                     // 77: tidemark.v1.Presence
+	(*PresenceReply)(nil),                // 78: tidemark.v1.PresenceReply
+	(*ConfirmLossesRequest)(nil),         // 79: tidemark.v1.ConfirmLossesRequest
+	(*ConfirmLossesResponse)(nil),        // 80: tidemark.v1.ConfirmLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),     // 81: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),    // 82: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),             // 83: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                   // 84: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),            // 85: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),        // 86: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),       // 87: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),        // 88: tidemark.v1.ListShardHoldsRequest
+	(*PlanShardDeletionRequest)(nil),     // 89: tidemark.v1.PlanShardDeletionRequest
+	(*PlanShardDeletionResponse)(nil),    // 90: tidemark.v1.PlanShardDeletionResponse
+	(*NamespaceDeletionPage)(nil),        // 91: tidemark.v1.NamespaceDeletionPage
+	(*EventPlace)(nil),                   // 92: tidemark.v1.EventPlace
+	(*EventCursor)(nil),                  // 93: tidemark.v1.EventCursor
+	(*FindEventPlaceRequest)(nil),        // 94: tidemark.v1.FindEventPlaceRequest
+	(*ListShardEventsRequest)(nil),       // 95: tidemark.v1.ListShardEventsRequest
+	(*ListShardEventsResponse)(nil),      // 96: tidemark.v1.ListShardEventsResponse
+	(*ListShardNamespacesRequest)(nil),   // 97: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),    // 98: tidemark.v1.ListShardSnapshotsRequest
+	(*SnapshotChoice)(nil),               // 99: tidemark.v1.SnapshotChoice
+	nil,                                  // 100: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	nil,                                  // 101: tidemark.v1.NamespaceDeletionPage.NameSumsEntry
+	nil,                                  // 102: tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
+	(*AddLayersRequest)(nil),             // 103: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 104: tidemark.v1.Terms
+	(*Name)(nil),                         // 105: tidemark.v1.Name
+	(*Dropped)(nil),                      // 106: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 107: tidemark.v1.Relative
+	(*Hold)(nil),                         // 108: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 109: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 110: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 111: tidemark.v1.RetentionRule
+	(*HeartbeatRequest)(nil),             // 112: tidemark.v1.HeartbeatRequest
+	(*AnswerRollCallRequest)(nil),        // 113: tidemark.v1.AnswerRollCallRequest
+	(*HeartbeatResponse)(nil),            // 114: tidemark.v1.HeartbeatResponse
+	(*AnswerRollCallResponse)(nil),       // 115: tidemark.v1.AnswerRollCallResponse
+	(*Snapshot)(nil),                     // 116: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 117: tidemark.v1.ListHoldsRequest
+	(*PlanDeletionRequest)(nil),          // 118: tidemark.v1.PlanDeletionRequest
+	(*PlanDeletionResponse)(nil),         // 119: tidemark.v1.PlanDeletionResponse
+	(*DeleteSandboxRequest)(nil),         // 120: tidemark.v1.DeleteSandboxRequest
+	(*Event)(nil),                        // 121: tidemark.v1.Event
+	(*ListNamespacesRequest)(nil),        // 122: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 123: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 124: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 125: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 126: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 127: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 128: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 129: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 130: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 131: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 132: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 133: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 134: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 135: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 136: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 137: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 138: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 139: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 140: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 141: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 142: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 143: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 144: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 145: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 146: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 147: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 148: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 149: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 150: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 151: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	99,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	100, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	100, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	103, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	104, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	104, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	16,  // 3: tidemark.v1.ShardLoad.others:type_name -> tidemark.v1.SleepingLoad
 	15,  // 4: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
 	64,  // 5: tidemark.v1.JoinShardResponse.policies:type_name -> tidemark.v1.AccountPolicy
-	101, // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
-	102, // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
+	105, // 6: tidemark.v1.CopyNamesRequest.names:type_name -> tidemark.v1.Name
+	106, // 7: tidemark.v1.CountLossesResponse.dropped:type_name -> tidemark.v1.Dropped
 	47,  // 8: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	103, // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	104, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	96,  // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	107, // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	108, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	100, // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	0,   // 12: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	105, // 13: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	109, // 13: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
 	59,  // 14: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
 	60,  // 15: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
 	62,  // 16: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
 	64,  // 17: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
 	63,  // 18: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
 	64,  // 19: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	106, // 20: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	107, // 21: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	80,  // 22: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	108, // 23: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	80,  // 24: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	53,  // 25: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	109, // 26: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	110, // 27: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
-	111, // 28: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
-	108, // 29: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
-	112, // 30: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
-	97,  // 31: tidemark.v1.NamespaceDeletionPage.name_sums:type_name -> tidemark.v1.NamespaceDeletionPage.NameSumsEntry
-	98,  // 32: tidemark.v1.NamespaceDeletionPage.after_refusals:type_name -> tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
-	88,  // 33: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
-	88,  // 34: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
-	113, // 35: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
-	88,  // 36: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
-	114, // 37: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	115, // 38: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	95,  // 39: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
-	116, // 40: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	1,   // 41: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	6,   // 42: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 43: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 44: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	117, // 45: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	118, // 46: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	119, // 47: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	120, // 48: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	121, // 49: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	122, // 50: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	123, // 51: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 52: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 53: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	18,  // 54: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	24,  // 55: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	26,  // 56: tidemark.v1.PeerService.CloseHolder:input_type -> tidemark.v1.CloseHolderRequest
-	20,  // 57: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
-	22,  // 58: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
-	28,  // 59: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	55,  // 60: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	124, // 61: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	125, // 62: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 63: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 64: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	30,  // 65: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
-	32,  // 66: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	34,  // 67: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	36,  // 68: tidemark.v1.PeerService.FindLink:input_type -> tidemark.v1.FindLinkRequest
-	38,  // 69: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	41,  // 70: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	43,  // 71: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	40,  // 72: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	45,  // 73: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	48,  // 74: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	50,  // 75: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	52,  // 76: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 77: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 78: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 79: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	53,  // 80: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	53,  // 81: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	105, // 82: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	57,  // 83: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	126, // 84: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	58,  // 85: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	65,  // 86: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	67,  // 87: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	69,  // 88: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	71,  // 89: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	77,  // 90: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	73,  // 91: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	75,  // 92: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	79,  // 93: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	82,  // 94: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	84,  // 95: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	94,  // 96: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	93,  // 97: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	91,  // 98: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
-	85,  // 99: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
-	90,  // 100: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
-	127, // 101: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 102: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	128, // 103: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	129, // 104: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 105: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	130, // 106: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	130, // 107: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	131, // 108: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	132, // 109: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	133, // 110: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	128, // 111: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 112: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	17,  // 113: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	19,  // 114: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	25,  // 115: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	27,  // 116: tidemark.v1.PeerService.CloseHolder:output_type -> tidemark.v1.CloseHolderResponse
-	21,  // 117: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
-	23,  // 118: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
-	29,  // 119: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	56,  // 120: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	134, // 121: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	135, // 122: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	136, // 123: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 124: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	31,  // 125: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	33,  // 126: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	35,  // 127: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	37,  // 128: tidemark.v1.PeerService.FindLink:output_type -> tidemark.v1.FindLinkResponse
-	39,  // 129: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	42,  // 130: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	44,  // 131: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	137, // 132: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	46,  // 133: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	49,  // 134: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	51,  // 135: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	138, // 136: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	108, // 137: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	108, // 138: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 139: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	54,  // 140: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	54,  // 141: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	139, // 142: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	139, // 143: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	140, // 144: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	61,  // 145: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	66,  // 146: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	68,  // 147: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	70,  // 148: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	72,  // 149: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	78,  // 150: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	74,  // 151: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	76,  // 152: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	81,  // 153: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	83,  // 154: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	141, // 155: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	142, // 156: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	143, // 157: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	92,  // 158: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
-	86,  // 159: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
-	88,  // 160: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
-	101, // [101:161] is the sub-list for method output_type
-	41,  // [41:101] is the sub-list for method input_type
-	41,  // [41:41] is the sub-list for extension type_name
-	41,  // [41:41] is the sub-list for extension extendee
-	0,   // [0:41] is the sub-list for field type_name
+	110, // 20: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	111, // 21: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	84,  // 22: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	77,  // 23: tidemark.v1.HearHostsRequest.hosts:type_name -> tidemark.v1.Presence
+	78,  // 24: tidemark.v1.HearHostsResponse.hosts:type_name -> tidemark.v1.PresenceReply
+	112, // 25: tidemark.v1.Presence.heartbeat:type_name -> tidemark.v1.HeartbeatRequest
+	113, // 26: tidemark.v1.Presence.roll_call:type_name -> tidemark.v1.AnswerRollCallRequest
+	114, // 27: tidemark.v1.PresenceReply.heartbeat:type_name -> tidemark.v1.HeartbeatResponse
+	115, // 28: tidemark.v1.PresenceReply.roll_call:type_name -> tidemark.v1.AnswerRollCallResponse
+	116, // 29: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	84,  // 30: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	53,  // 31: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	117, // 32: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	118, // 33: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
+	119, // 34: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
+	116, // 35: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
+	120, // 36: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
+	101, // 37: tidemark.v1.NamespaceDeletionPage.name_sums:type_name -> tidemark.v1.NamespaceDeletionPage.NameSumsEntry
+	102, // 38: tidemark.v1.NamespaceDeletionPage.after_refusals:type_name -> tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
+	92,  // 39: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
+	92,  // 40: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
+	121, // 41: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
+	92,  // 42: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
+	122, // 43: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	123, // 44: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	99,  // 45: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	124, // 46: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	1,   // 47: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	6,   // 48: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 49: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 50: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	125, // 51: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	126, // 52: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	127, // 53: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	128, // 54: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	129, // 55: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	130, // 56: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	131, // 57: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 58: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 59: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	18,  // 60: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	24,  // 61: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	26,  // 62: tidemark.v1.PeerService.CloseHolder:input_type -> tidemark.v1.CloseHolderRequest
+	20,  // 63: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
+	22,  // 64: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
+	28,  // 65: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	75,  // 66: tidemark.v1.PeerService.HearHosts:input_type -> tidemark.v1.HearHostsRequest
+	55,  // 67: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	132, // 68: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	133, // 69: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 70: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 71: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	30,  // 72: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	32,  // 73: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	34,  // 74: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	36,  // 75: tidemark.v1.PeerService.FindLink:input_type -> tidemark.v1.FindLinkRequest
+	38,  // 76: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	41,  // 77: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	43,  // 78: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	40,  // 79: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	45,  // 80: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	48,  // 81: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	50,  // 82: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	52,  // 83: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 84: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 85: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 86: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	53,  // 87: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	53,  // 88: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	109, // 89: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	57,  // 90: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	134, // 91: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	58,  // 92: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	65,  // 93: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	67,  // 94: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	69,  // 95: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	71,  // 96: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	81,  // 97: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	73,  // 98: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	79,  // 99: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	83,  // 100: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	86,  // 101: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	88,  // 102: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	98,  // 103: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	97,  // 104: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	95,  // 105: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
+	89,  // 106: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
+	94,  // 107: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
+	135, // 108: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 109: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	136, // 110: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	137, // 111: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 112: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	138, // 113: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	138, // 114: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	139, // 115: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	140, // 116: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	141, // 117: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	136, // 118: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 119: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	17,  // 120: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	19,  // 121: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	25,  // 122: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	27,  // 123: tidemark.v1.PeerService.CloseHolder:output_type -> tidemark.v1.CloseHolderResponse
+	21,  // 124: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	23,  // 125: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	29,  // 126: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	76,  // 127: tidemark.v1.PeerService.HearHosts:output_type -> tidemark.v1.HearHostsResponse
+	56,  // 128: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	142, // 129: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	143, // 130: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	144, // 131: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 132: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	31,  // 133: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	33,  // 134: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	35,  // 135: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	37,  // 136: tidemark.v1.PeerService.FindLink:output_type -> tidemark.v1.FindLinkResponse
+	39,  // 137: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	42,  // 138: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	44,  // 139: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	145, // 140: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	46,  // 141: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	49,  // 142: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	51,  // 143: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	146, // 144: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	116, // 145: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	116, // 146: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 147: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	54,  // 148: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	54,  // 149: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	147, // 150: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	147, // 151: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	148, // 152: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	61,  // 153: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	66,  // 154: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	68,  // 155: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	70,  // 156: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	72,  // 157: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	82,  // 158: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	74,  // 159: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	80,  // 160: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	85,  // 161: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	87,  // 162: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	149, // 163: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	150, // 164: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	151, // 165: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	96,  // 166: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
+	90,  // 167: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
+	92,  // 168: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
+	108, // [108:169] is the sub-list for method output_type
+	47,  // [47:108] is the sub-list for method input_type
+	47,  // [47:47] is the sub-list for extension type_name
+	47,  // [47:47] is the sub-list for extension extendee
+	0,   // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -6442,6 +6664,7 @@ func file_peer_proto_init() {
 	file_sandbox_proto_init()
 	file_sandbox_peer_proto_init()
 	file_tenants_proto_init()
+	file_ticket_proto_init()
 	file_ticket_peer_proto_init()
 	file_peer_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
@@ -6450,7 +6673,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   98,
+			NumMessages:   102,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

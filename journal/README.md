@@ -104,6 +104,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [When a node collects its heap](garbage-collection.md)
 - [Many calls on one connection](trunk.md)
 - [A few connections for each host](connections.md)
+- [Probes and heartbeats](chatter.md)
 - [Clients that have only the .proto](stock-clients.md)
 
 ## Layers and stores

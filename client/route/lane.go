@@ -22,7 +22,7 @@ const (
 	mostCalls  lane = iota
 	storeCalls      // they wait for the store
 	fences          // they wait for every shard, and must get through an overload
-	heartbeats      // a host whose heartbeats wait may be fenced
+	heartbeats      // and roll calls; a host whose heartbeats wait may be fenced
 	renewals        // they are answered even while the other calls wait for their shard
 	nameReads       // so are these, from the copies on other shards
 	releases        // the other calls may be refused until one of these has arrived
@@ -31,6 +31,8 @@ const (
 	// Nobody waits for the calls in these two; see Abandoned.
 	abandoned
 	abandonedReleases
+
+	lanes // how many there are
 )
 
 type abandonedKey struct{}

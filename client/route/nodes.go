@@ -32,6 +32,8 @@ const (
 	// avoidFactor times as long as the call took, so that slightly slow calls do not lead back to a very slow node.
 	slowCall, longestCounted = 30 * time.Millisecond, 500 * time.Millisecond
 	avoidFactor              = 200
+	// In a cluster of more nodes than this, a relay takes each host's heartbeats to shard 0, together with other hosts'.
+	mostForDirectHeartbeats = 5
 	// The connection to a node that has had no call for idleAfter is closed, unless it is preferred.
 	idleAfter = 20 * time.Second
 )
@@ -54,6 +56,7 @@ type node struct {
 
 	down    bool      // it gets no calls until it answers a probe
 	heard   time.Time // when it last sent a reply of any kind
+	served  time.Time // when a shard's call last succeeded there
 	probed  time.Time // when the last probe was sent
 	probing bool
 
@@ -121,6 +124,14 @@ func (r *Router) choose(leader, failed *node, now time.Time) *node {
 		r.probeIfDown(leader, now)
 	}
 	return r.other(r.relay, failed, now)
+}
+
+// chooseFor is choose for a call of a lane.
+func (r *Router) chooseFor(l lane, leader, failed *node, now time.Time) *node {
+	if l == heartbeats && len(r.nodes) > mostForDirectHeartbeats {
+		return r.other(r.relay, failed, now)
+	}
+	return r.choose(leader, failed, now)
 }
 
 // countCall counts a call for a shard that the node leads, and reports whether

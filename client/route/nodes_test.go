@@ -2,6 +2,8 @@ package route
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"net/http"
 	"testing"
 	"time"
@@ -89,7 +91,7 @@ func TestASilentNodeIsLeftSoonerAsARelayThanAsALeader(t *testing.T) {
 	began := time.Now()
 	now := began.Add(frozenAfter / 2)
 	silent.probing = true
-	silent.probed = began.Add(probeAfter)
+	silent.probed = began.Add(leastPatience)
 	r.hear(answering, now, now)
 	for leader, want := range map[*node]error{silent: nil, r.nodes[59]: errFrozen} {
 		var cut error
@@ -118,16 +120,76 @@ func TestAHostLooksBeyondItsPreferredNodesOnlyAfterASilence(t *testing.T) {
 	}
 }
 
-func TestAHostDoesNotProbeWhileEveryCallIsSlow(t *testing.T) {
-	const waited = 2 * probeAfter
+func TestAHostProbesOnlyForALateCallOnANodeThatServesNoOther(t *testing.T) {
+	const waited = 2 * leastPatience
 	now := time.Now()
-	for average, wantProbe := range map[time.Duration]bool{waited / 10: true, waited: false} {
+	for name, c := range map[string]struct {
+		patience, sinceServed time.Duration
+		wantProbe             bool
+	}{
+		"the call is late":         {leastPatience, time.Minute, true},
+		"every call is slow":       {2 * waited, time.Minute, false},
+		"the node serves the rest": {leastPatience, leastPatience / 2, false},
+	} {
 		r := routerOf(3)
-		r.average = average
-		r.nodes[0].probing = true // so that no probe is really sent
-		r.waiting.PushBack(&attempt{node: r.nodes[0], started: now.Add(-waited), timeout: firstTimeout, cancel: func(error) {}})
-		if stalled, _ := r.inspect(now); (stalled != nil) != wantProbe {
-			t.Errorf("with calls that take %v, one that has waited %v counts as stalled: %v", average, waited, stalled != nil)
+		n := r.nodes[0]
+		n.probing = true // so that no probe is really sent
+		n.served = now.Add(-c.sinceServed)
+		r.waiting.PushBack(&attempt{node: n, started: now.Add(-waited), patience: patience(c.patience), timeout: firstTimeout, cancel: func(error) {}})
+		if stalled, _ := r.inspect(now); (stalled != nil) != c.wantProbe {
+			t.Errorf("if %s, it counts as stalled: %v", name, stalled != nil)
+		}
+	}
+}
+
+// The times are those of pins on eighteen noisy machines, with a median of 65 ms and a p99 of 320.
+func TestFewCallsAreLateThoughTheirTimesVaryWidely(t *testing.T) {
+	const hosts, callsOfEach = 1000, 200
+	random := rand.New(rand.NewPCG(1, 2))
+	late := 0
+	for range hosts {
+		p := firstPatience(mostCalls)
+		for range callsOfEach {
+			took := time.Duration(65e6 * math.Exp(0.69*random.NormFloat64()))
+			if took > time.Duration(p) {
+				late++
+			}
+			p.learn(took, p)
+		}
+	}
+	t.Logf("%d of %d calls were late", late, hosts*callsOfEach)
+	if late > hosts*callsOfEach/50 {
+		t.Fail()
+	}
+}
+
+func TestTheCallsOfOneFailoverAtMostDoubleThePatience(t *testing.T) {
+	p := firstPatience(mostCalls)
+	given := p
+	for range 1000 {
+		p.learn(time.Second, given)
+	}
+	if p != 2*given {
+		t.Errorf("the patience is %v", time.Duration(p))
+	}
+}
+
+func TestASlowCallIsRestartedOnlyIfItMayBeLost(t *testing.T) {
+	r := routerOf(3)
+	n, now := r.nodes[0], time.Now()
+	n.served = now
+	for _, leader := range r.nodes[:2] {
+		for _, multiplexed := range []bool{false, true} {
+			var cut error
+			a := &attempt{node: n, leader: leader, started: now.Add(-2 * firstTimeout), patience: firstPatience(mostCalls), timeout: firstTimeout}
+			a.cancel = func(err error) { cut = err }
+			a.multiplexed.Store(multiplexed)
+			r.leaders = map[int]*node{0: leader}
+			r.waiting.Init().PushBack(a)
+			r.inspect(now)
+			if isSafe := multiplexed && leader == n; (cut == nil) != isSafe {
+				t.Errorf("multiplexed: %v; relayed: %v; cut by %v", multiplexed, leader != n, cut)
+			}
 		}
 	}
 }
@@ -137,7 +199,7 @@ func TestTheFirstAnswerAfterAStallCutsNoOtherAttempt(t *testing.T) {
 	slower := r.nodes[0]
 	began := time.Now()
 	slower.probing = true
-	slower.probed = began.Add(probeAfter)
+	slower.probed = began.Add(leastPatience)
 	var cut error
 	r.waiting.PushBack(&attempt{node: slower, started: began, timeout: firstTimeout, cancel: func(err error) { cut = err }})
 

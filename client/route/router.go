@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -46,7 +47,7 @@ type Router struct {
 	groups  map[uint32]uint64 // the latest of each shard
 	waiting list.List         // the attempts in progress (*attempt), oldest first
 
-	average    time.Duration // of the latest attempts that succeeded, among those that need only the catalog
+	patience   [lanes]patience
 	watchTimer *time.Timer
 	watching   bool      // the timer is set for the attempts, and not only for the next refresh
 	refreshed  time.Time // when a node was last asked who leads
@@ -66,11 +67,13 @@ type attempt struct {
 	entry  *list.Element
 
 	target
-	node    *node
-	client  *mux.Client
-	leader  *node // of the shard, as believed at the start
-	started time.Time
-	timeout time.Duration
+	node        *node
+	client      *mux.Client
+	leader      *node // of the shard, as believed at the start
+	started     time.Time
+	timeout     time.Duration
+	patience    patience // its lane's, at the start
+	multiplexed atomic.Bool
 
 	request     proto.Message
 	unencodable bool // the request could not be encoded
@@ -95,7 +98,10 @@ func (a *attempt) AnsweredBy(leader, groups string) {
 	a.groups = groups
 }
 
-// GivesWay implements mux.Retry.
+// Multiplexed implements mux.Try.
+func (a *attempt) Multiplexed() { a.multiplexed.Store(true) }
+
+// GivesWay implements mux.Try.
 func (a *attempt) GivesWay() bool { return a.givesWay }
 
 // observer is the HTTP client that the generated code uses. It records in each attempt what
@@ -139,6 +145,9 @@ func New(nodes []string, httpClient *http.Client) (*Router, error) {
 		r.seeds = append(r.seeds, strings.TrimRight(text, "/"))
 	}
 	r.setNodes(nil)
+	for l := range lanes {
+		r.patience[l] = firstPatience(l)
+	}
 	r.life, r.stop = context.WithCancel(context.Background())
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -321,13 +330,14 @@ func (r *Router) begin(ctx context.Context, to target, failed *node, timeout tim
 	}
 	a.Context, a.cancel = context.WithCancelCause(ctx)
 	a.started = time.Now()
+	a.patience = r.patience[to.lane]
 	a.leader = r.leaders[to.shard]
-	a.node = r.choose(a.leader, failed, a.started)
+	a.node = r.chooseFor(to.lane, a.leader, failed, a.started)
 	a.client = r.connect(a.node, a.started)
 	a.entry = r.waiting.PushBack(a)
 	if !r.watching {
 		r.watching = true
-		r.watchTimer.Reset(probeAfter)
+		r.watchTimer.Reset(leastPatience)
 	}
 	return a, nil
 }
@@ -348,8 +358,11 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 		a.node.down = true
 		a.node.mismatch = a.mismatch
 	}
-	if a.lane == mostCalls && succeeded && !a.long {
-		r.average += (now.Sub(a.started) - r.average) / averageOver
+	if succeeded && !a.long {
+		r.patience[a.lane].learn(now.Sub(a.started), a.patience)
+	}
+	if succeeded && a.shard >= 0 { // Even a node that is cut off answers some of the other calls.
+		a.node.served = now
 	}
 	// A long call that succeeds is no sign of a slow node, and its next page is cheapest on the same one.
 	isSlow := now.Sub(a.started) > slowCall && !(a.long && succeeded)

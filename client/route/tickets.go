@@ -57,7 +57,7 @@ func (r *Router) TakeTicket(ctx context.Context, req *api.TakeTicketRequest) (*a
 }
 
 func (r *Router) AnswerRollCall(ctx context.Context, req *api.AnswerRollCallRequest) (*api.AnswerRollCallResponse, error) {
-	return call(ctx, r, firstShard, (*mux.Client).AnswerRollCall, req)
+	return call(ctx, r, firstShard.in(heartbeats), (*mux.Client).AnswerRollCall, req)
 }
 
 func (r *Router) ReturnTicket(ctx context.Context, req *api.ReturnTicketRequest) (*api.ReturnTicketResponse, error) {

@@ -15,14 +15,6 @@ import (
 // repeating calls to a cluster that is merely slow makes it slower.
 const (
 	tick = 50 * time.Millisecond
-	// The watchdog ignores an attempt until it has waited this long, because no election is quicker
-	// than that.
-	probeAfter = 100 * time.Millisecond
-	// It also ignores an attempt that has waited less than lateFactor times the average, up to
-	// probeRarely. When every call is slow, probes would only add to the overload.
-	lateFactor = 3
-	// The average follows about this many of the latest calls.
-	averageOver = 8
 	// A node is probed at most this often.
 	probeEvery = 100 * time.Millisecond
 	// The interval between probes is the time for which the trouble has lasted, divided by
@@ -38,7 +30,7 @@ const (
 	relayFrozenAfter = 80 * time.Millisecond
 	// Cancelling a long call would lose minutes of work, so its node may be silent for this long.
 	goneAfter = 10 * time.Second
-	// An attempt times out after this long even if nothing seems wrong with its node. Each timeout
+	// An attempt that may have been lost times out after this long even if nothing seems wrong with its node. Each timeout
 	// doubles the limit for the next attempt.
 	firstTimeout = 4 * time.Second
 
@@ -76,24 +68,25 @@ func (r *Router) watch() {
 	}
 }
 
-// inspect probes the nodes of the attempts that have waited for a while, and cancels the attempts
-// that should be retried. It returns the node and the age of the oldest, so that the caller can ask
+// inspect probes the nodes of the attempts that have stalled, and cancels the attempts that should be
+// retried. It returns the node and the age of the oldest that has stalled, so that the caller can ask
 // a different node who leads.
 func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
-	late := min(max(probeAfter, lateFactor*r.average), probeRarely)
 	for e := r.waiting.Front(); e != nil; e = e.Next() {
 		a := e.Value.(*attempt)
 		n := a.node
 		age := now.Sub(a.started)
-		if age < late {
+		if age < leastPatience {
 			break
 		}
-		if stalled == nil {
-			stalled = n
-			waited = age
-		}
-		if now.Sub(n.probed) >= probeGap(waited) {
-			r.probe(n, now)
+		if a.hasStalled(now) {
+			if stalled == nil {
+				stalled = n
+				waited = age
+			}
+			if now.Sub(n.probed) >= probeGap(waited) {
+				r.probe(n, now)
+			}
 		}
 		switch {
 		case a.long:
@@ -105,12 +98,22 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 			a.cancel(errFrozen)
 		case a.leader != nil && a.leader != r.leaders[a.shard]:
 			a.cancel(errDeposed)
-		case age > a.timeout:
+		case age > a.timeout && a.mayBeLost():
 			a.cancel(errOverdue)
 		}
 	}
 	return stalled, waited
 }
+
+// hasStalled reports whether an attempt is late, and its node has served no other call lately either. A node
+// that serves is alive and in touch with its peers, so it will itself send the call after a new leader.
+func (a *attempt) hasStalled(now time.Time) bool {
+	return min(now.Sub(a.started), now.Sub(a.node.served)) >= time.Duration(a.patience)
+}
+
+// mayBeLost reports whether another try could do better than one that is merely slow. A multiplexed
+// connection loses no call while it lives, and every way leads to the same leader.
+func (a *attempt) mayBeLost() bool { return !a.multiplexed.Load() || a.node != a.leader }
 
 // hear notes a node's answer to a request that was sent at the time asked.
 func (r *Router) hear(n *node, asked, now time.Time) {

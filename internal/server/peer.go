@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/gather"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/server/auth"
 	"github.com/tidemark/tidemark/internal/transport/mux"
@@ -16,12 +17,17 @@ import (
 const handshakeTimeout = 3 * time.Second
 
 // A peer is another node's services.
-type peer = mux.Client
+type peer struct {
+	*mux.Client
+	presences gather.Batcher[*presence]
+}
 
 func (r *Router) peer(url string) *peer {
 	known, ok := r.peers.Load(url)
 	if !ok {
-		known, _ = r.peers.LoadOrStore(url, mux.NewClient(url, r.client))
+		p := &peer{Client: mux.NewClient(url, r.client)}
+		p.presences.Run, p.presences.Every = p.relayPresences, presenceSpacing(r.config.Hosts.SuspectAfter)
+		known, _ = r.peers.LoadOrStore(url, p)
 	}
 	return known.(*peer)
 }

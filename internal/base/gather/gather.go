@@ -2,6 +2,7 @@
 package gather
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ const (
 type Batcher[T any] struct {
 	// Run gets each batch, in a goroutine of its own.
 	Run func([]T)
+	// Every, if set, takes the place of Spacing, and holds even for an item that comes alone. It is for items that nobody waits for.
+	Every time.Duration
 
 	mu      sync.Mutex
 	waiting []T
@@ -37,7 +40,7 @@ func (b *Batcher[T]) Add(item T) {
 	b.waiting = append(b.waiting, item)
 	switch {
 	case len(b.waiting) > 1:
-	case b.running > 0, b.crowded:
+	case b.running > 0, b.crowded, b.Every > 0:
 		b.beginAfterSpacing()
 	default:
 		go b.begin()
@@ -46,7 +49,7 @@ func (b *Batcher[T]) Add(item T) {
 
 // beginAfterSpacing needs mu to be locked. Like clock.Sleep, it sets no timer that is already due.
 func (b *Batcher[T]) beginAfterSpacing() {
-	spacing := max(Spacing, 2*batch.NodeTempo.Beat(time.Now()))
+	spacing := cmp.Or(b.Every, max(Spacing, 2*batch.NodeTempo.Beat(time.Now())))
 	if wait := spacing - time.Since(b.began); wait > 0 {
 		time.AfterFunc(wait, b.begin)
 	} else {

@@ -137,8 +137,10 @@ type Listener interface {
 	AnsweredBy(leader, groups string)
 }
 
-// A Retry is the context of a call that the same node may have turned away before.
-type Retry interface {
+// A Try is the context of one try of a call, for a caller that may repeat it.
+type Try interface {
+	// Multiplexed says that the request goes on the mux connection.
+	Multiplexed()
 	// GivesWay reports whether the node should serve new calls first.
 	GivesWay() bool
 }
@@ -181,8 +183,11 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 	if method >= t.methods {
 		return plain(ctx, req)
 	}
-	if retry, ok := ctx.(Retry); ok && retry.GivesWay() {
-		method |= retryFlag
+	if try, ok := ctx.(Try); ok {
+		try.Multiplexed()
+		if try.GivesWay() {
+			method |= retryFlag
+		}
 	}
 	number, answer := t.expect()
 	err := t.send(number, method, nil, any(req).(proto.Message))
