@@ -27,6 +27,11 @@ type sandboxFleet struct {
 }
 
 func startSandboxFleet(t *testing.T, hosts int, changes ...func(*config.Node)) *sandboxFleet {
+	return startSandboxFleetWith(t, localtest.Binary(t), hosts, changes...)
+}
+
+// startSandboxFleetWith is startSandboxFleet with a choice of the agents' program.
+func startSandboxFleetWith(t *testing.T, program string, hosts int, changes ...func(*config.Node)) *sandboxFleet {
 	agenttest.NeedFUSE(t)
 	f := &sandboxFleet{T: t, agents: map[string]*agenttest.Agent{}}
 	f.cluster = localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Secure: true, Configure: func(_ int, c *config.Node) {
@@ -43,7 +48,11 @@ func startSandboxFleet(t *testing.T, hosts int, changes ...func(*config.Node)) *
 		_, err := certs.Issue(f.cluster.Authority(), certs.Order{Role: certs.Host, Name: host}, credential)
 		check(t, err)
 		f.hosts = append(f.hosts, host)
-		f.agents[host] = agenttest.Start(t, f.cluster, "--host", host, "--credential", credential, "--import-from", os.TempDir())
+		agent := agenttest.New(t, f.cluster, "--host", host, "--credential", credential, "--import-from", os.TempDir())
+		agent.Command[0] = program
+		agent.Launch()
+		agent.AwaitReady()
+		f.agents[host] = agent
 	}
 	f.user = settings{
 		nodes: f.cluster.File().URLs(), authority: filepath.Join(f.cluster.Authority(), certs.PublicFile), agent: f.agents[f.hosts[0]].Socket(),

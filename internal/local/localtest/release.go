@@ -48,23 +48,39 @@ func BinaryAt(t testing.TB, commit string) string {
 	if _, err := os.Stat(binary); err == nil {
 		return binary
 	}
+	mustRun(t, exec.Command("go", "build", "-C", sourceAt(t, commit), "-buildvcs=false", "-trimpath", "-o", binary+".partial", "./cmd/tidemark"))
+	if err := os.Rename(binary+".partial", binary); err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+// LastReleaseSource returns a directory with the last release's source, which the test may change.
+func LastReleaseSource(t testing.TB) string {
+	t.Helper()
+	return sourceAt(t, strings.TrimSpace(lastRelease))
+}
+
+func sourceAt(t testing.TB, commit string) string {
+	t.Helper()
+	root, err := moduleRoot()
+	if err != nil {
+		t.Fatal(err)
+	}
 	if err := exec.Command("git", "-C", root, "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
 		testreport.CannotRun(t, "git does not find commit "+commit+" here; use a clone with the whole history")
 	}
 	source := t.TempDir()
 	archive := filepath.Join(source, "source.tar")
-	for _, cmd := range []*exec.Cmd{
-		exec.Command("git", "-C", root, "archive", "-o", archive, commit),
-		exec.Command("tar", "-xf", archive, "-C", source),
-		exec.Command("go", "build", "-C", source, "-buildvcs=false", "-trimpath", "-o", binary+".partial", "./cmd/tidemark"),
-	} {
-		output, err := cmd.CombinedOutput()
-		if err != nil {
-			t.Fatalf("%s: %v\n%s", cmd, err, output)
-		}
+	mustRun(t, exec.Command("git", "-C", root, "archive", "-o", archive, commit))
+	mustRun(t, exec.Command("tar", "-xf", archive, "-C", source))
+	return source
+}
+
+func mustRun(t testing.TB, cmd *exec.Cmd) {
+	t.Helper()
+	output, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", cmd, err, output)
 	}
-	if err := os.Rename(binary+".partial", binary); err != nil {
-		t.Fatal(err)
-	}
-	return binary
 }
