@@ -105,6 +105,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Many calls on one connection](trunk.md)
 - [A few connections for each host](connections.md)
 - [Probes and heartbeats](chatter.md)
+- [Moving a leader only when that pays](moving-leaders.md)
 - [Clients that have only the .proto](stock-clients.md)
 
 ## Layers and stores

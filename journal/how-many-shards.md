@@ -36,3 +36,9 @@ At 375 publishes a second, six shards therefore write at most 180 heads, and six
 
 The repository's marker records the number, so only new repositories get it. Old rows stay on the first shards, but after twentyfold growth they are a twentieth of all.
 Listings, fences and `status` still ask every shard, and need all of them.
+
+## Sandboxes
+
+Sandboxes ignored this at first, and went to all sixty shards. They now go only to those in use, and the anchors of their names are the shards that are in use at the first creation.
+The price comes after growth: a sandbox whose shard is no anchor needs a pointer on one, which is a second commit. With sixty anchors, every creation would have woken one of sixty shards, which is the cost that was to be saved.
+A repository that has sandboxes already keeps its anchors, and goes on using all of those.

@@ -112,6 +112,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n.router.LacksStore = n.lacksStore
 	n.comparison = n.compareBuckets()
 	n.router.Clock = &n.clock
+	n.router.ShardsInUse = &n.shardsInUse
 	n.router.Proofs = proofs
 	n.router.Keys = n.keys.Ring()
 	n.eventCache = events.NewCache()

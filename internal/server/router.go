@@ -39,6 +39,8 @@ const (
 	// leaderWait is how long a call waits for its shard to have a leader. It covers a failover, so
 	// that a client as simple as curl does not see it.
 	leaderWait = 3 * time.Second
+	// readyWait is enough for a new leader to claim its IDs in the bucket.
+	readyWait = 250 * time.Millisecond
 )
 
 // Local is a shard that this node leads. A request for which NewCall has a shard.Call
@@ -74,6 +76,8 @@ type Router struct {
 	Hosts auth.HostList
 	// Keys encrypt the cursors of events. Set them before Mount too.
 	Keys *keyring.Ring
+	// ShardsInUse is as in arbiter.Settings. Set it before Mount too.
+	ShardsInUse *atomic.Int32
 
 	config     config.Node
 	repository ids.Repository
@@ -180,10 +184,10 @@ func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req
 		return nil, class.overloaded("the shard")
 	}
 	reply, answered, err := m.try(ctx, c, id, req)
-	if !answered && !c.relayed(ctx) {
-		c.awaitLeader(ctx, id, func() bool {
+	if !answered && c.waitFor(ctx, id) > 0 {
+		c.awaitLeader(ctx, id, c.waitFor(ctx, id), func() bool {
 			reply, answered, err = m.try(ctx, c, id, req)
-			return answered
+			return answered || c.waitFor(ctx, id) == 0
 		})
 	}
 	if !answered {
@@ -192,16 +196,28 @@ func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req
 	return reply, err
 }
 
-// awaitLeader repeats try until it succeeds or leaderWait is over. The calls of all shards that
+// waitFor returns how long a call waits here for a shard that has not answered. A relayed call waits only at
+// the new leader, which is getting ready. If it went back, its relay would send it again every few milliseconds.
+func (c calls) waitFor(ctx context.Context, id ids.Shard) time.Duration {
+	switch {
+	case !c.relayed(ctx):
+		return leaderWait
+	case c.engine.Leader(id) == c.config.URL:
+		return readyWait
+	}
+	return 0
+}
+
+// awaitLeader repeats try until it returns true or the wait is over. The calls of all shards that
 // have no leader share one bound, or a few such shards would leave no room for the others.
-func (r *Router) awaitLeader(ctx context.Context, id ids.Shard, try func() bool) {
+func (r *Router) awaitLeader(ctx context.Context, id ids.Shard, wait time.Duration, try func() bool) {
 	class := classIn(ctx)
 	waiting := r.awaitingLeader[class].Add(1)
 	defer r.awaitingLeader[class].Add(-1)
 	if waiting > nodeLimits[class]/shardShare {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, leaderWait)
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	r.leaderless[id].until(ctx, try)
 }
@@ -274,6 +290,14 @@ func (r *Router) checkListed(ctx context.Context, shard uint32) error {
 		return api.Errorf(api.NotFound, "this repository has no shard %d; is the ID from another?", shard)
 	}
 	return err
+}
+
+// countShardsInUse returns this node's own idea of that number.
+func (r *Router) countShardsInUse() int {
+	if r.ShardsInUse == nil || r.ShardsInUse.Load() == 0 {
+		return r.engine.Shards()
+	}
+	return min(int(r.ShardsInUse.Load()), r.engine.Shards())
 }
 
 func (r *Router) countShards(ctx context.Context) (uint32, error) {

@@ -19,7 +19,7 @@ func (r *Router) anchorOf(ctx context.Context, field, text string) (anchor, anch
 		return 0, 0, api.Errorf(api.InvalidArgument, "%s: %v", field, err)
 	}
 	if r.anchors.Load() == 0 {
-		likely := sandbox.Anchor(name, r.engine.Shards())
+		likely := sandbox.Anchor(name, r.countShardsInUse())
 		count, err := r.Peers().CountAnchors(ctx, &api.CountAnchorsRequest{Shard: uint32(likely)})
 		if err != nil && likely != 0 {
 			count, err = r.Peers().CountAnchors(ctx, &api.CountAnchorsRequest{})

@@ -48,13 +48,13 @@ func TestShardsWithoutALeaderShareOneBoundOnWaitingCalls(t *testing.T) {
 	looked := make(chan struct{})
 	look := sync.OnceFunc(func() { close(looked) })
 	all.Go(func() {
-		r.awaitLeader(ctx, 1, func() bool {
+		r.awaitLeader(ctx, 1, leaderWait, func() bool {
 			look()
 			return false
 		})
 	})
 	<-looked
-	r.awaitLeader(ctx, 2, func() bool {
+	r.awaitLeader(ctx, 2, leaderWait, func() bool {
 		t.Error("a call waited although there was no room")
 		return true
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -28,7 +29,7 @@ func (s *Shard) CountAnchors(ctx context.Context, _ *api.CountAnchorsRequest) (*
 	}
 	return decide(ctx, s, early(func(tx *catalog.Tx) (*api.CountShardsResponse, error) {
 		if s.ID == 0 {
-			sandbox.LearnAnchors(tx, tx.State.Shards)
+			sandbox.LearnAnchors(tx, policy.ShardsInUse(&tx.Tx))
 		} else {
 			sandbox.LearnAnchors(tx, count)
 		}

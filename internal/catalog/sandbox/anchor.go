@@ -6,13 +6,14 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A name is resolved on its anchor, which a hash chooses among the shards that existed when sandboxes were first
-// used. A new sandbox goes where the same hash leads among today's shards. That is its anchor, or else a shard that
-// was added since. In the second case the anchor first commits a pointer, which outlasts the sandbox.
+// A name is resolved on its anchor, which a hash chooses among the shards that were in use when sandboxes were first
+// used. A new sandbox goes where the same hash leads among those in use today. That is its anchor, or else a shard that
+// has come into use since. In the second case the anchor first commits a pointer, which outlasts the sandbox.
 
 // Anchor returns the shard that a name belongs to among so many. It is the jump hash of Lamping and Veach:
 // with more shards, a name either stays where it is or moves to one of the new ones. It must never change.
@@ -89,7 +90,7 @@ func place(tx *catalog.Tx, name ids.SandboxName, token ids.Token) error {
 		return Elsewhere{Shard: pointer.Shard, OnlyRetry: true}
 	}
 	if !found {
-		pointer.Shard = Anchor(name, max(tx.State.Shards, int(Anchors(&tx.View).Count)))
+		pointer.Shard = Anchor(name, max(policy.ShardsInUse(&tx.Tx), int(Anchors(&tx.View).Count)))
 		if pointer.Shard == tx.Shard || !IsVacant(&tx.View, name) {
 			return nil
 		}

@@ -133,3 +133,15 @@ func TestACreationThatTheAnchorHasRunIsNeverRunElsewhere(t *testing.T) {
 	_, err = createAt(tx, name, now)
 	want(t, "an old retry", err, Elsewhere{Shard: 1, OnlyRetry: true})
 }
+
+func TestANewSandboxGoesOnlyToAShardInUse(t *testing.T) {
+	tx, name := newAnchor(t)
+	registry.LearnShards(tx, 60)
+	tx.Env.ShardsInUse = 2
+	_, err := createAt(tx, name, now)
+	want(t, "a creation", err, Elsewhere{Shard: 1})
+
+	tx.Env.ShardsInUse = 1 // A node has left, but the first creation may have been run.
+	_, err = createAt(tx, name, now+1)
+	want(t, "another creation", err, Elsewhere{Shard: 1})
+}

@@ -24,15 +24,19 @@ func (e *Engine) measureSpeed(ctx context.Context) {
 	var history cluster.SpeedHistory
 	var last cluster.Speed
 	var saturatedUntil time.Time
+	var averageUse float64
 	cpu := delay.NewCPUMeter(threads.Most())
 	for clock.SleepUntilNext(ctx, delay.Period) {
 		now := time.Now()
 		view := e.peers.View()
-		if cpu.Read(now) >= saturatedShare {
+		use := cpu.Read(now)
+		averageUse += (use - averageUse) * float64(delay.Period) / float64(meterMemory)
+		if use >= saturatedShare {
 			saturatedUntil = now.Add(saturatedFor)
 		}
 		measured := e.measure(now, view, last)
 		measured.Saturated = now.Before(saturatedUntil)
+		measured.CPU = int(100 * averageUse)
 		speed := history.Observe(now, view, e.self.URL, measured)
 		e.mu.Lock()
 		e.speed = speed

@@ -266,11 +266,12 @@ func (s assignment) mayRelieve(url, busy string) bool {
 	return !s.busy || !s.warmingUp[url] && s.speed[url].mayRelieve(s.speed[busy])
 }
 
-// worthMoving reports whether evening out two nodes is worth a cold cache. In a busy cluster it is
-// worth it only if callers notice the delay of the giving node, or the receiving node is nearly
-// unused.
+// worthMoving reports whether evening out two nodes is worth interrupting a shard. A follower writes as much as its
+// leader, so a move frees only CPU. In a busy cluster that pays only if the giving node is short of
+// CPU, or the receiving node is nearly unused (journal/moving-leaders.md).
 func (s assignment) worthMoving(from, to string) bool {
-	return !s.busy || s.speed[from].Delay > noticeableDelay || 2*s.load[to]*len(s.speed) < s.total
+	nearlyUnused := 2*s.load[to]*len(s.speed) < s.total
+	return !s.busy || nearlyUnused || s.speed[from].shortOfCPU()
 }
 
 // chain looks for the shortest sequence of handovers that takes a shard from the busy node, and

@@ -12,7 +12,7 @@ import (
 )
 
 // seated returns a view with a shard for each "abc:7": its voters, the leader
-// first, and its load in MiB a second. Callers notice the delay of every node.
+// first, and its load in MiB a second. Every node is short of CPU.
 func seated(shards ...string) View {
 	v := View{map[string]Node{}, map[ids.Shard]Members{}}
 	for i, spec := range shards {
@@ -22,7 +22,7 @@ func seated(shards ...string) View {
 		v.Members[ids.Shard(i)] = BootstrapConfig(strings.Split(voters, ""))
 		for id, url := range v.Members[ids.Shard(i)].Voters {
 			if !v.Nodes[url].Live {
-				v.Nodes[url] = Node{Live: true, Report: Report{Speed: Speed{Delay: noticeableDelay + 1}, Hosted: map[ids.Shard]Replica{}}}
+				v.Nodes[url] = Node{Live: true, Report: Report{Speed: Speed{Delay: noticeableDelay + 1, CPU: busyCPU}, Hosted: map[ids.Shard]Replica{}}}
 			}
 			v.Nodes[url].Hosted[ids.Shard(i)] = Replica{ID: id, State: Running, Ready: true, Term: 1, Leads: id == 1, WarmedUp: true, Tenured: true, Load: load << 20}
 		}

@@ -63,7 +63,8 @@ func (s *simulation) led(shard ids.Shard) time.Duration {
 	return time.Hour
 }
 
-func (s *simulation) delayOf(url string) time.Duration {
+// useOf returns the share of a sound machine that a node's work needs.
+func (s *simulation) useOf(url string) float64 {
 	var work float64
 	for shard, r := range s.Nodes[url].Hosted {
 		switch {
@@ -75,7 +76,11 @@ func (s *simulation) delayOf(url string) time.Duration {
 			work += float64(r.Load)
 		}
 	}
-	idle := max(1-work/(s.capacity*(1-s.weakness[url])), 0.005)
+	return work / s.capacity
+}
+
+func (s *simulation) delayOf(url string) time.Duration {
+	idle := max(1-s.useOf(url)/(1-s.weakness[url]), 0.005)
 	noise := math.Exp(0.3 * s.random.NormFloat64())
 	return s.added[url] + time.Duration(noise*float64(ms)/idle)
 }
@@ -108,9 +113,10 @@ func (s *simulation) step() {
 				}
 			}
 		}
-		speed := Speed{Delay: noticeableDelay + 1} // every imbalance counts, and nothing else
+		speed := Speed{Delay: noticeableDelay + 1, CPU: busyCPU} // every imbalance counts, and nothing else
 		if s.measured {
-			speed = s.histories[url].Observe(s.now, s.View, url, Speed{Acks: acks})
+			cpu := min(s.useOf(url), 1-s.weakness[url])
+			speed = s.histories[url].Observe(s.now, s.View, url, Speed{Acks: acks, CPU: int(100 * cpu)})
 		}
 		s.setSpeed(url, speed)
 	}
@@ -200,5 +206,36 @@ func TestSimulatedSlowMachines(t *testing.T) {
 				t.Error("too many calls were late, or too many leaders moved")
 			}
 		})
+	}
+}
+
+// Every machine has cores to spare, and a delay that callers notice. That delay and the shards' loads wander.
+func TestLeadersStayOnNoisyMachinesWithIdleCores(t *testing.T) {
+	const nodes, minutes = 18, 13
+	s := newSimulation(nodes, 0.35, true)
+	usual := map[ids.Shard]int{}
+	for shard, url := range s.Leading() {
+		usual[shard] = s.Nodes[url].Hosted[shard].Load
+	}
+	s.added = map[string]time.Duration{}
+	s.run(time.Minute)
+	s.moves = 0
+	for range minutes * 12 {
+		for _, shard := range sortedKeys(usual) {
+			load := int(float64(usual[shard]) * math.Exp(0.25*s.random.NormFloat64()))
+			for _, url := range s.Members[shard].Voters {
+				r := s.Nodes[url].Hosted[shard]
+				r.Load = load
+				s.Nodes[url].Hosted[shard] = r
+			}
+		}
+		for _, url := range sortedKeys(s.Nodes) {
+			s.added[url] = time.Duration(4 * float64(ms) * math.Exp(0.4*s.random.NormFloat64()))
+		}
+		s.run(5 * time.Second)
+	}
+	t.Logf("%d moves, and %.2f%% of the calls were late", s.moves, 100*s.missed/s.calls)
+	if s.moves > nodes*minutes/10 {
+		t.Error("that is over one for each node in ten minutes")
 	}
 }

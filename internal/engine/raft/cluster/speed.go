@@ -11,6 +11,8 @@ import (
 const (
 	// Callers begin to notice a leader with this delay.
 	noticeableDelay = 5 * time.Millisecond
+	// Calls begin to queue for a node's cores once it uses this percentage of them.
+	busyCPU = 60
 	// A node is slow if its delay is over slowDelay, and also over slowFactor times the typical
 	// delay.
 	slowDelay  = 10 * time.Millisecond
@@ -46,6 +48,8 @@ type Speed struct {
 
 	// Saturated says that the node's own work has lately kept all its cores busy.
 	Saturated bool `json:",omitempty"`
+	// CPU is the percentage of its cores that it has used, over about the time for which Load is averaged.
+	CPU int `json:",omitempty"`
 
 	// Delay is what the node adds to a commit, by Own or by the others' Acks.
 	Delay       time.Duration `json:",omitempty"`
@@ -67,7 +71,7 @@ type SpeedHistory struct {
 	doubtedSince time.Time // when it became late with no overload to explain that
 }
 
-// Observe completes the Speed of the node self, whose Acks, Own, Saturated and Stays are given.
+// Observe completes the Speed of the node self, whose Acks, Own, Saturated, CPU and Stays are given.
 func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Speed) Speed {
 	acks := v.ackDelay(self)
 	if acks == 0 {
@@ -226,6 +230,9 @@ func (v View) leadsInUse(url string) (count int) {
 func (s Speed) outpaces(other Speed) bool {
 	return other.Delay > noticeableDelay && 2*s.Delay < other.Delay
 }
+
+// shortOfCPU reports whether callers wait for a node because of its own work.
+func (s Speed) shortOfCPU() bool { return s.Delay > noticeableDelay && s.CPU >= busyCPU }
 
 // mayRelieve reports whether a node may be given another's shard for the sake of balance.
 func (s Speed) mayRelieve(other Speed) bool {

@@ -16,7 +16,8 @@ func (v View) setSpeed(url string, speed Speed) {
 
 func TestLeadersGoBySpeed(t *testing.T) {
 	quick := Speed{Delay: 2 * ms}
-	waited := Speed{Delay: 6 * ms}
+	waited := Speed{Delay: 6 * ms, CPU: 70}
+	distant := Speed{Delay: 6 * ms, CPU: 30}
 	slow := Speed{Delay: 40 * ms, Slow: true}
 	recovered := Speed{Delay: 2 * ms, OnProbation: true}
 	for _, test := range []struct {
@@ -35,6 +36,7 @@ func TestLeadersGoBySpeed(t *testing.T) {
 		{"unless the other is far worse", "ab:10 ab:10 c:10", Speed{Delay: 9 * ms}, recovered, Speed{Delay: 9 * ms}, "bac"},
 		{"nothing moves while nobody waits", "ab:10 ab:10 ab:10 ab:10 b:10 b:5 c:25", quick, quick, quick, "aaaabbc"},
 		{"and something does when callers wait", "ab:10 ab:10 ab:10 ab:10 b:10 b:5 c:25", waited, quick, quick, "baaabbc"},
+		{"unless they wait for no core", "ab:10 ab:10 ab:10 ab:10 b:10 b:5 c:25", distant, quick, quick, "aaaabbc"},
 		{"but no saturated one", "ab:10 ab:10 c:10", quick, Speed{Saturated: true}, quick, "aac"},
 		{"a nearly unused node is put to work", "ab:10 ab:10 c:10", quick, quick, quick, "bac"},
 	} {
