@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,14 +74,15 @@ type displaced map[ids.Snapshot][]ids.Snapshot
 // errStillReading is the problem of a successor that takes longer to read than one call may last. The next goes on from there.
 var errStillReading = errors.New("a snapshot that is kept in place of others is still being read")
 
-// checkSuccessors also reads the snapshots' chains from the store, since the shard may not have noticed
+// checkSuccessors also reads the layers that are at stake from the store, since the shard may not have noticed
 // a loss or damage. An object that is lost or cannot be read counts only against its own snapshots.
 func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot, doomed displaced) ([]successor, error) {
 	found, err := s.lookUpSuccessors(ctx, snapshots)
 	if err != nil {
 		return nil, err
 	}
-	verdicts, storeErr := s.readChains(ctx, found, doomed)
+	atStake := s.layersAtStake(found, doomed)
+	verdicts, storeErr := s.readAtStake(ctx, found, atStake)
 	if api.ReasonOf(storeErr) == api.Overloaded {
 		return nil, storeErr
 	}
@@ -96,9 +96,12 @@ func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot, d
 			intact, answered := verdicts[entry.ID]
 			if answered && !intact {
 				found[i].problem = api.Errorf(api.LayerCondemned, "the bucket does not have layer %v as it was declared; run tidemark fsck --sample all --whole", entry.ID)
-			} else if !answered && found[i].problem == nil {
-				found[i].problem = s.unanswered(snapshots[i], storeErr)
 			}
+		}
+		isUnread := func(l schema.Layer) bool { return !verdicts[l.ID] }
+		// A chain that the first look did not find has not been read at all.
+		if layers, planned := atStake[snapshots[i]]; found[i].problem == nil && (!planned || slices.ContainsFunc(layers, isUnread)) {
+			found[i].problem = s.unanswered(snapshots[i], storeErr)
 		}
 	}
 	return found, nil
@@ -112,73 +115,40 @@ func (s *Shard) unanswered(id ids.Snapshot, storeErr error) error {
 	return s.Unreadable(fmt.Sprintf("snapshot %v", id), fmt.Sprint(storeErr))
 }
 
-// An extent is how much of a layer a check reads.
-type extent uint8
-
-const (
-	itsEnds extent = iota + 1
-	everyByte
-)
-
-// readChains asks the store about the successors' layers, within their namespace's share. It reads every byte
-// of the layers without which the doomed snapshots could still be restored, and the ends of the others' objects.
-// No earlier reading counts, since an object may have been lost or damaged since.
-func (s *Shard) readChains(ctx context.Context, successors []successor, doomed displaced) (catalog.Verdicts, error) {
+// readAtStake reads every byte of the layers at stake, within their namespace's share. Each is read once, however
+// many successors have it. No earlier reading counts, since an object may have been lost or damaged since.
+func (s *Shard) readAtStake(ctx context.Context, successors []successor, atStake map[ids.Snapshot][]schema.Layer) (catalog.Verdicts, error) {
 	var namespace string
-	atStake := s.layersAtStake(successors, doomed)
-	verdicts := catalog.Verdicts{}
-	toRead := map[extent][]schema.Layer{}
-	objects := 0
+	var layers []schema.Layer
 	planned := map[ids.Layer]bool{}
 	for _, found := range successors {
-		for _, entry := range found.chain {
+		for _, layer := range atStake[found.snapshot.ID] {
 			namespace = found.snapshot.Namespace
-			wanted := itsEnds
-			if atStake[entry.ID] {
-				wanted = everyByte
-			}
-			if !planned[entry.ID] {
-				planned[entry.ID] = true
-				toRead[wanted] = append(toRead[wanted], schema.Layer{ID: entry.ID, Spec: entry.Spec})
-				objects += entry.Spec.Objects()
+			if !planned[layer.ID] {
+				planned[layer.ID] = true
+				layers = append(layers, layer)
 			}
 		}
 	}
-	if len(planned) == 0 {
-		return verdicts, nil
+	if len(layers) == 0 {
+		return nil, nil
 	}
-	turn, err := s.Admission.checking.Enter(ctx, namespace, objects)
+	turn, err := s.Admission.checking.Enter(ctx, namespace, countObjects(layers))
 	if err != nil {
 		return nil, err
 	}
 	defer turn.End()
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout+readTimeout)
 	defer cancel()
-	asking, stop := context.WithTimeout(ctx, verifyTimeout)
-	defer stop()
-	tailsErr := s.readLayers(asking, toRead[itsEnds], itsEnds, verdicts)
-	wholeErr := s.readLayers(ctx, toRead[everyByte], everyByte, verdicts)
-	return verdicts, cmp.Or(wholeErr, tailsErr)
+	return s.Store.ReadAll(ctx, layers)
 }
 
-// readLayers adds the store's verdicts on some layers to those of a check.
-func (s *Shard) readLayers(ctx context.Context, layers []schema.Layer, wanted extent, verdicts catalog.Verdicts) error {
-	if len(layers) == 0 {
-		return nil
-	}
-	read := s.Store.ReadTails
-	if wanted == everyByte {
-		read = s.Store.ReadAll
-	}
-	found, err := read(ctx, layers)
-	maps.Copy(verdicts, found)
-	return err
-}
-
-// layersAtStake returns the layers of some successors that a doomed snapshot may be able to do without. Only an ancestor is
-// sure to need what it shares with a successor, since any other snapshot may have overwritten a damaged block. One that is on
-// another shard or in another namespace counts as no ancestor. If a successor names no doomed snapshot, all is at stake.
-func (s *Shard) layersAtStake(successors []successor, doomed displaced) map[ids.Layer]bool {
+// layersAtStake returns the layers of each successor that a doomed snapshot may be able to do without. The loss of
+// any other layer is the doomed snapshot's loss too, so it is no reason to keep that.
+//
+// Only an ancestor is sure to need what it shares with a successor, since any other snapshot may have overwritten a damaged block.
+// One that is on another shard or in another namespace counts as no ancestor. If a successor names no doomed snapshot, all is at stake.
+func (s *Shard) layersAtStake(successors []successor, doomed displaced) map[ids.Snapshot][]schema.Layer {
 	view := s.Arbiter.Committed()
 	rows := map[ids.Snapshot]schema.Snapshot{}
 	sharedWith := func(found successor, id ids.Snapshot) (layers int) {
@@ -192,17 +162,18 @@ func (s *Shard) layersAtStake(successors []successor, doomed displaced) map[ids.
 		}
 		return 1 + slices.IndexFunc(found.chain, func(e schema.Entry) bool { return e.ID == older.Head })
 	}
-	atStake := map[ids.Layer]bool{}
+	atStake := map[ids.Snapshot][]schema.Layer{}
 	for _, found := range successors {
+		if found.chain == nil {
+			continue
+		}
 		shared := 0
 		for i, id := range doomed[found.snapshot.ID] {
 			if layers := sharedWith(found, id); i == 0 || layers < shared {
 				shared = layers
 			}
 		}
-		for _, entry := range found.chain[shared:] {
-			atStake[entry.ID] = true
-		}
+		atStake[found.snapshot.ID] = sealedLayers(found.chain[shared:])
 	}
 	return atStake
 }

@@ -67,12 +67,7 @@ func (s *Shard) planLaterCheck(id ids.Snapshot) (*laterCheck, error) {
 		if later.problem != nil {
 			continue
 		}
-		atStake := s.layersAtStake([]successor{later}, displaced{candidate: {id}})
-		for _, entry := range later.chain {
-			if atStake[entry.ID] {
-				c.layers = append(c.layers, schema.Layer{ID: entry.ID, Spec: entry.Spec})
-			}
-		}
+		c.layers = s.layersAtStake([]successor{later}, displaced{candidate: {id}})[candidate]
 		c.later = candidate
 		c.problem = nil
 		break

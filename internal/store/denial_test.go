@@ -55,11 +55,11 @@ func TestADenialIsBelievedOnlyOnceItIsConfirmed(t *testing.T) {
 		"one HEAD, and a stale listing": {fickle{heads: 1, unlisted: true}, 0, "intact", "intact"},
 		"one GET, and a stale listing":  {fickle{gets: 1, unlisted: true}, 0, "intact", "intact"},
 		"many requests":                 {fickle{heads: 30, gets: 30}, time.Hour, "intact", "intact"},
-		"a new object that is listed":   {fickle{heads: always}, 0, "unknown", "unknown"},
+		"a new object that is listed":   {fickle{heads: always, gets: always}, 0, "unknown", "unknown"},
 		"a new object's bytes":          {fickle{gets: always}, 0, "unknown", "missing"},
-		"an old object that is listed":  {fickle{heads: always}, time.Hour, "missing", "missing"},
+		"an old object that is listed":  {fickle{heads: always, gets: always}, time.Hour, "missing", "missing"},
 		"an old object's bytes":         {fickle{gets: always}, time.Hour, "missing", "missing"},
-		"an object that is not listed":  {fickle{heads: always, unlisted: true}, 0, "missing", "missing"},
+		"an object that is not listed":  {fickle{heads: always, gets: always, unlisted: true}, 0, "missing", "missing"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			check := func(how string, ask ask, want string) {

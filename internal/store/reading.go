@@ -37,7 +37,10 @@ const (
 // all of it. It decides nothing, and the next call goes on from there.
 var ErrUnfinished = errors.New("still being read")
 
-var errNoStream = errors.New("waiting for other layers to be read")
+var (
+	errNoStream = errors.New("waiting for other layers to be read")
+	errBegun    = errors.New("an earlier call has begun to read the layer")
+)
 
 // A reading is how far a layer's bytes have been hashed. It outlives the call
 // that began it, because reading a big layer takes longer than any one call.
@@ -133,19 +136,45 @@ func newCallStreams(ctx context.Context) *semaphore.Weighted {
 	return semaphore.NewWeighted(int64(max(maxCallStreams/max(calls, 1), 1)))
 }
 
-// read hashes what is left of a layer, and returns nil if its checksum is the
-// declared one. The heads are what the store has just said about its objects.
+// readWhole is read for a caller that has no heads. One GET of each object proves a layer intact.
+// The heads are asked for only to take up an earlier reading, or before a layer is called missing or damaged.
+func (l *Layers) readWhole(ctx context.Context, layer schema.Layer, callStreams *semaphore.Weighted) error {
+	err := l.read(ctx, layer, nil, callStreams)
+	if !isDefinite(err) && !errors.Is(err, errBegun) {
+		return err
+	}
+	heads, answers := l.heads(ctx, []schema.Layer{layer}, l.head)
+	if answers[0] != nil {
+		return answers[0]
+	}
+	return l.read(ctx, layer, heads[0], callStreams)
+}
+
+// read hashes what is left of a layer, and returns nil if its checksum is the declared one.
+// The heads are what the store has just said about its objects. Without them it only begins a reading, and confirms no denial.
 func (l *Layers) read(ctx context.Context, layer schema.Layer, heads []s3.Head, callStreams *semaphore.Weighted) error {
 	r := l.readings.of(layer.ID)
 	if err := r.turn.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("%w by another call: %v", ErrUnfinished, err)
 	}
 	defer r.turn.Release(1)
-	r.keepOnly(heads)
+	readObject := l.readRest
+	switch {
+	case heads != nil:
+		r.keepOnly(heads)
+	case r.objects != nil:
+		return errBegun
+	default:
+		r.objects = make([]objectReading, layer.Spec.Objects())
+		readObject = l.readAnew
+	}
 	before := r.done()
-	errs := make([]error, len(heads))
-	inParallelUpTo(len(heads), maxLayerStreams, func(n int) {
-		errs[n] = l.readObject(ctx, layer.ID, layer.Spec.PartNumber(n), heads[n].Size, &r.objects[n], callStreams)
+	errs := make([]error, len(r.objects))
+	inParallelUpTo(len(r.objects), maxLayerStreams, func(n int) {
+		o, size := &r.objects[n], layer.Spec.ObjectSize(n)
+		if o.hash == nil || o.done < size {
+			errs[n] = l.readings.inStream(ctx, callStreams, func() error { return readObject(ctx, layer.ID, layer.Spec.PartNumber(n), size, o) })
+		}
 	})
 	err := clearest(errs)
 	// A reading that the store lets get no further counts as unused, however often it is asked for.
@@ -158,7 +187,7 @@ func (l *Layers) read(ctx context.Context, layer schema.Layer, heads []s3.Head, 
 		}
 		return err
 	}
-	sums := make([][sha256.Size]byte, len(heads))
+	sums := make([][sha256.Size]byte, len(r.objects))
 	for n, o := range r.objects {
 		sums[n] = [sha256.Size]byte(o.hash.Sum(nil))
 	}
@@ -187,24 +216,48 @@ func (r *reading) done() (bytes int64) {
 	return bytes
 }
 
-func (l *Layers) readObject(ctx context.Context, id ids.Layer, n int, size int64, o *objectReading, callStreams *semaphore.Weighted) error {
-	if o.done == size {
-		return nil
-	}
+// inStream calls read once the call, its batch and the node each have a stream for it.
+func (r *readings) inStream(ctx context.Context, callStreams *semaphore.Weighted, read func() error) error {
 	if err := callStreams.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("%w: %w", errNoStream, err)
 	}
 	defer callStreams.Release(1)
 	if isInBatch := ctx.Value(callsKey{}) != nil; isInBatch {
-		if err := l.readings.batchStreams.Acquire(ctx, 1); err != nil {
+		if err := r.batchStreams.Acquire(ctx, 1); err != nil {
 			return fmt.Errorf("%w: %w", errNoStream, err)
 		}
-		defer l.readings.batchStreams.Release(1)
+		defer r.batchStreams.Release(1)
 	}
-	if err := l.readings.streams.Acquire(ctx, 1); err != nil {
+	if err := r.streams.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("%w: %w", errNoStream, err)
 	}
-	defer l.readings.streams.Release(1)
+	defer r.streams.Release(1)
+	return read()
+}
+
+// readAnew hashes an object of which nothing is known, not even its size.
+func (l *Layers) readAnew(ctx context.Context, id ids.Layer, n int, size int64, o *objectReading) error {
+	body, etag, err := l.bucket(id).OpenFrom(ctx, l.repository.PartKey(id, n), 0)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	*o = objectReading{etag: etag, hash: sha256.New()}
+	o.done, err = io.CopyN(o.hash, body, size)
+	if err == io.EOF {
+		return s3.ErrMismatch
+	}
+	if err != nil {
+		return err
+	}
+	if further, _ := io.CopyN(io.Discard, body, 1); further > 0 {
+		return s3.ErrMismatch
+	}
+	return nil
+}
+
+// readRest goes on with an object that a HEAD has just described.
+func (l *Layers) readRest(ctx context.Context, id ids.Layer, n int, size int64, o *objectReading) error {
 	body, etag, err := l.openFrom(ctx, id, n, o.done)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -196,4 +197,37 @@ func TestAStuckReadingHidesNoLaterDamage(t *testing.T) {
 			t.Error("the damage is not found")
 		}
 	})
+}
+
+// A headCounting bucket counts the HEADs that it gets.
+type headCounting struct {
+	*meagre
+	heads atomic.Int32
+}
+
+func (b *headCounting) Head(ctx context.Context, key string) (s3.Head, error) {
+	b.heads.Add(1)
+	return b.meagre.Head(ctx, key)
+}
+
+func TestOnlyALayerThatIsNotPlainlyIntactCostsAHead(t *testing.T) {
+	for name, change := range map[string]func([]byte) []byte{
+		"intact":    func(data []byte) []byte { return data },
+		"too long":  func(data []byte) []byte { return append(data, 0) },
+		"too short": func(data []byte) []byte { return data[:len(data)-1] },
+		"changed":   func(data []byte) []byte { return append([]byte{data[0] + 1}, data[1:]...) },
+	} {
+		layers, objects := meagreLayers()
+		bucket := &headCounting{meagre: objects}
+		layers.guards[0].Bucket = bucket
+		layer := objects.add(1, 50)
+		objects.objects[layers.Key(layer.ID)] = change(objects.objects[layers.Key(layer.ID)])
+		verdicts, err := layers.ReadAll(t.Context(), []schema.Layer{layer})
+		if errors.Is(err, ErrUnfinished) { // This bucket ends a short object as if its connection were cut.
+			verdicts, err = layers.ReadAll(t.Context(), []schema.Layer{layer})
+		}
+		if want := name == "intact"; err != nil || verdicts[layer.ID] != want || (bucket.heads.Load() == 0) != want {
+			t.Errorf("%s: the verdicts are %v after %d HEADs: %v", name, verdicts, bucket.heads.Load(), err)
+		}
+	}
 }

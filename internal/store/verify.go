@@ -69,9 +69,8 @@ func (l *Layers) ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Ve
 }
 
 func (l *Layers) readAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
-	heads, answers := l.heads(ctx, layers, l.head)
 	streams := newCallStreams(ctx)
-	verdicts, err := l.readAndJudge(layers, answers, func(i int) error { return l.read(ctx, layers[i], heads[i], streams) })
+	verdicts, err := l.readAndJudge(layers, make([]error, len(layers)), func(i int) error { return l.readWhole(ctx, layers[i], streams) })
 	if !errors.Is(err, ErrUnfinished) { // the caller acts on these verdicts, and will want new ones next time
 		for id := range verdicts {
 			l.readings.forget(id)

@@ -348,6 +348,8 @@ func (p *pass) inBatches(related map[string][]string, send func(shard uint32, ba
 	var calls []func()
 	snapshotsOn := byShard(slices.Collect(maps.Keys(related)))
 	for _, shard := range slices.Sorted(maps.Keys(snapshotsOn)) {
+		// The successors of one snapshot share most of their layers, and a shard reads those once for each batch.
+		slices.SortStableFunc(snapshotsOn[shard], func(a, b string) int { return slices.Compare(related[a], related[b]) })
 		batches := slices.Collect(slices.Chunk(snapshotsOn[shard], max(size, 1)))
 		for queue := range slices.Chunk(batches, (len(batches)+callsPerShard-1)/callsPerShard) {
 			calls = append(calls, func() { sendInTurn(shard, queue) })

@@ -162,3 +162,40 @@ func TestNoCopyIsReadThatCanReplaceNothing(t *testing.T) {
 		}
 	}
 }
+
+// A tailCountingStore also counts the layers of which only the ends are read.
+type tailCountingStore struct {
+	readStore
+	tails int
+}
+
+func (s *tailCountingStore) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	s.tails += len(layers)
+	return s.readStore.ReadTails(ctx, layers)
+}
+
+// Each sandbox's three successors are checked together, although their IDs are far apart, and its older layers are left alone.
+func TestADeletionReadsOnlyWhatItsSuccessorsAddAndThatOnce(t *testing.T) {
+	const sandboxes, kept = 4, 3
+	c := newTestCluster(t, 1)
+	bucket := &tailCountingStore{}
+	c.nodes[0].Store = bucket
+	var saves []func()
+	for range sandboxes {
+		box := c.newSandbox(0)
+		saves = append(saves, func() { box.save(nil) })
+	}
+	c.setRule(&api.RetentionRule{KeepLast: kept})
+	sizes := DefaultSizes
+	sizes.Batch = kept
+	for range 10 {
+		for _, save := range saves {
+			save()
+		}
+		bucket.read = nil
+		c.retain(sizes)
+	}
+	if len(bucket.read) != sandboxes*kept || bucket.tails > 0 || len(c.live()) != sandboxes*kept {
+		t.Errorf("the last pass read %d layers, all passes read the ends of %d, and %d snapshots are left", len(bucket.read), bucket.tails, len(c.live()))
+	}
+}
