@@ -2471,8 +2471,10 @@ type WitnessRequest struct {
 	// The keys of objects.
 	Keys []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Unless record is 0, the node looks instead for this shard's ownership record, with at least that number.
-	Shard         uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Record        uint64 `protobuf:"varint,3,opt,name=record,proto3" json:"record,omitempty"`
+	Shard  uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Record uint64 `protobuf:"varint,3,opt,name=record,proto3" json:"record,omitempty"`
+	// The node also shows, with a beacon, that most nodes have its buckets. It fails if it cannot.
+	AsChair       bool `protobuf:"varint,4,opt,name=as_chair,json=asChair,proto3" json:"as_chair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2526,6 +2528,13 @@ func (x *WitnessRequest) GetRecord() uint64 {
 		return x.Record
 	}
 	return 0
+}
+
+func (x *WitnessRequest) GetAsChair() bool {
+	if x != nil {
+		return x.AsChair
+	}
+	return false
 }
 
 type WitnessResponse struct {
@@ -5994,11 +6003,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x13AnswerProbeResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\tR\x05value\x12\x15\n" +
 	"\x06in_use\x18\x02 \x01(\bR\x05inUse\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"R\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"m\n" +
 	"\x0eWitnessRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06record\x18\x03 \x01(\x04R\x06record\"'\n" +
+	"\x06record\x18\x03 \x01(\x04R\x06record\x12\x19\n" +
+	"\bas_chair\x18\x04 \x01(\bR\aasChair\"'\n" +
 	"\x0fWitnessResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\"_\n" +
 	"\x15ReadReferencesRequest\x12\x14\n" +

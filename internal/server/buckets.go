@@ -23,7 +23,7 @@ func (c calls) AnswerProbe(ctx context.Context, req *api.AnswerProbeRequest) (*a
 
 // Witness needs no shard either.
 func (c calls) Witness(ctx context.Context, req *api.WitnessRequest) (*api.WitnessResponse, error) {
-	found, err := c.Buckets.Witness(ctx, store.Sought{Keys: req.Keys, Shard: ids.Shard(req.Shard), Record: req.Record})
+	found, err := c.Buckets.Witness(ctx, store.Sought{Keys: req.Keys, Shard: ids.Shard(req.Shard), Record: req.Record, AsChair: req.AsChair})
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
@@ -44,6 +44,8 @@ type bucketPeers struct {
 	silent map[string]bool
 	viewed time.Time
 }
+
+func (p *bucketPeers) Self() string { return p.router.config.URL }
 
 func (p *bucketPeers) Others() []string {
 	ring := slices.Sorted(slices.Values(p.router.engine.Nodes()))
@@ -87,7 +89,7 @@ func (p *bucketPeers) AnswerProbe(ctx context.Context, url, probe string) (store
 }
 
 func (p *bucketPeers) Witness(ctx context.Context, url string, sought store.Sought) (bool, error) {
-	reply, err := p.router.peer(url).Witness(ctx, &api.WitnessRequest{Keys: sought.Keys, Shard: uint32(sought.Shard), Record: sought.Record})
+	reply, err := p.router.peer(url).Witness(ctx, &api.WitnessRequest{Keys: sought.Keys, Shard: uint32(sought.Shard), Record: sought.Record, AsChair: sought.AsChair})
 	if api.ReasonOf(err) == api.Overloaded {
 		return false, store.ErrBusy
 	}

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/base/gather"
+	"github.com/tidemark/tidemark/internal/store/beacon"
 	"github.com/tidemark/tidemark/internal/store/hedge"
 )
 
@@ -25,25 +25,31 @@ const (
 
 // witnesses asks a node's peers what they find, and remembers which of them do not answer well.
 type witnesses struct {
-	further    ration
-	majorities gather.Turns
-	layers     *Layers
-	peers      Peers
-	doubt      func() // has the buckets compared again
+	further      ration
+	beacons      *beacon.Rounds
+	beaconWrites hedge.Hedger
+	layers       *Layers
+	peers        Peers
+	doubt        func() // has the buckets compared again
 
-	// These are by the peers' URLs.
-	mu       sync.Mutex
-	troubled map[string]time.Time     // when a peer last did not simply agree
-	denied   map[string]time.Time     // when a peer last denied something
-	blind    map[string]time.Time     // when a peer said that it cannot look, unless it has looked since
-	speeds   map[string]*hedge.Hedger // how long a peer takes to agree
+	mu           sync.Mutex
+	directPaidAt time.Time // see affordsMajority
+
+	// These are by the peers' URLs, and under mu too.
+	passedOver map[string]time.Time     // until when a peer is not asked to be the chair
+	troubled   map[string]time.Time     // when a peer last did not simply agree
+	denied     map[string]time.Time     // when a peer last denied something
+	blind      map[string]time.Time     // when a peer said that it cannot look, unless it has looked since
+	speeds     map[string]*hedge.Hedger // how long a peer takes to agree
 }
 
 func newWitnesses(layers *Layers, peers Peers, doubt func()) *witnesses {
-	return &witnesses{
-		layers: layers, peers: peers, doubt: doubt,
+	w := &witnesses{
+		layers: layers, peers: peers, doubt: doubt, passedOver: map[string]time.Time{}, beaconWrites: hedge.Hedger{Rationed: true},
 		troubled: map[string]time.Time{}, denied: map[string]time.Time{}, blind: map[string]time.Time{}, speeds: map[string]*hedge.Hedger{},
 	}
+	w.beacons = beacon.New(w)
+	return w
 }
 
 // A committee is the plan for one poll of the witnesses.
@@ -91,6 +97,12 @@ func (w *witnesses) choose() committee {
 		c.spares = c.needed
 	}
 	return c
+}
+
+// needMajority makes the committee a majority.
+func (c *committee) needMajority() {
+	c.first += c.majority - c.needed
+	c.needed = c.majority
 }
 
 func (c *committee) isElsewhere(url string) bool { return !slices.Contains(c.neighbours, url) }

@@ -55,6 +55,8 @@ type ProbeAnswer struct {
 
 // Peers are the other nodes of the cluster.
 type Peers interface {
+	// Self returns this node's URL.
+	Self() string
 	// Others returns their URLs, in a slice that the caller may change. All nodes form a ring, and the slice begins with this node's successor.
 	Others() []string
 	// Zones returns this node's zone, and the zones of the others by their URLs.

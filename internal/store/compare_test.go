@@ -52,7 +52,10 @@ type comparingNode struct {
 	busy    atomic.Bool  // it refuses to be one
 	dropped atomic.Bool  // its connection is closed during the next call
 	delay   atomic.Int64 // how long it takes to look, as a time.Duration
+	cutFrom sync.Map     // the names of the witnesses that it cannot reach
 }
+
+func (n *comparingNode) Self() string { return n.name }
 
 func (n *comparingNode) Others() []string {
 	own := slices.Index(n.cluster.names, n.name)
@@ -79,7 +82,7 @@ func (n *comparingNode) IsSilent(name string) bool {
 func (n *comparingNode) Witness(ctx context.Context, name string, sought Sought) (bool, error) {
 	n.cluster.questions.Add(1)
 	peer, running := n.cluster.running.Load(name)
-	if !running {
+	if _, cut := n.cutFrom.Load(name); cut || !running {
 		return false, errDown
 	}
 	if peer.(*comparingNode).dropped.Swap(false) {

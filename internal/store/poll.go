@@ -65,11 +65,17 @@ func (w *witnesses) confirmAfter(ctx context.Context, sought Sought, denial earl
 	if w == nil {
 		return nil
 	}
-	p := &poll{committee: w.choose(), witnesses: w, sought: sought}
-	if i := slices.Index(p.unasked, string(denial)); i >= 0 {
-		p.unasked = slices.Insert(slices.Delete(p.unasked, i, i+1), 0, string(denial))
+	newPoll := func() *poll {
+		p := &poll{committee: w.choose(), witnesses: w, sought: sought}
+		if i := slices.Index(p.unasked, string(denial)); i >= 0 {
+			p.unasked = slices.Insert(slices.Delete(p.unasked, i, i+1), 0, string(denial))
+		}
+		return p
 	}
-	return p.run(ctx)
+	if isForSeal := sought.Record == 0; isForSeal {
+		return w.confirmSeal(ctx, newPoll)
+	}
+	return newPoll().run(ctx)
 }
 
 // confirmEarly is confirm for objects that this node is still looking for, which saves a round trip to the store.
@@ -78,9 +84,28 @@ func (w *witnesses) confirmEarly(ctx context.Context, sought Sought) error {
 	if w == nil {
 		return nil
 	}
-	p := &poll{committee: w.choose(), witnesses: w, sought: sought}
-	p.early.Store(true)
-	return p.run(ctx)
+	return w.confirmSeal(ctx, func() *poll {
+		p := &poll{committee: w.choose(), witnesses: w, sought: sought}
+		p.early.Store(true)
+		return p
+	})
+}
+
+// countOn takes a peer's agreement for granted. The poll's outcome counts only if that peer does agree.
+func (p *poll) countOn(url string) {
+	i := slices.Index(p.unasked, url)
+	if i < 0 {
+		return
+	}
+	p.unasked = slices.Delete(p.unasked, i, i+1)
+	p.first--
+	if p.spares > 0 {
+		p.spares--
+	} else { // The spares are among the first.
+		p.first--
+	}
+	p.found++
+	p.foundElsewhere = p.isElsewhere(url)
 }
 
 func (p *poll) run(ctx context.Context) error {
@@ -98,9 +123,7 @@ func (p *poll) run(ctx context.Context) error {
 	}
 	p.early.Store(false) // The caller would have ended the poll by now if an object were missing.
 	deniers := append(p.deniers, p.witnesses.recentDeniers(p.awaited)...)
-	switch isForSeal := p.sought.Record == 0; {
-	case p.hasEnough() && isForSeal && p.found < p.majority:
-		return p.witnesses.confirmByMajority(ctx, p.sought.Keys)
+	switch {
 	case p.hasEnough():
 	case len(deniers) > p.found:
 		return fmt.Errorf("%w; it differs from %s", errUnwitnessed, strings.Join(deniers, ", "))

@@ -32,6 +32,8 @@ type Sought struct {
 	Keys   []string
 	Shard  ids.Shard
 	Record uint64
+	// AsChair has the witness also show that most nodes have the buckets in which it finds the keys.
+	AsChair bool
 }
 
 // inLog is the Record of a Sought whose keys are those of the shard's log, which may be in any bucket.
@@ -81,6 +83,21 @@ func (l *Layers) Witness(ctx context.Context, sought Sought) (found bool, _ erro
 	if sought.Record != 0 && len(sought.Keys) == 0 {
 		return l.hasRecord(ctx, sought.Shard, sought.Record)
 	}
+	look := func() error { return l.findAll(ctx, sought) }
+	var err error
+	if sought.AsChair && len(sought.Keys) > 0 && l.witnesses != nil {
+		err = l.witnesses.beacons.Vouch(ctx, sought.Keys[len(sought.Keys)-1], look)
+	} else {
+		err = look()
+	}
+	if errors.Is(err, s3.ErrMissing) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// findAll returns ErrMissing if this node's buckets lack one of the keys.
+func (l *Layers) findAll(ctx context.Context, sought Sought) error {
 	own := l.guards[0]
 	if sought.Record == inLog {
 		own = l.Log(sought.Shard).guard
@@ -115,11 +132,7 @@ func (l *Layers) Witness(ctx context.Context, sought Sought) (found bool, _ erro
 			}
 		}
 	})
-	err := clearest(errs)
-	if errors.Is(err, s3.ErrMissing) {
-		return false, nil
-	}
-	return err == nil, err
+	return clearest(errs)
 }
 
 // lookFor returns ErrMissing only if a listing agrees.

@@ -65,6 +65,8 @@ func Check(model, changed string) Result {
 		return explore(number{}, numberNext, func(number) bool { return true })
 	case "committee":
 		return explore(committee{}, committeeNext, func(committee) bool { return true })
+	case "chair":
+		return explore(chair{}, chairNext, func(chair) bool { return true })
 	case "group":
 		return explore(group{}, groupNext, func(group) bool { return true })
 	case "block":

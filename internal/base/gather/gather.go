@@ -25,6 +25,8 @@ type Batcher[T any] struct {
 	Run func([]T)
 	// Every, if set, takes the place of Spacing, and holds even for an item that comes alone. It is for items that nobody waits for.
 	Every time.Duration
+	// Spacing takes the place of the usual spacing, unless it is nil.
+	Spacing func() time.Duration
 
 	mu      sync.Mutex
 	waiting []T
@@ -50,6 +52,9 @@ func (b *Batcher[T]) Add(item T) {
 // beginAfterSpacing needs mu to be locked. Like clock.Sleep, it sets no timer that is already due.
 func (b *Batcher[T]) beginAfterSpacing() {
 	spacing := cmp.Or(b.Every, max(Spacing, 2*batch.NodeTempo.Beat(time.Now())))
+	if b.Spacing != nil {
+		spacing = b.Spacing()
+	}
 	if wait := spacing - time.Since(b.began); wait > 0 {
 		time.AfterFunc(wait, b.begin)
 	} else {

@@ -1,0 +1,188 @@
+package store
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/store/probe"
+	"github.com/tidemark/tidemark/internal/store/s3"
+)
+
+// busily makes the node's next seals go to a chair, as if it had just made very many.
+func (n *comparingNode) busily() *comparingNode {
+	n.witnesses.mu.Lock()
+	defer n.witnesses.mu.Unlock()
+	n.witnesses.directPaidAt = time.Now().Add(time.Hour)
+	return n
+}
+
+// A distantBucket takes one round trip for each request that a seal makes, and counts those.
+type distantBucket struct {
+	*memoryBucket
+	requests atomic.Int64
+}
+
+const roundTrip = 20 * time.Millisecond
+
+func (b *distantBucket) travel(ctx context.Context, key string) {
+	if strings.HasPrefix(key, s3.LayersPrefix) || strings.HasPrefix(key, probe.Prefix) {
+		b.requests.Add(1)
+		clock.Sleep(ctx, roundTrip)
+	}
+}
+
+func (b *distantBucket) Head(ctx context.Context, key string) (s3.Head, error) {
+	b.travel(ctx, key)
+	return b.memoryBucket.Head(ctx, key)
+}
+
+func (b *distantBucket) Create(ctx context.Context, key string, data []byte) error {
+	b.travel(ctx, key)
+	return b.memoryBucket.Create(ctx, key, data)
+}
+
+// The times are virtual, and count round trips.
+func TestBusyNodesShareOneChairsBeacons(t *testing.T) {
+	for _, size := range []int{7, 15, 24} {
+		onComparingCluster(t, func(t *testing.T, c *comparingCluster) {
+			const seals = 1500
+			c.names = strings.Split("abcdefghijklmnopqrstuvwx", "")[:size]
+			bucket := &distantBucket{memoryBucket: c.original}
+			var nodes []*comparingNode
+			for _, name := range c.names {
+				nodes = append(nodes, c.start(name, bucket))
+			}
+			bucket.requests.Store(0)
+			var sealing sync.WaitGroup
+			for i := range seals {
+				sealing.Go(func() {
+					began := time.Now()
+					if !nodes[i%size].busily().sealsIn(c.original) || time.Since(began) > 7*roundTrip/2 {
+						t.Errorf("on %d nodes, a seal was refused, or took %v", size, time.Since(began))
+					}
+				})
+				time.Sleep(time.Second / 3000)
+			}
+			sealing.Wait()
+			if requests := bucket.requests.Load(); requests > 41*seals/10 {
+				t.Errorf("on %d nodes, %d seals took %d requests", size, seals, requests)
+			}
+		})
+	}
+}
+
+// A lateLooker's address changes after it has written a beacon, and before its HEADs of layers arrive.
+type lateLooker struct {
+	redirected
+	movesTo atomic.Pointer[memoryBucket]
+}
+
+func (b *lateLooker) Head(ctx context.Context, key string) (s3.Head, error) {
+	if next := b.movesTo.Load(); next != nil && strings.HasPrefix(key, s3.LayersPrefix) {
+		time.Sleep(roundTrip / 2)
+		b.target.Store(next)
+	}
+	return b.redirected.Head(ctx, key)
+}
+
+func (b *lateLooker) Create(ctx context.Context, key string, data []byte) error {
+	err := b.redirected.Create(ctx, key, data)
+	if b.movesTo.Load() != nil {
+		time.Sleep(roundTrip)
+	}
+	return err
+}
+
+// The last node is the chair.
+func TestChairs(t *testing.T) {
+	// In each case a layer that both buckets have is sealed beside the new one, so the majority's sample hides the copy.
+	wantNothingSealedInCopy := func(c *comparingCluster, n *comparingNode) {
+		older := n.upload(c.original)
+		c.twin.with(func() { c.twin.objects[n.Key(older.ID)] = []byte{0} })
+		n.busily().wantUnsealedBeside(n.upload(c.twin), older)
+	}
+	// outrun leads the first and the last two addresses to the copy, and makes the other nodes slow witnesses.
+	outrun := func(c *comparingCluster, nodes []*comparingNode, addresses []redirected) {
+		for i, n := range nodes {
+			if i < 2 || i >= len(nodes)-2 {
+				addresses[i].target.Store(c.twin)
+			} else {
+				n.delay.Store(int64(2 * time.Second))
+			}
+		}
+	}
+	for name, test := range map[string]func(*testing.T, *comparingCluster){
+		"AMinorityWithTheChairDoesNotVouchForItself": func(t *testing.T, c *comparingCluster) {
+			nodes, addresses := c.startRedirectable()
+			outrun(c, nodes, addresses)
+			wantNothingSealedInCopy(c, nodes[0])
+			wantNothingSealedInCopy(c, nodes[8])
+		},
+		"AChairThatReachesOnlyTheMinorityVouchesForNothing": func(t *testing.T, c *comparingCluster) {
+			nodes, addresses := c.startRedirectable()
+			outrun(c, nodes, addresses)
+			for _, name := range c.names[2:7] {
+				nodes[8].cutFrom.Store(name, true)
+			}
+			wantNothingSealedInCopy(c, nodes[0])
+		},
+		"AChairInTheOriginalVouchesForNoCopy": func(t *testing.T, c *comparingCluster) {
+			nodes, addresses := c.startRedirectable()
+			outrun(c, nodes, addresses)
+			addresses[8].target.Store(c.original)
+			wantNothingSealedInCopy(c, nodes[0])
+		},
+		"AChairWhoseAddressChangesAfterItsBeaconVouchesForNothing": func(t *testing.T, c *comparingCluster) {
+			nodes, _ := c.startRedirectable()
+			address := &lateLooker{redirected: newRedirected(c.original)}
+			chair := c.start("i", address)
+			older := chair.upload(c.original)
+			c.twin.with(func() { c.twin.objects[chair.Key(older.ID)] = []byte{0} })
+			address.movesTo.Store(c.twin)
+			keys := []string{chair.Key(chair.upload(c.twin).ID), chair.Key(older.ID)}
+			if found, _ := nodes[0].Witness(t.Context(), "i", Sought{Keys: keys, AsChair: true}); found {
+				t.Error("the chair vouches for a layer that is only in the copy")
+			}
+		},
+		"AChairThatFailsCostsOnlyTime": func(t *testing.T, c *comparingCluster) {
+			nodes, addresses := c.startRedirectable()
+			addresses[8].target.Store(c.twin)
+			nodes[7].frozen.Store(true)
+			nodes[6].busy.Store(true)
+			c.running.Delete("f")
+			for range 20 {
+				if !nodes[0].busily().sealsIn(c.original) {
+					t.Fatal("the node seals nothing")
+				}
+			}
+			time.Sleep(compareTimeout)
+		},
+		"ALayerThatWasNeverUploadedCastsNoDoubt": func(t *testing.T, c *comparingCluster) {
+			nodes, _ := c.startRedirectable()
+			absent := nodes[0].upload(c.twin)
+			sound := nodes[0].upload(c.original)
+			verdicts, _ := nodes[0].busily().Verify(t.Context(), []schema.Layer{sound, absent})
+			if !verdicts[sound.ID] || verdicts[absent.ID] {
+				t.Errorf("the verdicts are %v", verdicts)
+			}
+			for _, n := range nodes {
+				if len(n.witnesses.recentDeniers(c.names)) > 0 {
+					t.Errorf("node %s blames a peer", n.name)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onComparingCluster(t, func(t *testing.T, c *comparingCluster) {
+				c.names = strings.Split("abcdefghi", "")
+				test(t, c)
+			})
+		})
+	}
+}
