@@ -123,7 +123,7 @@ func TestASealOutlastsAStoreThatHidesAnObject(t *testing.T) {
 	w.check(err)
 }
 
-// A laggard denies every HEAD of one object, although it has that object and lists it.
+// A laggard denies every HEAD and GET of one object, although it has that object and lists it.
 type laggard struct {
 	key    atomic.Pointer[string]
 	denied atomic.Int32
@@ -132,7 +132,8 @@ type laggard struct {
 func (l *laggard) start(t *testing.T) *world {
 	tap := &storetap.Tap{Reply: func(r *http.Response) {
 		key := l.key.Load()
-		if key != nil && r.Request.Method == http.MethodHead && strings.HasSuffix(r.Request.URL.Path, *key) {
+		isRead := r.Request.Method == http.MethodHead || r.Request.Method == http.MethodGet
+		if key != nil && isRead && strings.HasSuffix(r.Request.URL.Path, *key) {
 			l.denied.Add(1)
 			r.StatusCode = http.StatusNotFound
 		}
@@ -199,7 +200,7 @@ func TestAcceptLossOutlastsAStoreThatLags(t *testing.T) {
 	w.restore(mended)
 }
 
-// The store denies one request while a node checks a squash's copy.
+// The store denies a few requests while a node checks a squash's copy. A node sends a HEAD only once a GET has been denied.
 func TestOneFalse404FailsNoSquash(t *testing.T) {
 	t.Parallel()
 	l := &liar{}
@@ -209,17 +210,19 @@ func TestOneFalse404FailsNoSquash(t *testing.T) {
 		c.Collector.ScrubMiB = 0
 		c.Stores[0].URL = l.front(t, c.Stores[0].URL)
 	}}))
-	for _, method := range []string{http.MethodHead, http.MethodGet} {
+	for _, methods := range [][]string{{http.MethodGet}, {http.MethodGet, http.MethodHead}, {http.MethodGet, http.MethodHead, http.MethodGet}} {
 		original := w.pushText("", "hello")
 		squashed, err := w.copyOf(original, nil)
 		w.check(err)
-		var denied atomic.Bool
+		var denied atomic.Int32
 		l.deny(func(req *http.Request) bool {
-			return req.Method == method && strings.HasSuffix(req.URL.Path, squashed.Head) && denied.CompareAndSwap(false, true)
+			n := denied.Load()
+			isNext := int(n) < len(methods) && req.Method == methods[n]
+			return isNext && strings.HasSuffix(req.URL.Path, squashed.Head) && denied.CompareAndSwap(n, n+1)
 		})
 		request := &api.DeleteSnapshotRequest{Snapshot: original.Id, ReplacedBy: squashed.Id}
 		w.check(failure(w.sdk.Raw().DeleteSnapshot(w.within(timeout), request)))
-		w.expect(denied.Load(), "a replacement for which the node sent no "+method)
+		w.expect(int(denied.Load()) == len(methods), "a replacement for which the node did not send "+strings.Join(methods, ", "))
 	}
 }
 
