@@ -95,6 +95,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [A recount before every deletion](recount.md)
 - [Trying to break the new core](breaking-the-new-core.md)
 - [A committee of witnesses, and batches of seals](witness-committee.md)
+- [One chair for all nodes' seals](the-committees-chair.md)
 - [The cost of closing the losses](the-cost-of-closing-the-losses.md)
 - [Where the documents promised less](where-documents-promised-less.md)
 - [A cheaper publish](lean-publish.md)
@@ -183,6 +184,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Copying to another repository](copying.md)
 - [Retention inside the cluster](retention.md)
 - [Retention that looks only at what has changed](retention-of-changes.md)
+- [Retention reads only what is at stake](reading-only-what-is-at-stake.md)
 - [Listing millions of snapshots](long-listings.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
 - [Push and attach do not guess](push-does-not-guess.md)
