@@ -8,7 +8,7 @@ import (
 )
 
 // A Cause tells apart errors that have one reason, where a caller must act on the difference. It travels in the
-// error's typed detail. Most errors have none, and neither has any error of a node that speaks protocol 1.
+// error's typed detail. Most errors have none.
 type Cause string
 
 // These are causes of Unavailable.

@@ -24,21 +24,20 @@ const (
 )
 
 type NodeStatus struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Url               string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	Error             string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"` // why the node did not answer; the next three fields are then empty
-	Version           string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
-	Replicas          []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"` // none with the PostgreSQL engine
-	Grants            []*LatencyBucket       `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`     // the latency of Pin and AddLayers, since the node started
-	Zone              string                 `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
-	Duty              string                 `protobuf:"bytes,7,opt,name=duty,proto3" json:"duty,omitempty"` // draining or removed; empty while it is in service
-	Problems          []*Problem             `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
-	MasterKeys        []string               `protobuf:"bytes,40,rep,name=master_keys,json=masterKeys,proto3" json:"master_keys,omitempty"`                         // the fingerprints of those in its file, or "none"
-	LacksStore        bool                   `protobuf:"varint,47,opt,name=lacks_store,json=lacksStore,proto3" json:"lacks_store,omitempty"`                        // it cannot use a bucket or the newest root key, has yet to check them, or is revoked
-	RowFormat         uint32                 `protobuf:"varint,16,opt,name=row_format,json=rowFormat,proto3" json:"row_format,omitempty"`                           // in which it writes the shards that it leads; 0 up to format 11
-	AcceptsHolderTags bool                   `protobuf:"varint,15,opt,name=accepts_holder_tags,json=acceptsHolderTags,proto3" json:"accepts_holder_tags,omitempty"` // always set; a node of protocol 1 gives holders no tags until all nodes have said this
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"` // why the node did not answer; the next three fields are then empty
+	Version       string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"` // none with the PostgreSQL engine
+	Grants        []*LatencyBucket       `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`     // the latency of Pin and AddLayers, since the node started
+	Zone          string                 `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
+	Duty          string                 `protobuf:"bytes,7,opt,name=duty,proto3" json:"duty,omitempty"` // draining or removed; empty while it is in service
+	Problems      []*Problem             `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
+	MasterKeys    []string               `protobuf:"bytes,40,rep,name=master_keys,json=masterKeys,proto3" json:"master_keys,omitempty"`  // the fingerprints of those in its file, or "none"
+	LacksStore    bool                   `protobuf:"varint,47,opt,name=lacks_store,json=lacksStore,proto3" json:"lacks_store,omitempty"` // it cannot use a bucket or the newest root key, has yet to check them, or is revoked
+	RowFormat     uint32                 `protobuf:"varint,16,opt,name=row_format,json=rowFormat,proto3" json:"row_format,omitempty"`    // in which it writes the shards that it leads; 0 up to format 11
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -146,13 +145,6 @@ func (x *NodeStatus) GetRowFormat() uint32 {
 		return x.RowFormat
 	}
 	return 0
-}
-
-func (x *NodeStatus) GetAcceptsHolderTags() bool {
-	if x != nil {
-		return x.AcceptsHolderTags
-	}
-	return false
 }
 
 // Something that an operator should know about. docs/how-to/monitoring.md lists the kinds.
@@ -936,7 +928,7 @@ var File_insight_proto protoreflect.FileDescriptor
 
 const file_insight_proto_rawDesc = "" +
 	"\n" +
-	"\rinsight.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\rsandbox.proto\"\xa5\x03\n" +
+	"\rinsight.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\rsandbox.proto\"\xfb\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
@@ -952,8 +944,7 @@ const file_insight_proto_rawDesc = "" +
 	"\vlacks_store\x18/ \x01(\bR\n" +
 	"lacksStore\x12\x1d\n" +
 	"\n" +
-	"row_format\x18\x10 \x01(\rR\trowFormat\x12.\n" +
-	"\x13accepts_holder_tags\x18\x0f \x01(\bR\x11acceptsHolderTags\"I\n" +
+	"row_format\x18\x10 \x01(\rR\trowFormatJ\x04\b\x0f\x10\x10\"I\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12\x16\n" +

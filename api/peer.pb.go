@@ -1500,7 +1500,6 @@ func (x *RefuseHolderRequest) GetMore() []uint32 {
 
 type RefuseHolderResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	More          uint32                 `protobuf:"varint,1,opt,name=more,proto3" json:"more,omitempty"` // how many of those, from the first on, are refused too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1533,13 +1532,6 @@ func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RefuseHolderResponse.ProtoReflect.Descriptor instead.
 func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *RefuseHolderResponse) GetMore() uint32 {
-	if x != nil {
-		return x.More
-	}
-	return 0
 }
 
 // Keeps a holder from new holds on one shard while shard 0 finds out whether it has any, or admits it again.
@@ -5946,9 +5938,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x13RefuseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x12\n" +
-	"\x04more\x18\x05 \x03(\rR\x04moreJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"*\n" +
-	"\x14RefuseHolderResponse\x12\x12\n" +
-	"\x04more\x18\x01 \x01(\rR\x04more\"X\n" +
+	"\x04more\x18\x05 \x03(\rR\x04moreJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x16\n" +
+	"\x14RefuseHolderResponse\"X\n" +
 	"\x12CloseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x14\n" +

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"strconv"
+	"strings"
 
 	"connectrpc.com/connect"
 )
@@ -10,12 +11,20 @@ import (
 // ProtocolHeader has the number of the protocol that the sender of a request speaks.
 const ProtocolHeader = "Tidemark-Protocol"
 
+// FromHeader names the node that sent a request. Other clients do not send it.
+const FromHeader = "Tidemark-From"
+
+// nodeSuffix follows the number that a node states. Nodes of protocol 3 would accept
+// the bare number, and then ignore what they do not know of the call.
+const nodeSuffix = "; node"
+
 const (
 	// Protocol is the number of the protocol that this build speaks. It rises by one with each release.
-	// Protocol 1 is that of the first release, which sends no number.
 	Protocol = 4
 	// OldestProtocol is the oldest that nodes and agents serve.
-	OldestProtocol = 1
+	OldestProtocol = 3
+	// OldestNodeProtocol is the oldest that a node may speak to share a cluster with this one.
+	OldestNodeProtocol = 4
 	// newestProtocol is that of the next release, which runs beside this one while a cluster is upgraded.
 	newestProtocol = Protocol + 1
 )
@@ -23,11 +32,17 @@ const (
 // StateProtocol adds this build's protocol to the header of a request.
 func StateProtocol(header http.Header) { header.Set(ProtocolHeader, strconv.Itoa(Protocol)) }
 
+// StateNodeProtocol is StateProtocol for a call from one node to another.
+func StateNodeProtocol(header http.Header, from string) {
+	header.Set(FromHeader, from)
+	header.Set(ProtocolHeader, strconv.Itoa(Protocol)+nodeSuffix)
+}
+
 // RequireProtocol is the one check of versions, for all that a node or an agent serves. A request that
 // states no protocol passes, since it may come from curl or from a generated client.
 func RequireProtocol(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if err := checkProtocol(req.Header.Get(ProtocolHeader)); err != nil {
+		if err := checkProtocol(req.Header.Get(ProtocolHeader), req.Header.Get(FromHeader) != ""); err != nil {
 			_ = connect.NewErrorWriter().Write(w, req, err) // the client has gone
 			return
 		}
@@ -35,12 +50,14 @@ func RequireProtocol(next http.Handler) http.Handler {
 	})
 }
 
-func checkProtocol(stated string) error {
-	if stated == "" {
+func checkProtocol(stated string, fromNode bool) error {
+	if stated == "" && !fromNode {
 		return nil
 	}
 	var advice string
-	switch number, err := strconv.Atoi(stated); {
+	switch number, err := strconv.Atoi(strings.TrimSuffix(stated, nodeSuffix)); {
+	case fromNode && number < OldestNodeProtocol:
+		advice = "nodes of these two releases cannot share a cluster, so upgrade the caller"
 	case err != nil:
 		advice = "send a number, or leave the header out"
 	case number < OldestProtocol:

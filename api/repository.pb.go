@@ -3929,7 +3929,7 @@ type SandboxCheckpoint struct {
 	ExpectedSequence uint64 `protobuf:"varint,3,opt,name=expected_sequence,json=expectedSequence,proto3" json:"expected_sequence,omitempty"` // that of the head which this checkpoint replaces
 	StayOpen         bool   `protobuf:"varint,4,opt,name=stay_open,json=stayOpen,proto3" json:"stay_open,omitempty"`                         // with a generation of 0, leaves the holder as the writer; the sandbox must be empty
 	Name             string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`                                                  // if set, the sandbox is not found unless it has this name
-	Receipt          []byte `protobuf:"bytes,160,opt,name=receipt,proto3" json:"receipt,omitempty"`                                          // from the writer's open, if it had one
+	Receipt          []byte `protobuf:"bytes,160,opt,name=receipt,proto3" json:"receipt,omitempty"`                                          // ignored
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -4014,10 +4014,9 @@ type OpenedSandbox struct {
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Sequence   uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Head       string                 `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"` // as in Sandbox
-	// Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended, or a node of the last release, says this.
-	Provisional bool `protobuf:"varint,160,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// Only from a node of the last release. Send it with each later request about the place. It gets a provisional place back, if that is lost and has had no rival.
-	Receipt       []byte      `protobuf:"bytes,161,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended says this.
+	Provisional   bool        `protobuf:"varint,160,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Receipt       []byte      `protobuf:"bytes,161,opt,name=receipt,proto3" json:"receipt,omitempty"`       // always empty
 	Settlement    *Settlement `protobuf:"bytes,162,opt,name=settlement,proto3" json:"settlement,omitempty"` // of the place; only with a ticket
 	Deposed       bool        `protobuf:"varint,163,opt,name=deposed,proto3" json:"deposed,omitempty"`      // only from an agent: it has learnt that the volume is no longer the writer
 	unknownFields protoimpl.UnknownFields

@@ -590,7 +590,7 @@ type ConfirmSandboxRequest struct {
 	Sandbox       string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"` // its ID
 	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Holder        string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`   // the one that opened it
-	Receipt       []byte                 `protobuf:"bytes,4,opt,name=receipt,proto3" json:"receipt,omitempty"` // from the open, if it had one
+	Receipt       []byte                 `protobuf:"bytes,4,opt,name=receipt,proto3" json:"receipt,omitempty"` // ignored
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,9 +654,8 @@ func (x *ConfirmSandboxRequest) GetReceipt() []byte {
 }
 
 type ConfirmSandboxResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The shard has lost a provisional open, which its receipt may still restore, so ask again. Otherwise the place is promised.
-	Provisional   bool `protobuf:"varint,1,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Provisional   bool                   `protobuf:"varint,1,opt,name=provisional,proto3" json:"provisional,omitempty"` // always false
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,7 +703,7 @@ type CloseSandboxRequest struct {
 	Sandbox    string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"` // its ID
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Holder     string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`     // the one that opened it
-	Receipt    []byte                 `protobuf:"bytes,160,opt,name=receipt,proto3" json:"receipt,omitempty"` // from the open, if it had one
+	Receipt    []byte                 `protobuf:"bytes,160,opt,name=receipt,proto3" json:"receipt,omitempty"` // ignored
 	// As in PinRequest. The reply waits until the bucket has the close, whatever these two fields say.
 	Ticket        []byte `protobuf:"bytes,161,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Durable       bool   `protobuf:"varint,162,opt,name=durable,proto3" json:"durable,omitempty"`
@@ -786,7 +785,7 @@ func (x *CloseSandboxRequest) GetDurable() bool {
 
 type CloseSandboxResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Settlement    *Settlement            `protobuf:"bytes,160,opt,name=settlement,proto3" json:"settlement,omitempty"` // only with a ticket; repeat the close until it is settled
+	Settlement    *Settlement            `protobuf:"bytes,160,opt,name=settlement,proto3" json:"settlement,omitempty"` // only with a ticket; it is always settled
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

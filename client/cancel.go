@@ -15,7 +15,7 @@ import (
 
 // Abandoned pins are repeated one at a time, which takes minutes for the backlog of an overload. So those that
 // wait for their turn are also cancelled in batches, and the first answer counts. The repeats go on meanwhile,
-// because a batch fails while the bucket is down, and on an older node. See journal/cancelling-pins.md.
+// because a batch fails while the bucket is down. See journal/cancelling-pins.md.
 
 const (
 	// Batches begin once this many pins wait for one shard, and go on until none does.

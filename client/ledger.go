@@ -34,7 +34,7 @@ type ledger struct {
 	keeper      Keeper
 	tickets     map[uint32]*ticket // by the holder's number
 	answers     map[string]*answer // by key
-	keyOf       map[string]string  // the key in answers of each hold and successor, and of the place that a token has taken
+	keyOf       map[string]string  // the key in answers of each hold and successor
 	groups      map[uint32]uint64  // the latest of each shard
 	shipped     map[uint32]uint64  // how far each shard's latest group has shipped
 	confirming  map[uint32]bool    // the shards for which confirmGroup is running
@@ -115,7 +115,7 @@ func (l *ledger) adopt(e ledgerEntry) {
 	switch {
 	case e.Ticket != nil:
 		l.startTicket(e.Ticket)
-	case e.Answer != nil:
+	case e.Answer != nil && e.Answer.Hold != "":
 		l.track(e.Answer)
 	}
 	for shard, group := range e.Groups {

@@ -31,19 +31,12 @@ type answer struct {
 	Progress []*api.Progress `json:"progress,omitempty"` // without it, only a call can settle the answer
 	// Successor is the hold that has replaced a lost AddLayers. It is settled, and is kept only until its release.
 	Successor string `json:"successor,omitempty"`
-	// Place is set if this is the open of a sandbox or, with Released, its close. It then has no Hold.
-	Place *SandboxWriter `json:"place,omitempty"`
 
 	holder uint32
 	since  time.Time
 }
 
-func (a *answer) key() string {
-	if a.Place != nil {
-		return a.Place.key()
-	}
-	return cmp.Or(a.Token, a.Hold)
-}
+func (a *answer) key() string { return cmp.Or(a.Token, a.Hold) }
 
 func holderOfHold(hold string) uint32 {
 	id, _ := ids.ParseHold(hold) // a node refuses an invalid one
@@ -54,13 +47,10 @@ func holderOfHold(hold string) uint32 {
 
 func (l *ledger) track(a *answer) {
 	a.holder = holderOfHold(a.Hold)
-	if a.Place != nil {
-		a.holder = holderNumber(a.Place.Holder)
-	}
 	a.since = time.Now()
 	l.untrack(a.key())
 	l.answers[a.key()] = a
-	l.keyOf[cmp.Or(a.Hold, a.Token)] = a.key()
+	l.keyOf[a.Hold] = a.key()
 	if a.Successor != "" {
 		l.keyOf[a.Successor] = a.key()
 	}
@@ -71,7 +61,7 @@ func (l *ledger) untrack(key string) (found bool) {
 	a := l.answers[key]
 	if a != nil {
 		delete(l.answers, key)
-		delete(l.keyOf, cmp.Or(a.Hold, a.Token))
+		delete(l.keyOf, a.Hold)
 		delete(l.keyOf, a.Successor)
 	}
 	return a != nil
@@ -153,7 +143,6 @@ func (l *ledger) pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse
 		sent.Ticket = ticket
 		sent.Durable = durable
 		sent.ChecksReceipts = ticket != nil
-		sent.Receipt = l.receiptOfOpen(req)
 		return l.c.rpc.Pin(ctx, sent)
 	})
 }
@@ -223,7 +212,7 @@ func sendGrant[Resp granted](l *ledger, req grantRequest, send sender[Resp], fir
 	case first != nil: // The release may be early, and its sender may have died before recording it.
 		a.Receipt = first.Receipt
 	}
-	if accepted := l.acceptOpen(req, resp) && l.accept(a); !accepted {
+	if accepted := l.accept(a); !accepted {
 		resp, err = send(nil, true)
 		if first == nil && (err == nil || isFinal(err)) {
 			l.settled(a, "") // Nobody has acted on it.
@@ -283,8 +272,6 @@ func (l *ledger) settle(ctx context.Context, a *answer) (err error) {
 	switch {
 	case a.Successor != "":
 		return nil
-	case a.Place != nil:
-		err = l.settlePlace(ctx, a)
 	case a.Released:
 		_, err = l.sendRelease(ctx, a, nil, true)
 	case a.Add == nil:

@@ -2,14 +2,11 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/base/backoff"
-	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -21,10 +18,8 @@ type SandboxWriter struct {
 	Generation uint64 `json:"generation"`
 	// Sequence is that of the head. After a checkpoint, set it to the new snapshot's.
 	Sequence uint64 `json:"sequence"`
-	// Provisional says that the place was not yet promised when the open returned. See Host.ConfirmSandbox.
+	// Provisional says that the open was a repeat, and its place had ended by then. See Host.ConfirmSandbox.
 	Provisional bool `json:"provisional,omitempty"`
-	// Receipt gets such a place back, if the catalog loses it.
-	Receipt []byte `json:"receipt,omitempty"`
 }
 
 // Is reports whether two values are from the same open.
@@ -34,7 +29,7 @@ func (w SandboxWriter) Is(other SandboxWriter) bool {
 
 // NextCheckpoint returns the value for PublishOptions.Checkpoint.
 func (w SandboxWriter) NextCheckpoint() *api.SandboxCheckpoint {
-	return &api.SandboxCheckpoint{Sandbox: w.ID, Generation: w.Generation, ExpectedSequence: w.Sequence, Receipt: w.Receipt}
+	return &api.SandboxCheckpoint{Sandbox: w.ID, Generation: w.Generation, ExpectedSequence: w.Sequence}
 }
 
 // OpenSandbox makes the holder the writer of a sandbox, given by its name or its ID, and pins the head. If
@@ -88,7 +83,7 @@ func writerIn(opened *api.OpenedSandbox, holder string) *SandboxWriter {
 	}
 	return &SandboxWriter{
 		ID: opened.Id, Name: opened.Name, Holder: holder, Generation: opened.Generation, Sequence: opened.Sequence,
-		Provisional: opened.Provisional, Receipt: opened.Receipt,
+		Provisional: opened.Provisional,
 	}
 }
 
@@ -100,29 +95,11 @@ func (h *Host) Beside(sandbox string) *Host {
 	return &beside
 }
 
-var errProvisional = errors.New("the place is still provisional; tidemark status says what its shard waits for")
-
-// ConfirmSandbox waits until a writer's place is promised, which normally takes one write to the bucket. Until
-// then, a catalog that loses its disks may let a rival in. It fails with api.SandboxTaken if the place is lost.
-// Call it before a VM does something that only one copy of it may do.
+// ConfirmSandbox fails with api.SandboxTaken if a writer no longer has its place.
 func (h *Host) ConfirmSandbox(ctx context.Context, w SandboxWriter) error {
-	var pause backoff.Backoff
-	wait := waits.For("a place in a sandbox to be promised")
-	defer wait.End()
-	for {
-		reply, err := h.c.confirm(ctx, h.underPresentID(w))
-		if !reply.GetProvisional() {
-			return err
-		}
-		wait.Failed(errProvisional)
-		if err := pause.Wait(ctx); err != nil {
-			return fmt.Errorf("%w: %v (%w)", api.Unavailable, errProvisional, err)
-		}
-	}
-}
-
-func (c *Client) confirm(ctx context.Context, w SandboxWriter) (*api.ConfirmSandboxResponse, error) {
-	return c.rpc.ConfirmSandbox(ctx, &api.ConfirmSandboxRequest{Sandbox: w.ID, Generation: w.Generation, Holder: w.Holder, Receipt: w.Receipt})
+	w = h.underPresentID(w)
+	_, err := h.c.rpc.ConfirmSandbox(ctx, &api.ConfirmSandboxRequest{Sandbox: w.ID, Generation: w.Generation, Holder: w.Holder})
+	return err
 }
 
 // underPresentID gives a place its holder's new ID, if that has registered again after a salvage.
@@ -134,13 +111,13 @@ func (h *Host) underPresentID(w SandboxWriter) SandboxWriter {
 }
 
 // CloseSandbox frees a writer's place. It does nothing if the writer has lost it already.
-// It waits for the bucket, unless the Host has a ticket.
 func (h *Host) CloseSandbox(ctx context.Context, w SandboxWriter) error {
-	l := h.c.ledger
-	if h.journal != nil {
-		l = h.journal.ledger
-	}
-	return l.closeSandbox(ctx, h.underPresentID(w))
+	return h.c.closeSandbox(ctx, h.underPresentID(w))
+}
+
+func (c *Client) closeSandbox(ctx context.Context, w SandboxWriter) error {
+	_, err := c.rpc.CloseSandbox(ctx, &api.CloseSandboxRequest{Sandbox: w.ID, Generation: w.Generation, Holder: w.Holder})
+	return err
 }
 
 // closeUnwanted frees the place of an open, if it was one, whose caller has given up or died.
@@ -148,7 +125,7 @@ func (l *ledger) closeUnwanted(ctx context.Context, w *SandboxWriter) error {
 	if w == nil {
 		return nil
 	}
-	return l.closeSandbox(ctx, *w)
+	return l.c.closeSandbox(ctx, *w)
 }
 
 // closeOrphanedSandbox is closeUnwanted for a hold that Recover does not keep. A writer

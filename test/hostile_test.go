@@ -32,7 +32,7 @@ func TestHostileCallers(t *testing.T) {
 	host := w.issue(certs.Order{Role: certs.Host, Name: "a"})
 	user := w.issue(certs.Order{Role: certs.User, Name: "u", Namespaces: []string{"u"}})
 	doomed := w.issue(certs.Order{Role: certs.Host, Name: "b"})
-	const upgrade = "GET /trunk HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: tidemark-trunk/4\r\n\r\n"
+	const upgrade = "GET /trunk HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: tidemark-trunk/4\r\nTidemark-Protocol: 4\r\n\r\n"
 	const stalledPost = "POST " + api.RepositoryServiceGetNameProcedure + " HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\nContent-Length: 1048576\r\n\r\n"
 	stranger := &tls.Config{RootCAs: host.ClientTLS().RootCAs}
 	strangerOverHTTP2 := &tls.Config{RootCAs: stranger.RootCAs, NextProtos: []string{"h2"}}

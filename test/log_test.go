@@ -317,11 +317,7 @@ func TestAnUpgradedShardConfirmsNothingBeforeItsFirstBase(t *testing.T) {
 			archives := u.archives()
 			kept := u.publishOnEveryShard()
 			draft := u.add("", randomLayers(1)...)
-			for _, node := range u.cluster.Nodes() {
-				node.Stop()
-				node.Command[0] = localtest.Binary(u)
-				u.restart(node)
-			}
+			u.upgradeAll()
 			for shard := range archives {
 				eventually(u, "status says what the shard waits for", func() bool {
 					reply, _ := u.sdk.Raw().GetCollector(u.within(time.Second), &api.GetCollectorRequest{Shard: uint32(shard)})

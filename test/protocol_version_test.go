@@ -43,6 +43,17 @@ func TestANodeRefusesOtherProtocolsWithOneError(t *testing.T) {
 		}
 	}
 
+	// A node of protocol 3 states a bare number, and one of protocol 1 states none.
+	for _, stated := range []string{"", strconv.Itoa(api.OldestNodeProtocol - 1)} {
+		req, err := http.NewRequestWithContext(w.ctx, "GET", node+"/healthz", nil)
+		w.check(err)
+		req.Header = http.Header{api.ProtocolHeader: {stated}, api.FromHeader: {"http://127.0.0.1:1"}}
+		resp, err := http.DefaultClient.Do(req)
+		w.check(err)
+		resp.Body.Close()
+		w.expect(resp.StatusCode == http.StatusBadRequest, "a node of protocol "+stated+" to be served")
+	}
+
 	// This proxy makes the SDK look two releases newer. The SDK must pass the refusal on, and not retry.
 	target, err := url.Parse(node)
 	w.check(err)

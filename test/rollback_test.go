@@ -25,11 +25,11 @@ func (u *upgrade) rollBackOneNodeUnderLoad() {
 	var l load
 	stop := l.start(u.world, u.publishOnEveryShard())
 	node := u.cluster.Nodes()[0]
-	for _, program := range []string{u.previous, localtest.Binary(u)} {
-		u.switchTo(program, node)
-		u.check(node.Ready(u.within(timeout)))
-		l.waitForProgress(u.world, "with "+program)
-	}
+	u.switchTo(u.previous, node)
+	l.waitForProgress(u.world, "beside a node of the earlier version")
+	u.switchTo(localtest.Binary(u), node)
+	u.check(node.Ready(u.within(timeout)))
+	l.waitForProgress(u.world, "once that node is upgraded again")
 	stop()
 	for _, s := range l.kept {
 		u.restore(s)

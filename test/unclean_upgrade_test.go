@@ -127,9 +127,7 @@ func TestUncleanUpgradeFromTheFirstRelease(t *testing.T) {
 	u.publishOnEveryShard()
 	node := u.cluster.Nodes()[0]
 	u.check(node.Ready(u.within(timeout)))
-	node.Stop()
-	u.wantUpgradeRefused(node, "has not been resumed")
-	u.restart(node)
+	u.wantUpgradeRefusedUntilResumed()
 	u.resumeAndUpgrade("--unclean-stop")
 	u.wantWhole()
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 // The users never stop, so the bucket's first bases and its log must together have what both versions have acknowledged.
@@ -27,13 +26,10 @@ func TestAnUpgradedClusterSurvivesTheLossOfAllItsDisks(t *testing.T) {
 				held, holds = append(held, s), append(holds, hold)
 			}
 			a, stopUsers := u.startUsers()
-			for _, node := range u.cluster.Nodes() {
-				a.awaitMore()
-				holdDeleted(u.host)
-				node.Stop()
-				node.Command[0] = localtest.Binary(u)
-				u.restart(node)
-			}
+			a.awaitMore()
+			holdDeleted(u.host)
+			u.upgradeAll()
+			holdDeleted(u.host)
 			a.awaitMore()
 			u.waitForStatus(0) // Each shard has its first base.
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
-	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 // wantUpgradeRefused starts today's program in place of a node that is off. It must exit, and leave the catalog's files as they are.
@@ -22,6 +21,17 @@ func (u *upgrade) wantUpgradeRefused(node *local.Process, why string) {
 	}
 }
 
+// wantUpgradeRefusedUntilResumed stops all nodes of the earlier version for that, and starts them again.
+func (u *upgrade) wantUpgradeRefusedUntilResumed() {
+	u.Helper()
+	nodes := u.cluster.Nodes()
+	for _, node := range nodes {
+		node.Stop()
+	}
+	u.wantUpgradeRefused(nodes[0], "has not been resumed")
+	u.switchTo(u.previous, nodes...)
+}
+
 // resumeAndUpgrade follows the advice of a refusal, once the earlier version runs again.
 func (u *upgrade) resumeAndUpgrade(flags ...string) {
 	u.Helper()
@@ -32,10 +42,7 @@ func (u *upgrade) resumeAndUpgrade(flags ...string) {
 		node.Stop()
 		u.restart(node)
 	}
-	for _, node := range u.cluster.Nodes() {
-		u.switchTo(localtest.Binary(u), node)
-		u.check(node.Ready(u.within(timeout)))
-	}
+	u.upgradeAll()
 }
 
 // The first release confirmed calls of which the bucket knew nothing, so after its crash old disks look like the right ones.
@@ -93,9 +100,7 @@ func TestAnUnfinishedRestoreIsLeftToTheFirstRelease(t *testing.T) {
 			for _, node := range nodes {
 				u.check(node.Ready(u.within(timeout)))
 			}
-			nodes[0].Stop()
-			u.wantUpgradeRefused(nodes[0], "has not been resumed")
-			u.restart(nodes[0])
+			u.wantUpgradeRefusedUntilResumed()
 			u.resumeAndUpgrade("--restored", "--yes")
 			u.delete(kept...)
 			for _, s := range kept {

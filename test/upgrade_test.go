@@ -18,11 +18,12 @@ import (
 	"github.com/tidemark/tidemark/lab/testbed"
 )
 
-// TestUpgrade starts a cluster of each release, fills it, and replaces its nodes one at
-// a time under load. No request may fail, and nothing that was stored may change.
+// TestUpgrade starts a cluster of the first and of the last release, fills it, and replaces its nodes
+// under load. No request may fail, and nothing that was stored may change.
 func TestUpgrade(t *testing.T) {
 	forEachUpgrade(t, func(u *upgrade) {
 		u.fillBeforeUpgrade()
+		u.checkThatOneNodeIsNotUpgradedAlone()
 		u.replaceNodesUnderLoad()
 		u.checkWhatWasStored()
 		u.checkRetention()
@@ -36,7 +37,7 @@ func TestUpgrade(t *testing.T) {
 // forEachUpgrade runs a test on a cluster of each release, with each engine.
 func forEachUpgrade(t *testing.T, test func(*upgrade)) {
 	t.Parallel()
-	for format, release := range map[int]func(testing.TB) string{10: localtest.FirstRelease, 11: localtest.LastRelease} {
+	for format, release := range map[int]func(testing.TB) string{10: localtest.FirstRelease, 12: localtest.LastRelease} {
 		for _, engine := range []string{config.EngineRaft, config.EnginePostgres} {
 			t.Run(fmt.Sprintf("format-%d-%s", format, engine), func(t *testing.T) {
 				t.Parallel()
@@ -172,16 +173,27 @@ func exactlyOne[T proto.Message](w *world, listing iter.Seq2[T, error]) (all []p
 	return all
 }
 
+func (u *upgrade) checkThatOneNodeIsNotUpgradedAlone() {
+	node := u.cluster.Nodes()[0]
+	node.Stop()
+	u.wantText(u.cli(1, "serve", "--config", node.Config), "nothing was changed", "stop all nodes")
+	u.restart(node)
+}
+
+// upgradeAll stops all nodes, and then starts today's program on each.
+func (u *upgrade) upgradeAll() {
+	u.switchTo(localtest.Binary(u), u.cluster.Nodes()...)
+	for _, node := range u.cluster.Nodes() {
+		u.check(node.Ready(u.within(timeout)))
+	}
+}
+
 func (u *upgrade) replaceNodesUnderLoad() {
 	var l load
 	stop := l.start(u.world, u.publishOnEveryShard())
 	l.waitForProgress(u.world, "before the upgrade")
-	for _, node := range u.cluster.Nodes() {
-		node.Stop()
-		node.Command[0] = localtest.Binary(u)
-		u.restart(node)
-		l.waitForProgress(u.world, "with "+node.Name+" upgraded")
-	}
+	u.upgradeAll()
+	l.waitForProgress(u.world, "after the upgrade")
 	stop()
 	for _, s := range l.kept {
 		u.restore(s)

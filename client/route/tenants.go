@@ -42,7 +42,7 @@ func (r *Router) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.S
 }
 
 func (r *Router) SetRetention(ctx context.Context, req *api.SetRetentionRequest) (*api.SetRetentionResponse, error) {
-	return call(ctx, r, allShards, (*mux.Client).SetRetention, req)
+	return call(ctx, r, allShards, tenant(api.TenantServiceClient.SetRetention), req)
 }
 
 func (r *Router) PlanRetention(ctx context.Context, req *api.PlanRetentionRequest) (*api.PlanRetentionResponse, error) {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // beginCommand starts a `tidemark volume`.
@@ -96,17 +95,6 @@ func (h host) reloadAndCheckpoint() error {
 func TestANewServerKnowsTheNodesThatReplacedItsOwn(t *testing.T) {
 	if err := outliveNamedNode(newWorld(t, 3)).reloadAndCheckpoint(); err != nil {
 		t.Errorf("after the reload, a checkpoint got %v", err)
-	}
-}
-
-// The server of cb26539d keeps no list of nodes.
-func TestANewServerFindsTheNodesThoughItsPredecessorLeftNoList(t *testing.T) {
-	bug := knownbug.Open(t, "old-agent-leaves-no-nodes")
-	h := outliveNamedNode(newWorld(t, 3))
-	list := filepath.Join(h.State, "nodes.json")
-	h.Await("the list to be written", func(*api.GetAgentStatusResponse) bool { return os.Remove(list) == nil })
-	if err := h.reloadAndCheckpoint(); err != nil {
-		bug.Fatalf("after the reload, a checkpoint got %v", err)
 	}
 }
 

@@ -7,13 +7,18 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/testbed"
 )
 
-// That release kept its records of calls in four ways.
-func TestTheAnswersOfTheLastReleaseOutlastAnUpgrade(t *testing.T) {
-	previous := localtest.LastRelease(t)
-	w := newWorld(t, 1)
+// Release 0.2 kept its records of calls in four ways. Today's nodes do not serve it, so they are upgraded with it.
+func TestTheAnswersOfRelease2OutlastAnUpgrade(t *testing.T) {
+	previous := localtest.BinaryAt(t, "cb26539d63158d61adcfc848031902add8ec718e")
+	w := startWorldWith(t, open, local.Options{
+		Nodes: 1, Shards: 1, NodeBinary: func(config.Node) string { return previous }, SaveNode: testbed.SaveWithoutDefaults,
+	})
 	h := w.newHost()
 	present := h.Command[0]
 	program := filepath.Join(t.TempDir(), "tidemark")
@@ -22,7 +27,7 @@ func TestTheAnswersOfTheLastReleaseOutlastAnUpgrade(t *testing.T) {
 	h.start()
 	h.createWithWork("suspended")
 	h.createWithWork("deleted")
-	w.check(w.sdk.DeleteSnapshot(w.ctx, h.checkpoint("deleted")))
+	deleted := h.checkpoint("deleted")
 	create := &api.CreateVolumeRequest{Name: "open", Token: "once"}
 	answers := func() [2]string {
 		_, err := h.CreateVolume(w.ctx, create)
@@ -31,6 +36,11 @@ func TestTheAnswersOfTheLastReleaseOutlastAnUpgrade(t *testing.T) {
 	}
 	first := answers()
 
+	node := w.cluster.Nodes()[0]
+	node.Stop()
+	node.Command[0] = localtest.Binary(t)
+	w.check(node.Start())
+	w.check(w.sdk.DeleteSnapshot(w.ctx, deleted))
 	server := h.Status().ServerPid
 	w.check(os.Remove(program))
 	w.check(os.Symlink(present, program))

@@ -321,9 +321,6 @@ func (tx *Tx) restOnParent(parent schema.Layer, rec schema.TokenRecord) {
 // record only needs to name the last one.
 func (tx *Tx) stack(req Add, top schema.Layer) schema.TokenRecord {
 	for _, spec := range req.Specs {
-		if tx.State.AwaitsBases() { // An old node's link would forget for ever that its parent is spread.
-			spec = spec.Unspread()
-		}
 		top = tx.AddChild(top, schema.Layer{State: schema.Open, Spec: spec, Payer: req.Payer, NeverSealed: true})
 	}
 	rec := tx.putHold(req.Request, top.ID, 0)

@@ -110,9 +110,8 @@ func (tx *Tx) bar(id ids.Hold) {
 }
 
 // Restore brings back a lost pin under its old ID, and does nothing if the hold is not lost or has ended.
-// It does so even if the snapshot has been deleted, since the hold came first (B11). An open may get its place back too.
+// It does so even if the snapshot has been deleted, since the hold came first (B11).
 func (tx *Tx) Restore(r schema.Receipt) {
-	tx.restorePlace(r)
 	h := r.Hold
 	if r.Added > 0 || !restorable(&tx.View, tx.State, h.ID) {
 		return
@@ -150,7 +149,6 @@ func (tx *Tx) ownRecord(token ids.Token, holder uint32) (schema.RecordID, schema
 // the token's record. The holder acts on the first outcome, so nobody would release a second hold.
 func (tx *Tx) reclaimToken(lost schema.Hold) schema.RecordID {
 	id, rec := tx.ownRecord(lost.Token, lost.ID.Holder)
-	tx.freeSecondPlace(lost.Opening, rec.Opening)
 	switch rec.Outcome {
 	case schema.OutcomeHeld:
 		tx.Release(ids.Hold{Shard: tx.Shard, Holder: rec.Holder, Serial: rec.Serial})

@@ -115,7 +115,7 @@ func (k *keyChange) requireOnNodes(ctx context.Context, c config.Node, master st
 	for _, node := range status.Nodes {
 		if node.Error != "" {
 			silent++
-		} else if len(node.MasterKeys) > 0 && !slices.Contains(node.MasterKeys, master) { // One that is yet to be upgraded names none.
+		} else if !slices.Contains(node.MasterKeys, master) {
 			return fmt.Errorf("%s lacks the master key %s; copy the file to every node first", node.Url, master)
 		}
 	}

@@ -36,7 +36,7 @@ func TestTheOnlyNodeThatCanLeadAShardMayNotStop(t *testing.T) {
 	}
 }
 
-// A node of cb26539d lists no voters, and its number of copies is at most that of the founders.
+// A node that has just started knows no voters, and its number of copies is at most that of the founders.
 func TestWithoutAListOfVotersEachSilentNodeMayBeOne(t *testing.T) {
 	ready := []*api.ReplicaStatus{{Ready: true}}
 	for third, mayStop := range map[*api.NodeStatus]bool{{Url: "c", Replicas: ready}: true, {Url: "c", Error: "connection refused"}: false} {

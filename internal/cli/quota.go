@@ -121,11 +121,8 @@ a limit deletes nothing.`,
 	}
 	cmd.MarkFlagsOneRequired(names...)
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
-		present, err := r.Quota(ctx, scope())
-		if err != nil {
-			return err
-		}
-		quota := orEmpty(present.Own) // A node that is yet to be upgraded replaces all of it.
+		var err error
+		quota := &api.Quota{}
 		var changed []string
 		for _, l := range limitFlags {
 			if flag := cmd.Flags().Lookup(l.name); flag.Changed {

@@ -39,8 +39,7 @@ Where hosts need grants, give --grant or --fork-of. Either says which snapshot t
 	forkOf := cmd.Flags().String("fork-of", "", "inherit the terms of this open `VOLUME`, and by default open its latest snapshot")
 	sandbox := cmd.Flags().String("sandbox", "", "open the head of this `SANDBOX` in place of a snapshot, and become its one writer")
 	takeOver := cmd.Flags().Uint64("take-over", 0, "depose the sandbox's writer, if it has this `GENERATION`")
-	// Every open waits for the bucket. This still matters during an upgrade, when a leader of the last release may answer.
-	durable := cmd.Flags().Bool("durable", false, "wait until the place as the sandbox's writer is promised, also on nodes of the last release")
+	durable := cmd.Flags().Bool("durable", false, "fail if this repeats an open whose place as the sandbox's writer has ended")
 	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, args []string) error {
 		req := &api.OpenVolumeRequest{Name: args[0], Memory: memory(), Vmm: *vmm, Force: *force, Grant: *grant, ForkOf: *forkOf, Token: *token}
 		req.Sandbox = *sandbox

@@ -14,7 +14,7 @@ import (
 // A host whose credential is refused cannot be heard, however well it is. Such a refusal may come in
 // the TLS handshake of any node, and never reaches shard 0. So shard 0 stores the credential of each holder's heartbeats.
 
-// credentialIn returns the credential of a heartbeat. It is zero if the cluster has none, or an earlier version has relayed the call.
+// credentialIn returns the credential of a heartbeat. It is zero if the cluster has none.
 func credentialIn(req *api.HeartbeatRequest) (schema.Credential, error) {
 	const longestID = 64
 	c := req.GetCredential()

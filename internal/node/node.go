@@ -77,6 +77,12 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	if err := n.loadCredential(ctx); err != nil {
 		return err
 	}
+	upgrading := usedByEarlierRelease(c)
+	if upgrading {
+		if err := n.requireEarlierNodesStopped(ctx); err != nil {
+			return err
+		}
+	}
 	listener, err := listenSoon(ctx, c.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; stop what uses that address, or change url or listen in the config", err)
@@ -104,6 +110,11 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	rejoined, err := n.openEngine(ctx, mux)
 	if err != nil {
 		return err
+	}
+	if upgrading {
+		if err := dirs.WriteFile(repositoryPath(c), []byte(repositoryFile(n.layers.Cluster()))); err != nil {
+			return err
+		}
 	}
 	n.router = server.NewRouter(c, n.layers.Repository(), n.engine, n.credential)
 	n.router.Store = n.layers

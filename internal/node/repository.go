@@ -31,7 +31,7 @@ func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*stor
 	if err != nil {
 		return nil, err
 	}
-	path := filepath.Join(c.Dir, "repository")
+	path := repositoryPath(c)
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -39,7 +39,7 @@ func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*stor
 	name, _, _ := strings.Cut(string(text), " ")
 	whole := repositoryFile(ids.Repository(name))
 	switch string(text) {
-	case whole:
+	case whole, strings.Replace(whole, dirFormat, earlierDirFormat, 1):
 		return store.NewLayers(ids.Repository(name), buckets), nil
 	case strings.Replace(whole, dirFormat, "", 1):
 		return nil, fmt.Errorf("dir: %s was written by a version from before the first release, whose clusters cannot be upgraded; %s", c.Dir, store.ImportAdvice)
@@ -60,8 +60,13 @@ func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*stor
 	return layers, dirs.WriteFile(path, []byte(repositoryFile(layers.Cluster())))
 }
 
-// dirFormat distinguishes a directory from those of versions that kept no ownership records.
-const dirFormat = " format 2"
+// These end the file that names a directory's repository. Versions that kept no ownership records wrote neither.
+const (
+	dirFormat        = " format 3"
+	earlierDirFormat = " format 2" // a node that is older than api.OldestNodeProtocol has last used the directory
+)
+
+func repositoryPath(c config.Node) string { return filepath.Join(c.Dir, "repository") }
 
 // repositoryFile returns the text of the file that names a directory's repository. It has a
 // checksum, so that a damaged name is not mistaken for another repository's.

@@ -110,6 +110,6 @@ func mayLackAnswers(stored store.Record) bool {
 }
 
 func refuseUpgrade(id ids.Shard, why string) error {
-	return fmt.Errorf("%w: shard %d %s; start the earlier version again, do what its tidemark status says until all is well, and then upgrade node by node. "+
+	return fmt.Errorf("%w: shard %d %s; start the earlier version again, do what its tidemark status says until all is well, stop all nodes, and then upgrade them. "+
 		"If you cannot, turn all nodes off, and run tidemark salvage --disk", engine.ErrNotUpgradable, id, why)
 }

@@ -75,8 +75,7 @@ func newPeerClient(self string, own *certs.Credential) *peerClient {
 }
 
 func (p *peerClient) Do(req *http.Request) (*http.Response, error) {
-	req.Header.Set(fromHeader, p.self)
-	api.StateProtocol(req.Header)
+	api.StateNodeProtocol(req.Header, p.self)
 	if req.URL.Path == mux.Path {
 		return p.upgrade.Do(req)
 	}

@@ -34,7 +34,7 @@ import (
 const (
 	// fromHeader names the node that sent a call. Such a call is never relayed again, so stale
 	// hints cannot send it in a loop.
-	fromHeader = auth.FromHeader
+	fromHeader = api.FromHeader
 
 	// leaderWait is how long a call waits for its shard to have a leader. It covers a failover, so
 	// that a client as simple as curl does not see it.

@@ -106,15 +106,7 @@ func (c calls) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessors
 }
 
 func (c calls) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.DeleteDueResponse, error) {
-	remote := func(p *peer, ctx context.Context, req *api.DeleteDueRequest) (*api.DeleteDueResponse, error) {
-		if req.ToTrash {
-			if err := p.RequireTrash(ctx); err != nil {
-				return nil, err
-			}
-		}
-		return p.DeleteDue(ctx, req)
-	}
-	return via((*Local).DeleteDue, remote).on(ctx, c, req.Shard, req)
+	return via((*Local).DeleteDue, (*peer).DeleteDue).on(ctx, c, req.Shard, req)
 }
 
 func (c calls) ClearSnapshots(ctx context.Context, req *api.ClearSnapshotsRequest) (*api.ClearSnapshotsResponse, error) {

@@ -16,26 +16,10 @@ func (c calls) SetTrash(ctx context.Context, req *api.SetTrashRequest) (*api.Set
 	if err != nil || c.relayed(ctx) {
 		return reply, err
 	}
-	if err := c.requireTrashEverywhere(ctx); err != nil {
-		return nil, err
-	}
 	if _, err := c.syncShards(ctx); err != nil {
 		return nil, api.Errorf(api.Unavailable, "the setting is recorded, and has yet to reach %v", err)
 	}
 	return reply, nil
-}
-
-// requireTrashEverywhere returns an error unless each shard's leader has a trash.
-func (c calls) requireTrashEverywhere(ctx context.Context) error {
-	check := via(
-		func(*Local, context.Context, *struct{}) (*struct{}, error) { return nil, nil },
-		func(p *peer, ctx context.Context, _ *struct{}) (*struct{}, error) { return nil, p.RequireTrash(ctx) },
-	)
-	shards, err := c.countShards(ctx)
-	for shard := uint32(0); shard < shards && err == nil; shard++ {
-		_, err = check.on(ctx, calls{Router: c.Router}, shard, nil)
-	}
-	return err
 }
 
 // The calls between shards.

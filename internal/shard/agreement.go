@@ -146,12 +146,13 @@ func (s *Shard) repeatName(ctx context.Context, k schema.Key, id ids.Snapshot) e
 
 // repeatFences sends the fences of shard 0 again. Any other shard only checks that shard 0 has its fences.
 func (s *Shard) repeatFences(ctx context.Context, holders []uint32, to ids.Shard) error {
-	for s.ID == 0 && len(holders) > 0 {
-		applied, err := s.sendFences(ctx, to, holders)
-		if err != nil {
-			return err
+	if s.ID == 0 {
+		for page := range slices.Chunk(holders, fencesPerCall) {
+			if err := s.sendFences(ctx, to, page); err != nil {
+				return err
+			}
 		}
-		holders = holders[applied:]
+		return nil
 	}
 	if to != 0 || len(holders) == 0 {
 		return nil

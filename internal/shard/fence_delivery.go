@@ -147,9 +147,9 @@ func (s *Shard) sendLogToAll(ctx context.Context) (upTo uint64, _ error) {
 // sendLog brings one shard up to a position.
 func (s *Shard) sendLog(ctx context.Context, to ids.Shard, upTo uint64) error {
 	confirmed := &s.fences.confirmed[to]
-	for limit := fencesPerCall; *confirmed < upTo; {
+	for *confirmed < upTo {
 		view := s.Arbiter.Committed()
-		page := view.LoggedFences(*confirmed, upTo, limit)
+		page := view.LoggedFences(*confirmed, upTo, fencesPerCall)
 		if len(page) == 0 || view.Err() != nil {
 			return view.Err()
 		}
@@ -157,22 +157,19 @@ func (s *Shard) sendLog(ctx context.Context, to ids.Shard, upTo uint64) error {
 		for i, fence := range page {
 			holders[i] = fence.Holder
 		}
-		applied, err := s.sendFences(ctx, to, holders)
-		if err != nil {
+		if err := s.sendFences(ctx, to, holders); err != nil {
 			return fmt.Errorf("the fence is recorded, and has yet to reach shard %d: %v", to, err)
 		}
-		*confirmed = page[applied-1].Position
-		limit = min(2*applied, fencesPerCall)
+		*confirmed = page[len(page)-1].Position
 	}
 	return nil
 }
 
-// sendFences returns how many of the fences a shard has applied. A node of the last release applies only the first.
-func (s *Shard) sendFences(ctx context.Context, to ids.Shard, holders []uint32) (applied int, _ error) {
+func (s *Shard) sendFences(ctx context.Context, to ids.Shard, holders []uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, deliveryTimeout)
 	defer cancel()
-	reply, err := s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(to), Holder: holders[0], More: holders[1:]})
-	return min(1+int(reply.GetMore()), len(holders)), err
+	_, err := s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(to), Holder: holders[0], More: holders[1:]})
+	return err
 }
 
 // deliverAllFences finishes the fences whose callers have gone, and trims what their rounds have left in the log.

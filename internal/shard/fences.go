@@ -91,10 +91,12 @@ func (s *Shard) fence(ctx context.Context, holders []ids.Holder, reason string, 
 
 // RefuseHolder applies fences on this shard.
 func (s *Shard) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
-	more := req.More[:min(len(req.More), fencesPerCall)]
-	return &api.RefuseHolderResponse{More: uint32(len(more))}, s.do(ctx, func(tx *catalog.Tx) {
+	if len(req.More) >= fencesPerCall {
+		return nil, api.Errorf(api.InvalidArgument, "more: send fewer than %d", fencesPerCall)
+	}
+	return &api.RefuseHolderResponse{}, s.do(ctx, func(tx *catalog.Tx) {
 		tx.Refuse(req.Holder)
-		for _, holder := range more {
+		for _, holder := range req.More {
 			tx.Refuse(holder)
 		}
 	})

@@ -181,19 +181,6 @@ func TestAShardThatIsDownDelaysOnlyItsOwnFences(t *testing.T) {
 	c.wantFenced(4, c.shards...)
 }
 
-func TestAShardOfTheLastReleaseGetsEachFenceByItself(t *testing.T) {
-	c := newCrowd(t, 3)
-	c.intercept = func(_ context.Context, req *api.RefuseHolderRequest) error {
-		if req.Shard == 1 {
-			req.More = nil
-		}
-		return nil
-	}
-	must(0, c.fence(t.Context(), c.register(10)...))
-	c.wantFenced(10, c.shards...)
-	c.wantCalls(10 + 1)
-}
-
 func TestAShardThatHasJoinedGetsTheLaterFences(t *testing.T) {
 	c := newCrowd(t, 3)
 	must(0, c.shards[0].Arbiter.Do(t.Context(), arbiter.Grant, func(tx *catalog.Tx) { tx.State.Shards = 2 }))

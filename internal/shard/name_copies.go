@@ -143,7 +143,7 @@ func (c *nameCopier) step(ctx context.Context) (time.Duration, error) {
 	if view.Count(schema.Table(schema.TableUncopied), 1) == 0 || !names.HasKeepers(view.State().Shards) {
 		return interval, view.Err()
 	}
-	// A node of the last release could not confirm a withdrawal, so no name is marked while one may lead a keeper.
+	// A marked name cannot move until a keeper has dropped its copy, so none is marked while a keeper is silent.
 	if !c.keepersAnswer {
 		if _, err := c.sendToBoth(ctx, names.Copies{}); err != nil {
 			return 0, err

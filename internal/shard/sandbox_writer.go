@@ -56,10 +56,6 @@ func (c *openCall) Prepare(ctx context.Context) (err error) {
 	if err := s.checkNumber(ctx, open.Holder); err != nil {
 		return err
 	}
-	open.Receipt, err = s.receiptOfOpen(open.Sandbox, open.Holder, req.Receipt)
-	if err != nil {
-		return err
-	}
 	c.permit, c.denied = s.Grants.OpenSandbox(req)
 	applyPermit(&open.Request, c.permit, c.denied)
 	open.Access = accessToOpen(req.Caller, c.permit.Terms)
@@ -206,13 +202,12 @@ func (f *form) checkpoint(req *api.PublishRequest, head ids.Layer) *sandbox.Chec
 
 // sequencer returns catalog.Publish.Sequencer. A grant is used up by its open, and lets a host open
 // no sandbox again. So without a generation, a host may only fill the empty sandbox that its terms name.
-func (s *Shard) sequencer(c *sandbox.Checkpoint, req *api.PublishRequest, holder ids.Holder, permit grants.Permit) (_ catalog.Sequencer, err error) {
+func sequencer(c *sandbox.Checkpoint, permit grants.Permit) catalog.Sequencer {
 	if c == nil {
-		return nil, nil
+		return nil
 	}
 	c.OnlyIfEmpty = c.StayOpen || c.Generation == 0 && permit.Terms != nil
-	c.Receipt, err = s.receiptOfOpen(c.Sandbox, holder, req.Checkpoint.Receipt)
-	return c, err
+	return c
 }
 
 // openedBy returns the place that a checkpoint has taken by staying open, or nil.

@@ -68,10 +68,7 @@ func (c *publishCall) Prepare(ctx context.Context) error {
 	publish.LostElsewhere = s.reportedLost
 	permit, denied := authorise(ctx, s, s.Grants.Publish, req)
 	applyPermit(&publish.Request, permit, denied)
-	publish.Sequencer, err = s.sequencer(checkpoint, req, publish.Holder, permit)
-	if err != nil {
-		return err
-	}
+	publish.Sequencer = sequencer(checkpoint, permit)
 	c.publisher = publisherOf(req, permit.Terms)
 	c.head = publish.Head
 	c.decision = c.decidePublish

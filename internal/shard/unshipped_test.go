@@ -29,13 +29,13 @@ func (s earlyShard) waitsForWhatIsUnshipped(call func()) bool {
 	return watcher.waited
 }
 
-// The last release takes every link for firm. It would publish on a hold that a recovery can lose, and that nobody would restore.
+// A shard that takes its link for firm would publish on a hold that a recovery can lose, and that nobody would restore.
 func TestALinksPinIsEarlyOnlyIfItsShardAsksForThat(t *testing.T) {
 	s := newEarlyShard(t)
 	s.commit(func(tx *catalog.Tx) { tx.AdmitOthers(true) }) // as after a migration
 	head := must(s.GetSnapshot(t.Context(), &api.GetSnapshotRequest{Snapshot: s.snapshot})).Snapshot.Head
-	ofLastRelease := &api.PinForLinkRequest{Token: ids.LinkTokenAt(1<<41, 1, 1).String(), Layer: head, ForChild: true}
-	if !s.waits(func() { must(s.PinForLink(t.Context(), ofLastRelease)) }) {
+	firm := &api.PinForLinkRequest{Token: ids.LinkTokenAt(1<<41, 1, 1).String(), Layer: head, ForChild: true}
+	if !s.waits(func() { must(s.PinForLink(t.Context(), firm)) }) {
 		t.Error("a link that will never repeat its pin got an early hold")
 	}
 	tentative := &api.PinForLinkRequest{Token: ids.LinkTokenAt(1<<41, 1, 2).String(), Layer: head, ForChild: true, MayBeEarly: true, HasTicket: true}

@@ -259,14 +259,14 @@ Models found these. The counts above leave them out, except that a few were open
 | Hang | On a slow store, a restarted agent never recovered its holds. | Fixed | `TestHoldsAreRecoveredThoughEachAnswerTakesSeconds` in `internal/agent/volume` | A shard that is down can delay the holds of one that has come back. | [Journal](../../journal/bugs/a-slow-store-stopped-a-volumes-checkpoints.md) |
 | Hang | On a store that took over 4 s for each request, an agent never registered. | Fixed | `TestAHostRegistersAndRegistersAgainOnASlowStore` in `internal/agent/life` | After a long outage, a registration that hangs is replaced later. | [Journal](../../journal/bugs/an-agent-never-registered-on-a-slow-store.md) |
 | Hang | If each request to the store took over 30 s, `push --parent` never ended. | Fixed | `TestTheCheckOfAnIndexEndsOnAStoreThatIsSlow` in `volume/cache` | After a long outage, a request that hangs is replaced later. | [Journal](../../journal/bugs/the-check-of-an-index-never-ended-on-a-slow-link.md) |
-| Hang | An agent of cb26539d whose settings name only removed nodes finds no node after its upgrade. | Open | `TestANewServerFindsTheNodesThoughItsPredecessorLeftNoList` in `internal/agent` |  | [Journal](../../journal/bugs/an-old-agent-leaves-no-nodes.md) |
+| Hang | An agent of cb26539d whose settings name only removed nodes finds no node after its upgrade. | Fixed | `TestUpgrade` in `test` | Programs of cb26539d are no longer served. | [Journal](../../journal/bugs/an-old-agent-leaves-no-nodes.md) |
 | Hang | Captures that ran at once filled a small state disk to its last block. | Fixed | `TestWritesThatWaitForACaptureLeaveItRoomToGoOn` in `internal/agent` | Buffers and waiting writes find the disk full about 8 MiB sooner. | [Journal](../../journal/bugs/captures-overshoot-the-floor.md) |
 | Slight | A QEMU's capture failed if its buffer was refused, although it needs none. | Fixed | `TestAQEMUWhoseBufferIsRefusedIsSavedWithoutOne` in `internal/agent/vmm` | None. | [Journal](../../journal/bugs/a-refused-buffer-failed-a-qemus-capture.md) |
 | Slight | A capture failed while another VM's upload had the state disk's room. | Fixed in part | `TestACaptureWaitsForTheRoomThatAnotherVMsUploadHas` and `TestACaptureOutwaitsALongUploadOfAnotherVM` in `internal/agent` | Its VM may stay paused for that wait. | [Journal](../../journal/bugs/a-capture-did-not-wait-for-anothers-upload.md) |
 | Hang | After a restart of the server, no other volume's checkpoint resumed a QEMU that then stopped for lack of room. | Fixed | `TestAnotherVolumesCheckpointResumesAQEMUThatHasRunSinceItMayHaveLeft` in `internal/agent` | A refused write reads a file in `/proc`. | [Journal](../../journal/bugs/a-qemu-stayed-stopped-after-a-restart.md) |
 | Hang | About 240 large writes that wait for room keep all of the mount's buffers, and starve the capture that they wait for. | Open | `TestWritesThatWaitForACaptureLeaveItABuffer` in `internal/agent/fusedev` |  | [Journal](../../journal/bugs/waiting-writes-keep-all-buffers.md) |
 | Hang | A QEMU that stopped for lack of room under an earlier server waits for a checkpoint of its own volume. | Open | `TestAnotherVolumesCheckpointResumesAQEMUThatStoppedUnderTheLastServer` in `internal/agent` |  | [Journal](../../journal/bugs/stopped-qemu-outlasts-its-server.md) |
-| Hang | Draining upgraded nodes during an upgrade can leave a shard of format 12 with only voters of cb26539d. | Fixed in part | `TestAnUpgradedNodeMayNotLeaveItsShardsToEarlierNodes`, `TestTheLastUpgradedVoterDoesNotHandOverToBeRemoved` and `TestNoPlanRemovesTheLastUpgradedVoter` in `internal/engine/raft/cluster` | An upgraded node cannot be drained until the upgrade is over. A founder that died on cb26539d must first be removed with `node remove`. | [Journal](../../journal/bugs/a-drain-took-the-last-upgraded-voter.md) |
+| Hang | Draining upgraded nodes during an upgrade can leave a shard of format 12 with only voters of cb26539d. | Fixed | `TestUpgrade` in `test` | Programs of cb26539d are no longer served. | [Journal](../../journal/bugs/a-drain-took-the-last-upgraded-voter.md) |
 | Hang | A volume was closed under a VM that shared its read-only drive. | Fixed | `TestAVolumeIsNotClosedUnderAVMThatSharesItsDrive` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Hang | A VM whose only drive was a read-only file of another volume could not be saved. | Fixed | `TestAVMMayShareAReadOnlyFileOfAnotherVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-read-only-drive-kept-a-vm-from-being-saved.md) |
 | Hang | An unattached VM whose only drive is in another volume cannot be saved. | Open | `TestAnUnattachedFirecrackerWhoseOnlyDriveIsSharedIsSaved` in `internal/agent` |  | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
@@ -440,7 +440,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Slight | After `gc accept-loss`, `gc resume` could be refused for a layer that was back. | Fixed | `TestAcceptLossSparesALayerThatWasPutBack` in `test`, which shows it only by chance |  | [Journal](../../journal/bugs/a-layer-that-was-back-still-stopped-a-resume.md) |
 | Slight | An import is refused as too large because the cache has filled the state disk. | Fixed | `TestTheCacheGivesWayToAnImport` in `internal/agent` | Imports evict the cache. | [Journal](../../journal/bugs/the-cache-kept-room-from-imports.md) |
 | Slight | `gc status` failed at a failover, and blamed the bucket. | Fixed | `TestAChangeOfLeaderIsNotShownAsAnUnconfirmedCollector` in `test` | None. | [Journal](../../journal/bugs/gc-status-failed-at-a-failover.md) |
-| Slight | During an upgrade from cb26539d, `DeleteNamespace` can leave named snapshots as `changed`, although nobody has changed them. | Open | `TestAPageOfTheLastReleaseDeletesANamedSnapshot` in `test` | Nothing is lost, and a second deletion removes them. | [Journal](../../journal/bugs/an-old-page-leaves-named-snapshots.md) |
+| Slight | During an upgrade from cb26539d, `DeleteNamespace` can leave named snapshots as `changed`, although nobody has changed them. | Fixed | `TestUpgrade` in `test` | Programs of cb26539d are no longer served. | [Journal](../../journal/bugs/an-old-page-leaves-named-snapshots.md) |
 | Slight | After an outage longer than the token window, a checkpoint, `push` or `squash` that has waited exits with 4, although a repeat works. A squash can leave both snapshots. | Fixed | `TestACheckpointOutlastsTheExpiryOfTheAgentsOwnTokens` in `internal/agent`, `TestPushAndSquashGetOverTheExpiryOfTheirOwnTokens` in `test` | None. | [Journal](../../journal/bugs/own-tokens-expired-in-an-outage.md) |
 | Slight | A push exited with 1 when the store froze for a minute. | Fixed | `TestTheCheckOfAnIndexWaitsForAFrozenStore` in `volume/cache` |  | [Journal](../../journal/bugs/a-push-gave-up-on-a-frozen-store.md) |
 | Slight | The refusal of a directory of 8dea747 advised an empty bucket, and did not name `salvage import`. | Fixed | `TestTheFilesOfAnUnreleasedVersionAreRefused` in `test` |  | [Journal](../../journal/bugs/a-refusal-advised-an-empty-bucket.md) |

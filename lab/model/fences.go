@@ -55,7 +55,7 @@ func fencesNext(s fences, emit step[fences]) {
 		return
 	}
 	for i := range int(s.roundShards) {
-		// A shard of the last release applies only the first fence of a page.
+		// A page may end at any fence.
 		from := max(s.sent[i], s.trimmed)
 		for to := min(from+1, s.roundEnd); to <= s.roundEnd; to++ {
 			apply := func(n *fences) { n.refused[i] |= fencesUpTo(to) &^ fencesUpTo(from) }

@@ -228,9 +228,6 @@ func (p peers) JoinShard(_ context.Context, req *api.JoinShardRequest) (*api.Joi
 }
 
 func (p peers) RefuseHolder(_ context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
-	if len(req.More) > 0 && p.n.w.chance(0.3) { // A node of the last release does not know that field.
-		req = &api.RefuseHolderRequest{Shard: req.Shard, Holder: req.Holder}
-	}
 	return relay(p, ids.Shard(req.Shard), (*shard.Shard).RefuseHolder, req, saying("RefuseHolder number %d and %v", req.Holder, req.More))
 }
 

@@ -123,8 +123,7 @@ func (v *Volume) noteSequence(published *client.Draft) {
 	} else {
 		place := *record.Sandbox
 		place.Sequence = sent.ExpectedSequence + 1
-		place.Provisional = false // No lost open can come back after a checkpoint.
-		place.Receipt = nil
+		place.Provisional = false // The checkpoint has confirmed the place.
 		record.Sandbox = &place
 	}
 	v.setRecord(record)

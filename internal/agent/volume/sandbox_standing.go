@@ -9,12 +9,12 @@ import (
 	"github.com/tidemark/tidemark/internal/base/backoff"
 )
 
-// A Standing says how sure a volume is of its place as a sandbox's writer (S2).
+// A Standing says how sure a volume is of its place as a sandbox's writer.
 type Standing int
 
 // A place only moves down this list, unless a salvage is undone.
 const (
-	Provisional Standing = iota // the catalog may still lose the open, and let a rival in
+	Provisional Standing = iota // the open was a repeat, and the catalog has yet to be asked
 	Promised                    // only a takeover, a rollback, a deletion or a fence can end it
 	Deposed                     // the catalog has said that the volume cannot save to this sandbox
 )

@@ -193,7 +193,6 @@ func Tidy(tx *catalog.Tx, serial uint64, now int64) (more bool, err error) {
 	case !found || !isDue:
 	case box.Stage != schema.SandboxLive:
 		purge(tx, box)
-	case tx.State.InDoubt(): // The shard may have lost the open of a writer.
 	case !HasWriter(&tx.View, box):
 		trash(tx, box)
 	}

@@ -11,7 +11,6 @@ type Place struct {
 	Sandbox    ids.Sandbox
 	Holder     ids.Holder
 	Generation uint64
-	Receipt    *schema.Receipt // of that open, or nil
 }
 
 // isWriter compares only the holders' numbers, because a salvage gives each holder a new ID.
@@ -21,17 +20,8 @@ func isWriter(box schema.Sandbox, holder ids.Holder, generation uint64) bool {
 	return isHolder && box.Generation == generation
 }
 
-// restore makes a lost open again (S2).
-func restore(tx *catalog.Tx, receipt *schema.Receipt) {
-	if receipt != nil {
-		tx.Restore(*receipt)
-	}
-}
-
 // Close frees the writer's place, if a generation still has it. It ends no hold.
-// A lost open is restored first, so that no late copy of its receipt or of its request takes the place again.
 func Close(tx *catalog.Tx, p Place) {
-	restore(tx, p.Receipt)
 	if box, found := tx.Sandbox(p.Sandbox.Serial); found && isWriter(box, p.Holder, p.Generation) {
 		tx.FreePlace(box)
 	}
@@ -53,18 +43,13 @@ func RestOnClose(tx *catalog.Tx, p Place) {
 	}
 }
 
-// Confirm refuses a place that is lost for good. A place is provisional if a receipt, which the request lacks, may yet restore it (S2).
-func Confirm(tx *catalog.Tx, p Place) (provisional bool, err error) {
-	restore(tx, p.Receipt)
+// Confirm refuses a place that has ended.
+func Confirm(tx *catalog.Tx, p Place) error {
 	box, err := Live(&tx.View, p.Sandbox, nil)
 	if err == nil && isWriter(box, p.Holder, p.Generation) {
-		tx.RestOnPlace(p.Generation)
-		return false, tx.AdmitHolder(p.Holder)
-	}
-	needsReceipt := err == nil && p.Receipt == nil
-	if needsReceipt && tx.MayRegainPlace(box, p.Generation) {
-		return true, nil
+		tx.RestsOn(p.Generation)
+		return tx.AdmitHolder(p.Holder)
 	}
 	tx.RestsOnItself() // A deposed group knows none of its successors' opens.
-	return false, schema.SandboxTaken
+	return schema.SandboxTaken
 }

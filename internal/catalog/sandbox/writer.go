@@ -31,13 +31,10 @@ type OpenRequest struct {
 	TakeOver uint64
 	// Name, if set, is the one that the caller takes the sandbox to have.
 	Name ids.SandboxName
-	// Receipt, if set, is from an earlier answer to this request.
-	Receipt *schema.Receipt
 }
 
 // Open makes the request's holder the writer under a new generation, and pins the head.
 func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
-	restore(tx, req.Receipt)
 	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
 			return schema.TokenRecord{}, err
@@ -68,7 +65,7 @@ func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
 		return Opened{}, schema.TokenMismatch
 	}
 	box, _ := tx.Sandbox(req.Sandbox.Serial)
-	tx.RestOnPlace(rec.Opening.Generation) // That covers the sequence which the answer shows too (S3).
+	tx.RestsOn(rec.Opening.Generation) // That covers the sequence which the answer shows too (S3).
 	opened := Opened{Opening: rec.Opening, Name: box.Name}
 	opened.Ended = !isWriter(box, req.Holder, rec.Opening.Generation)
 	if rec.Outcome == schema.OutcomeForwarded {
@@ -136,12 +133,10 @@ type Checkpoint struct {
 	// OnlyIfEmpty confines that open to a sandbox that has nothing to lose.
 	OnlyIfEmpty bool
 	Name        ids.SandboxName // as in OpenRequest
-	Receipt     *schema.Receipt // as in Place
 }
 
 // Admit implements catalog.Sequencer.
 func (c Checkpoint) Admit(tx *catalog.Tx, holder ids.Holder, s *schema.Snapshot) (after int64, err error) {
-	restore(tx, c.Receipt)
 	box, err := Live(&tx.View, c.Sandbox, nil)
 	if err != nil || box.Name.Namespace != s.Namespace {
 		return 0, schema.UnknownSandbox

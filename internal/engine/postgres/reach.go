@@ -24,7 +24,7 @@ const (
 const (
 	recordUnreached = `INSERT INTO tidemark.unreached VALUES ($1, $2) ON CONFLICT (observer) DO UPDATE SET urls = $2`
 
-	// A node of the previous version records nothing, and so counts as reaching everybody.
+	// A node that has recorded nothing counts as reaching everybody.
 	askWhetherCutOff = `SELECT coalesce(bool_and(coalesce($1 = ANY(u.urls), false)), false)
 		FROM tidemark.nodes n LEFT JOIN tidemark.unreached u ON u.observer = n.url WHERE n.url <> $1`
 )

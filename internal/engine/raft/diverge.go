@@ -2,7 +2,6 @@ package raft
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -55,9 +54,6 @@ func (r *replica) comparePast(ctx context.Context) error {
 	var has bool
 	query := fmt.Sprintf("%s%s%d?leads=%d&term=%d&index=%d", url, hasEntryPath, r.k.shard, term, last.Term, last.Index)
 	err = r.k.e.self.Call(ctx, http.MethodGet, query, &has)
-	if errors.Is(err, gossip.ErrUnknownCall) { // a leader that is yet to be upgraded
-		has, err = cluster.NoneForced(last.Term, term), nil
-	}
 	if err != nil {
 		return nil // the caller tries again
 	}

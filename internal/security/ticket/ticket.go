@@ -95,15 +95,6 @@ func (s *Signer) OpenReceipt(hold ids.Hold, receipt []byte) (schema.Receipt, err
 	return r, nil
 }
 
-// OpenPlaceReceipt reads a receipt, if it is from this holder's open of this sandbox.
-func (s *Signer) OpenPlaceReceipt(sandbox ids.Sandbox, holder uint32, receipt []byte) (r schema.Receipt, genuine bool) {
-	r, genuine = s.openReceipt(receipt)
-	if !genuine || r.Hold.ID.Holder != holder {
-		return r, false
-	}
-	return r, sandbox == ids.Sandbox{Shard: r.Hold.ID.Shard, Serial: r.Hold.Opening.Sandbox}
-}
-
 func (s *Signer) openReceipt(receipt []byte) (r schema.Receipt, genuine bool) {
 	body, genuine := s.open(forReceipt, receipt)
 	if !genuine {

@@ -27,9 +27,6 @@ import (
 	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
-// FromHeader names the node that sent a request.
-const FromHeader = mux.FromHeader
-
 // Catalog is what the rules need to ask.
 type Catalog interface {
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
@@ -179,7 +176,7 @@ func (g *Guard) Protect(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		who, invalid := g.identify(req)
 		if who == nil || who.Role != certs.Node {
-			req.Header.Del(FromHeader)
+			req.Header.Del(api.FromHeader)
 			// A node's upgraded connection carries Raft messages, which are not checked one by one. So
 			// close it if the credential is revoked.
 		} else if req.Header.Get("Upgrade") != "" {

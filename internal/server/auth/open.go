@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/transport/limit"
 )
 
@@ -26,7 +27,7 @@ func ProtectOpen(next http.Handler, names []string) http.Handler {
 			return
 		}
 		who := limit.Caller{Rank: limit.Admin}
-		if req.Header.Get(FromHeader) != "" || strings.HasPrefix(req.URL.Path, "/cluster/") {
+		if req.Header.Get(api.FromHeader) != "" || strings.HasPrefix(req.URL.Path, "/cluster/") {
 			who.Rank = limit.Peer
 		}
 		who.Name, _, _ = net.SplitHostPort(req.RemoteAddr) // if this fails, all callers count as one

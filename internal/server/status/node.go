@@ -17,7 +17,7 @@ import (
 // Describe says how this node is doing.
 func (o *Observer) Describe() *api.NodeStatus {
 	status := &api.NodeStatus{
-		Url: o.URL, Version: version.String(), RowFormat: schema.FormatVersion, AcceptsHolderTags: true, MasterKeys: keyring.MastersIn(o.MasterFile),
+		Url: o.URL, Version: version.String(), RowFormat: schema.FormatVersion, MasterKeys: keyring.MastersIn(o.MasterFile),
 		Grants: grants(o.Latency), Replicas: replicas(o.view(), o.URL),
 	}
 	status.LacksStore = o.LacksStore != nil && o.LacksStore()

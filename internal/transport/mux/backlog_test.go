@@ -119,7 +119,7 @@ func TestEveryCallInABacklogIsAnswered(t *testing.T) {
 func TestTheCallsOfANodeAreNotPaced(t *testing.T) {
 	var n *node
 	n = newNode(t, func(w http.ResponseWriter, req *http.Request) {
-		req.Header.Set(FromHeader, "http://peer")
+		api.StateNodeProtocol(req.Header, "http://peer")
 		NewHandler(n, n.wrap).ServeHTTP(w, req)
 	})
 	publishAtOnce(t.Context(), n.connected(t), 1500)

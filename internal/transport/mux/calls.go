@@ -12,8 +12,7 @@ import (
 // the caller itself asked for the packed form.
 func (c *Client) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
 	if req.GetPacked() || req.GetPresign() && !req.GetPackUrls() || req == nil {
-		reply, err := call(ctx, c, pin, req, c.RepositoryServiceClient.Pin)
-		return reply, c.explainRefusedOpen(ctx, req, err)
+		return call(ctx, c, pin, req, c.RepositoryServiceClient.Pin)
 	}
 	req = proto.CloneOf(req)
 	req.Packed = true
@@ -33,29 +32,14 @@ func (c *Client) Release(ctx context.Context, req *api.ReleaseRequest) (*api.Rel
 }
 
 func (c *Client) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
-	if req.GetBeside() != "" {
-		if err := c.requireSandboxes(ctx); err != nil {
-			return nil, err
-		}
-	}
 	return call(ctx, c, addLayers, req, c.RepositoryServiceClient.AddLayers)
 }
 
 func (c *Client) Publish(ctx context.Context, req *api.PublishRequest) (*api.PublishResponse, error) {
-	if req.GetCheckpoint() != nil {
-		if err := c.requireSandboxes(ctx); err != nil {
-			return nil, err
-		}
-	}
 	return call(ctx, c, publish, req, c.RepositoryServiceClient.Publish)
 }
 
 func (c *Client) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
-	if req.GetTrashForMs() != 0 {
-		if err := c.RequireTrash(ctx); err != nil {
-			return nil, err
-		}
-	}
 	return call(ctx, c, deleteSnapshot, req, c.RepositoryServiceClient.DeleteSnapshot)
 }
 

@@ -315,7 +315,7 @@ func (c *Client) connect() error {
 		return errRefused
 	}
 	stated, _ := strconv.ParseUint(resp.Header.Get(methodsHeader), 10, 8)
-	return c.use(&mux{framedConn: newFramedConn(conn, conn), methods: max(byte(stated), getTopology+1), waiting: map[uint32]chan frame{}, riding: map[uint32]chan frame{}})
+	return c.use(&mux{framedConn: newFramedConn(conn, conn), methods: byte(stated), waiting: map[uint32]chan frame{}, riding: map[uint32]chan frame{}})
 }
 
 // use waits for the answer to a first ping, and then sends calls on the mux connection until it

@@ -22,9 +22,6 @@ import (
 // Path is where a node accepts mux connections.
 const Path = "/trunk"
 
-// FromHeader names the node that sent a request. Other clients do not send it.
-const FromHeader = "Tidemark-From"
-
 // protocol must change whenever the format of frames or the numbers of the methods change. A client
 // whose protocol is refused uses plain HTTP.
 const protocol = "tidemark-trunk/4"
@@ -58,10 +55,10 @@ const (
 	methods
 )
 
-// methodsHeader, in the reply to an upgrade, says how many methods the node knows. A node that does not say knows those up to getTopology.
+// methodsHeader, in the reply to an upgrade, says how many methods the node knows.
 const methodsHeader = "Tidemark-Methods"
 
-// retryFlag is added to the method, as api.RetryHeader is to an HTTP request. Only a node that knows it turns calls away.
+// retryFlag is added to the method, as api.RetryHeader is to an HTTP request.
 const retryFlag byte = 0x80
 
 // In a frame from the node, the kind is one of these outcomes. The payload has the length of the
@@ -72,7 +69,7 @@ const (
 	failed
 	failedElsewhere // the node does not lead the shard
 	replyTooLarge   // the caller repeats the call over plain HTTP
-	failedWithCause // the message follows the cause and a space; a client of protocol 1 never gets this
+	failedWithCause // the message follows the cause and a space
 )
 
 const (

@@ -95,7 +95,7 @@ func newNode(t *testing.T, accept http.HandlerFunc) *node {
 func impostor(talk func(*framedConn)) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		conn, buffered, _ := http.NewResponseController(w).Hijack()
-		fmt.Fprint(conn, "HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
+		fmt.Fprintf(conn, "HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n", protocol, methodsHeader, methods)
 		l := newFramedConn(conn, buffered)
 		defer l.end(io.EOF)
 		talk(l)
@@ -135,7 +135,7 @@ func (n *node) raw(t *testing.T) net.Conn {
 	}
 	t.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(timeout))
-	fmt.Fprint(conn, "GET "+Path+" HTTP/1.1\r\nHost: node\r\nUpgrade: "+protocol+"\r\n\r\n")
+	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: node\r\nUpgrade: %s\r\n%s: %d\r\n\r\n", Path, protocol, api.ProtocolHeader, api.Protocol)
 	if resp, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || resp.StatusCode != http.StatusSwitchingProtocols {
 		t.Fatal(resp, err)
 	}

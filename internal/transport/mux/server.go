@@ -128,8 +128,8 @@ func TimeoutOf(procedure string) time.Duration {
 const workerLife = 5 * time.Second
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, req *http.Request) {
-	if req.Header.Get("Upgrade") != protocol {
-		http.Error(w, "this node speaks "+protocol, http.StatusUpgradeRequired)
+	if req.Header.Get("Upgrade") != protocol || req.Header.Get(api.ProtocolHeader) == "" {
+		http.Error(w, "this node speaks "+protocol+" to callers that send "+api.ProtocolHeader, http.StatusUpgradeRequired)
 		return
 	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
@@ -161,9 +161,8 @@ type session struct {
 	socket *poll.Conn
 	stream io.Writer
 
-	header         http.Header
-	fromNode       bool
-	statesProtocol bool // false for a client of protocol 1
+	header   http.Header
+	fromNode bool
 	// Only whoever reads uses these. paidFrames is how many more pings or abandons are free.
 	paidFrames int
 	readErr    error
@@ -190,8 +189,7 @@ type job struct {
 
 func (h *Handler) newSession(l *framedConn, header http.Header) *session {
 	s := &session{Handler: h, framedConn: l, header: header, running: map[uint32]*Call{}}
-	s.fromNode = header.Get(FromHeader) != ""
-	s.statesProtocol = header.Get(api.ProtocolHeader) != ""
+	s.fromNode = header.Get(api.FromHeader) != ""
 	if !s.fromNode {
 		s.backlog = newBacklog(time.Now())
 	}
@@ -286,7 +284,7 @@ func (s *session) conclude(j *job, route string, reply proto.Message, err error)
 	}
 	mayRide := j.kind == ridingRelease && err == nil
 	if mayRide && s.unsentBytes() == 0 { // Otherwise a write is due anyway.
-		if queued := s.queueRider(j.call, succeeded, s.appendRoute(make([]byte, 0, 64), route), reply); queued {
+		if queued := s.queueRider(j.call, succeeded, appendRoute(make([]byte, 0, 64), route), reply); queued {
 			return false
 		}
 	}
@@ -299,16 +297,13 @@ func (s *session) busy() bool {
 	return len(s.running) > 0
 }
 
-func (s *session) appendRoute(payload []byte, route string) []byte {
-	if !s.statesProtocol { // A client of protocol 1 would take the groups for part of the URL.
-		route, _, _ = strings.Cut(route, " ")
-	}
+func appendRoute(payload []byte, route string) []byte {
 	return append(be.AppendUint16(payload, uint16(len(route))), route...)
 }
 
 // reply queues a reply, and reports whether the caller must call flush.
 func (s *session) reply(call uint32, route string, reply proto.Message, err error) (mustFlush bool) {
-	prefix := s.appendRoute(make([]byte, 0, 64), route)
+	prefix := appendRoute(make([]byte, 0, 64), route)
 	if err == nil {
 		mustFlush, err = s.queue(call, succeeded, prefix, reply)
 		if err == nil {
@@ -323,7 +318,7 @@ func (s *session) reply(call uint32, route string, reply proto.Message, err erro
 		if api.IsElsewhere(err) {
 			kind = failedElsewhere
 		}
-		if cause := api.CauseOf(err); cause != "" && s.statesProtocol {
+		if cause := api.CauseOf(err); cause != "" {
 			kind = failedWithCause
 			message = string(cause) + " " + message
 		}

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/server/auth"
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
@@ -15,7 +15,7 @@ import (
 func (n *Network) FrontNode(name, address string) (string, error) {
 	return n.serve(name, n.serverTLS, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n.mu.Lock()
-		from, ok := n.names[r.Header.Get(auth.FromHeader)]
+		from, ok := n.names[r.Header.Get(api.FromHeader)]
 		n.mu.Unlock()
 		if !ok {
 			from = Clients

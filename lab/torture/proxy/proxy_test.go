@@ -20,7 +20,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/server/auth"
 	"github.com/tidemark/tidemark/internal/transport/mux"
 	"github.com/tidemark/tidemark/lab/torture/history"
 )
@@ -98,7 +97,7 @@ type way func(t *testing.T, n *Network, arrived *atomic.Int32) (call func(contex
 type nodeA struct{ url string }
 
 func (a nodeA) Do(r *http.Request) (*http.Response, error) {
-	r.Header.Set(auth.FromHeader, a.url)
+	r.Header.Set(api.FromHeader, a.url)
 	return http.DefaultClient.Do(r)
 }
 

@@ -283,7 +283,7 @@ export interface CloseSandboxRequest {
   generation: bigint;
   /** the one that opened it */
   holder: string;
-  /** from the open, if it had one */
+  /** ignored */
   receipt: Uint8Array;
   /** As in PinRequest. The reply waits until the bucket has the close, whatever these two fields say. */
   ticket: Uint8Array;
@@ -291,7 +291,7 @@ export interface CloseSandboxRequest {
 }
 
 export interface CloseSandboxResponse {
-  /** only with a ticket; repeat the close until it is settled */
+  /** only with a ticket; it is always settled */
   settlement?: Settlement;
 }
 
@@ -329,12 +329,12 @@ export interface ConfirmSandboxRequest {
   generation: bigint;
   /** the one that opened it */
   holder: string;
-  /** from the open, if it had one */
+  /** ignored */
   receipt: Uint8Array;
 }
 
 export interface ConfirmSandboxResponse {
-  /** The shard has lost a provisional open, which its receipt may still restore, so ask again. Otherwise the place is promised. */
+  /** always false */
   provisional: boolean;
 }
 
@@ -1185,9 +1185,9 @@ export interface OpenedSandbox {
   sequence: bigint;
   /** as in Sandbox */
   head: string;
-  /** Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended, or a node of the last release, says this. */
+  /** Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended says this. */
   provisional: boolean;
-  /** Only from a node of the last release. Send it with each later request about the place. It gets a provisional place back, if that is lost and has had no rival. */
+  /** always empty */
   receipt: Uint8Array;
   /** of the place; only with a ticket */
   settlement?: Settlement;
@@ -1673,7 +1673,7 @@ export interface SandboxCheckpoint {
   stayOpen: boolean;
   /** if set, the sandbox is not found unless it has this name */
   name: string;
-  /** from the writer's open, if it had one */
+  /** ignored */
   receipt: Uint8Array;
 }
 

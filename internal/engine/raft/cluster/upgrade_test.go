@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // upgraded returns a view in which the nodes with some letters write a later format.
@@ -108,15 +106,5 @@ func TestTheLastUpgradedVoterDoesNotHandOverToBeRemoved(t *testing.T) {
 		if upgraded(urls, "abcd:0").LastingSuccessor(0, "a") == "" {
 			t.Errorf("with %q upgraded, there is no successor", urls)
 		}
-	}
-}
-
-// A node of cb26539d plans in the same way, and carries its plan out if it wins an election.
-func TestNoPlanRemovesTheLastUpgradedVoter(t *testing.T) {
-	bug := knownbug.Open(t, "last-upgraded-voter")
-	f := midUpgrade("a", "bacd:0")
-	f.edit("a", func(n *Node) { n.NodeState = Draining })
-	if change := f.Changes(time.Minute)[0]; change.Action == Remove && change.URL == "a" {
-		bug.Errorf("the plan is %+v", change)
 	}
 }

@@ -276,7 +276,7 @@ class CloseSandboxRequest:
     holder: str = ""
     """the one that opened it"""
     receipt: builtins.bytes = b""
-    """from the open, if it had one"""
+    """ignored"""
     ticket: builtins.bytes = b""
     """As in PinRequest. The reply waits until the bucket has the close, whatever these two fields say."""
     durable: bool = False
@@ -285,7 +285,7 @@ class CloseSandboxRequest:
 @dataclass(frozen=True, kw_only=True)
 class CloseSandboxResponse:
     settlement: Settlement | None = None
-    """only with a ticket; repeat the close until it is settled"""
+    """only with a ticket; it is always settled"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -328,13 +328,13 @@ class ConfirmSandboxRequest:
     holder: str = ""
     """the one that opened it"""
     receipt: builtins.bytes = b""
-    """from the open, if it had one"""
+    """ignored"""
 
 
 @dataclass(frozen=True, kw_only=True)
 class ConfirmSandboxResponse:
     provisional: bool = False
-    """The shard has lost a provisional open, which its receipt may still restore, so ask again. Otherwise the place is promised."""
+    """always false"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1270,9 +1270,9 @@ class OpenedSandbox:
     head: str = ""
     """as in Sandbox"""
     provisional: bool = False
-    """Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended, or a node of the last release, says this."""
+    """Ask ConfirmSandbox before you rely on the place. Only a repeat whose place has ended says this."""
     receipt: builtins.bytes = b""
-    """Only from a node of the last release. Send it with each later request about the place. It gets a provisional place back, if that is lost and has had no rival."""
+    """always empty"""
     settlement: Settlement | None = None
     """of the place; only with a ticket"""
     deposed: bool = False
@@ -1793,7 +1793,7 @@ class SandboxCheckpoint:
     name: str = ""
     """if set, the sandbox is not found unless it has this name"""
     receipt: builtins.bytes = b""
-    """from the writer's open, if it had one"""
+    """ignored"""
 
 
 @dataclass(frozen=True, kw_only=True)

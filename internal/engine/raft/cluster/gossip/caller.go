@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,10 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/transport/socket"
 )
 
-const (
-	fromHeader       = "Tidemark-From"
-	repositoryHeader = "Tidemark-Repository"
-)
+const repositoryHeader = "Tidemark-Repository"
 
 // A Caller identifies who is calling a node: another node, or an operator, who has no URL.
 type Caller struct {
@@ -35,7 +31,7 @@ func (c Caller) Header() http.Header {
 	header := http.Header{repositoryHeader: {string(c.Repository)}}
 	api.StateProtocol(header)
 	if c.URL != "" {
-		header.Set(fromHeader, c.URL)
+		api.StateNodeProtocol(header, c.URL)
 	}
 	c.Clock.stamp(header)
 	return header
@@ -43,7 +39,7 @@ func (c Caller) Header() http.Header {
 
 // CallerOf returns who sent a request.
 func CallerOf(r *http.Request) Caller {
-	return Caller{URL: r.Header.Get(fromHeader), Repository: ids.Repository(r.Header.Get(repositoryHeader))}
+	return Caller{URL: r.Header.Get(api.FromHeader), Repository: ids.Repository(r.Header.Get(repositoryHeader))}
 }
 
 // NewHTTP returns a client that speaks HTTP/1.1, so that when a call times out, its stalled
@@ -70,17 +66,11 @@ func (c Caller) Call(ctx context.Context, method, url string, answer any) error 
 	if err != nil {
 		return err
 	}
-	if response.StatusCode == http.StatusNotFound {
-		return fmt.Errorf("%s: %w: %.300s", url, ErrUnknownCall, strings.TrimSpace(string(body)))
-	}
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s: %.2000s", url, strings.TrimSpace(string(body)))
 	}
 	return json.Unmarshal(body, answer)
 }
-
-// ErrUnknownCall is what a Call gets from a version that does not have its path.
-var ErrUnknownCall = errors.New("the node does not know that call")
 
 // Answer writes the answer to a Call.
 func Answer(w http.ResponseWriter, answer any, err error) {

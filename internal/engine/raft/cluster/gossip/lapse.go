@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"time"
+
+	"github.com/tidemark/tidemark/api"
 )
 
 // A node that is resumed from a snapshot of its memory has forgotten votes and acknowledgements, and has not restarted.
@@ -76,7 +78,7 @@ func (p *Peers) CheckClock(header http.Header) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.checkClock(header.Get(fromHeader), other)
+	p.checkClock(header.Get(api.FromHeader), other)
 }
 
 // checkClock is called with mu locked.
