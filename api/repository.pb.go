@@ -2028,7 +2028,7 @@ type PinRequest struct {
 	// as its head. It is not compared when the token is retried.
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
 	// Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it.
-	// A request with no ticket waits anyway, unless the nodes have wait_for_store = "never".
+	// A request with no ticket waits anyway.
 	Durable bool   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`
 	Ticket  []byte `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"` // from TakeTicket; a retry may change it
 	// Says that the sender has given the request up, and repeats it only to release its hold.

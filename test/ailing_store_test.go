@@ -104,22 +104,6 @@ func TestAStoreThatTakesSecondsForEachRequestStillConfirms(t *testing.T) {
 	}
 }
 
-func TestLayersAreAddedAfterAChangeOfLeaderWhileTheBucketIsDown(t *testing.T) {
-	t.Parallel()
-	w, ways := startWithAilingStores(t, 3, neverWaitForStore)
-	spec := w.publish("", 1).layers[0].Spec
-	leader := w.leadingNode(0)
-	for i := range ways {
-		ways[i].fail(http.StatusServiceUnavailable, func(*http.Request) bool { return true })
-		defer ways[i].heal()
-	}
-	leader.Kill()
-	_, err := w.sdk.Raw().AddLayers(w.within(15*time.Second), &api.AddLayersRequest{Token: token(), Holder: w.host.ID(), Layers: []*api.LayerSpec{spec}})
-	if err != nil {
-		t.Errorf("the new leader adds no layer: %v", err)
-	}
-}
-
 func TestAKeyThatFailsItsWholeDeleteRequestKeepsNoOtherLayer(t *testing.T) {
 	t.Parallel()
 	w, ways := startWithAilingStores(t, 1)

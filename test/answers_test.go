@@ -44,9 +44,10 @@ func TestThreeOldDisksForgetNoAcknowledgedDecision(t *testing.T) {
 	}
 }
 
-func TestResumesByNameGoOnWhileTheBucketIsDown(t *testing.T) {
+func TestResumesByNameNeedNoWriteToTheBucket(t *testing.T) {
 	t.Parallel()
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2, Configure: neverWaitForStore})
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2, Configure: withoutLease})
+	w.check(w.host.TakeTicket(w.ctx))
 	family := w.popularOn(0)
 	template := family[0]
 	other := w.publishOnShard(1)
@@ -71,17 +72,16 @@ func TestResumesByNameGoOnWhileTheBucketIsDown(t *testing.T) {
 	w.expect(named == template.Id, named)
 	ask(w, bare.GetSnapshot, &api.GetSnapshotRequest{Snapshot: named})
 	hold := w.pin(named)
-	ask(w, bare.GetHold, &api.GetHoldRequest{Hold: hold.ID()})
 	w.pin(family[1].Id) // The deletion that failed has left no trace.
-	abroad := w.addAbroad(template)
+	draft := w.add(other.Head, randomLayers(1)...)
 	w.check(hold.Release(w.ctx))
-	w.check(abroad.Upload(w.ctx))
-	wantOutage(bare.Publish(w.ctx, &api.PublishRequest{Token: token(), Holder: w.host.ID(), Head: abroad.Layers()[0].Id}))
+	w.check(draft.Upload(w.ctx))
+	wantOutage(bare.Publish(w.ctx, &api.PublishRequest{Token: token(), Holder: w.host.ID(), Head: draft.Layers()[0].Id}))
 
 	refusing.Store(false)
-	snapshot, err := abroad.Publish(w.ctx, "", nil)
+	snapshot, err := draft.Publish(w.ctx, "", nil)
 	w.check(err)
-	w.restore(saved{snapshot, abroad.Layers()})
+	w.restore(saved{snapshot, draft.Layers()})
 	ask(w, w.sdk.Raw().SetName, move)
 	named = ask(w, bare.GetName, &api.GetNameRequest{Name: "vm:latest"}).Snapshot
 	w.expect(named == other.Id, named)

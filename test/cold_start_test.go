@@ -21,22 +21,26 @@ var coldShards = flag.Int("cold-shards", 8, "how many shards start cold while th
 // the wait. Meanwhile a host forks a popular snapshot, which makes links between the shards.
 func TestDeletionResumesAfterACrashWhileLeadersKeepMoving(t *testing.T) {
 	t.Parallel()
-	crashWhileLeadersMove(t, config.WaitAlways)
+	crashWhileLeadersMove(t, local.Options{Configure: alwaysWaitForStore}, false)
 }
 
-// Shards that never wait must also come to agree in that time, so that an operator can end their pause.
+// Shards that never waited must also come to agree in that time, so that an operator can end their pause.
 func TestAnOperatorResumesDeletionWhileLeadersKeepMoving(t *testing.T) {
 	t.Parallel()
-	crashWhileLeadersMove(t, config.WaitNever)
+	crashWhileLeadersMove(t, neverWaiting(t, local.Options{}), true)
 }
 
-func crashWhileLeadersMove(t *testing.T, waitForStore string) {
+func crashWhileLeadersMove(t *testing.T, o local.Options, hasNeverWaited bool) {
 	const period = 2 * time.Second
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: *coldShards, Configure: func(_ int, c *config.Node) {
+	waiting := o.Configure
+	o.Nodes = 3
+	o.Shards = *coldShards
+	o.Configure = func(i int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Testing.RecordEvery = period
-		c.WaitForStore = waitForStore
-	}}))
+		waiting(i, c)
+	}
+	w := enter(t, localtest.Start(t, o))
 	kept := w.publishMany(4)
 	for i := range 8 * *coldShards {
 		kept = append(kept, w.publish(kept[i%4].Head, 1))
@@ -47,6 +51,9 @@ func crashWhileLeadersMove(t *testing.T, waitForStore string) {
 	}
 	kept = kept[4:]
 	w.killAll()
+	if hasNeverWaited {
+		w.upgradeAtNextStart()
+	}
 	w.startAll()
 	began := time.Now()
 
@@ -83,7 +90,7 @@ func crashWhileLeadersMove(t *testing.T, waitForStore string) {
 		w.delete(s)
 		layers = append(layers, s.layers...)
 	}
-	if waitForStore != config.WaitAlways {
+	if hasNeverWaited {
 		w.wantStored(garbage...)
 		w.cli(0, "gc", "resume", "--unclean-stop", "--timeout", timeout.String())
 	}

@@ -13,9 +13,10 @@ import (
 func TestTheCollectorsStatusHidesNoPauseAfterACrash(t *testing.T) {
 	t.Parallel()
 	const shards, callersOfEach = 4, 4
-	w, _ := startRefusingRecords(t, local.Options{Nodes: 3, Shards: shards, Configure: neverWaitForStore})
+	w, _ := startRefusingRecords(t, neverWaiting(t, local.Options{Nodes: 3, Shards: shards}))
 	w.publishOnEveryShard()
 	w.killAll()
+	w.upgradeAtNextStart()
 	var callers sync.WaitGroup
 	for i := range uint32(shards * callersOfEach) {
 		callers.Go(func() {

@@ -44,7 +44,7 @@ func TestRotatingTheMasterKey(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
-		c.WaitForStore = config.WaitNever   // so that pins go on without the bucket
+		c.Testing.WithoutLease = true       // so that pins go on without the bucket
 		c.Testing.RecordEvery = time.Second // a restored cluster waits for three of these
 	}})
 	t.Run("KeysWithTheBucketDown", func(t *testing.T) { keysWithTheBucketDown(enter(t, cluster)) })
@@ -403,6 +403,7 @@ func (w *world) pushAndCompare(dir, parent string, data []byte) (string, error) 
 
 // Every node restarts while the bucket is down, so whichever grants the pin has had only its own copy of the keyring.
 func keysWithTheBucketDown(w *world) {
+	w.check(w.host.TakeTicket(w.ctx))
 	snapshot := w.pushFile(files.PushOptions{}, "disk", noise(block))
 	key := w.pin(snapshot.Id).EncryptionKey()
 	bucket := w.cluster.Stores()[0]

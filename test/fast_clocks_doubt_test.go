@@ -9,16 +9,17 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/local"
 )
 
 func TestTwoFastClocksGetALostPinNoOtherAnswer(t *testing.T) {
 	t.Parallel()
 	const ahead = time.Minute
 	clock := filepath.Join(t.TempDir(), "clock")
-	w, lose := startDoubtingWith(t, func(i int, c *config.Node) {
+	w, lose := startDoubtingWith(t, local.Options{Configure: func(i int, c *config.Node) {
 		withoutLease(i, c)
 		c.Testing.ClockFile = clock
-	})
+	}})
 	calls, holder := w.sdk.Raw(), w.host.ID()
 	pin := &api.PinRequest{Holder: holder, Target: &api.PinRequest_Snapshot{Snapshot: w.publishDurably().Id}}
 	pin.Ticket = ask(w, calls.TakeTicket, &api.TakeTicketRequest{Token: token(), Holder: holder, Journal: "never answers"}).Ticket

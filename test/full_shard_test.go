@@ -20,20 +20,22 @@ import (
 
 // No pin or release is retried, so none may be refused.
 func TestAFullShardOfPublishesRefusesNoPin(t *testing.T) {
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: neverWaitForStore}))
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: withoutLease}))
+	ticket := w.takeTicket()
 	base := w.publish("", 1)
 	trunk, stop := w.fillShardWithPublishes()
 	defer stop()
 	for range 50 {
-		pinned, err := trunk.Pin(w.ctx, &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: base.Id}})
+		pinned, err := trunk.Pin(w.ctx, &api.PinRequest{Token: token(), Holder: w.host.ID(), Ticket: ticket, Target: &api.PinRequest_Snapshot{Snapshot: base.Id}})
 		w.check(err)
-		w.check(failure(trunk.Release(w.ctx, &api.ReleaseRequest{Hold: pinned.Hold.Id})))
+		w.check(failure(trunk.Release(w.ctx, &api.ReleaseRequest{Hold: pinned.Hold.Id, Ticket: ticket})))
 	}
 }
 
 // All three nodes share one core. The SDK may retry, but must get through, and publish again afterwards.
 func TestAFullShardOfPublishesMakesProgressOnOneCore(t *testing.T) {
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: neverWaitForStore}))
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: withoutLease}))
+	w.check(w.host.TakeTicket(w.ctx))
 	base := w.publish("", 1)
 	w.confineToOneCore()
 	_, stop := w.fillShardWithPublishes()

@@ -6,9 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
@@ -52,22 +50,6 @@ func TestAFurtherBucketThatTakesNoWritesIsSentNoMoreRecords(t *testing.T) {
 	further.heal()
 	w.waitUntilGone(doomed.layers...)
 	w.restore(w.publish("", 2))
-}
-
-func TestLayersAreAddedAfterAChangeOfLeaderWhileAFurtherBucketIsDown(t *testing.T) {
-	t.Parallel()
-	w, further := startWithAFurtherBucket(t, 3, neverWaitForStore)
-	spec := w.publish("", 1).layers[0].Spec
-	add := func() string {
-		added, err := w.sdk.Raw().AddLayers(w.within(30*time.Second), &api.AddLayersRequest{Token: token(), Holder: w.host.ID(), Layers: []*api.LayerSpec{spec}})
-		w.check(err)
-		return added.Layers[0].Key
-	}
-	further.fail(http.StatusServiceUnavailable, anyRequest)
-	defer further.heal()
-	before := add()
-	w.leadingNode(0).Kill()
-	w.expect(add() != before, "two leaders to give out one key")
 }
 
 func TestARollingRestartWhileABucketIsDownLeavesTheOtherBucketsShardServing(t *testing.T) {

@@ -90,12 +90,13 @@ func TestALostReleaseIsRepeated(t *testing.T) {
 // A holder discards its receipt on this answer, which a group that cannot ship may have no right to give.
 func TestOnlyAGroupThatShipsSaysDurablyThatAHoldHasEnded(t *testing.T) {
 	t.Parallel()
-	w, lose := startDoubtingWith(t, neverWaitForStore)
+	w, lose := startDoubting(t)
+	ticket := w.takeTicket()
 	base := w.publishDurably()
 	hold, err := w.enrolledHost().Pin(w.ctx, base.Id)
 	w.check(err)
 	lose(func() {
-		ask(w, w.sdk.Raw().Release, &api.ReleaseRequest{Hold: hold.ID()})
+		ask(w, w.sdk.Raw().Release, &api.ReleaseRequest{Hold: hold.ID(), Ticket: ticket})
 		_, err := w.sdk.Raw().GetHold(w.within(time.Second), &api.GetHoldRequest{Hold: hold.ID(), Durable: true})
 		w.wantError(err, api.Unavailable)
 	})

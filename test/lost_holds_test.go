@@ -222,7 +222,7 @@ func TestAttachReplacesALostHoldThatItWasGiven(t *testing.T) {
 // A fence is for good. The pause after an unclean stop must not let a fenced holder's holds come back under another holder.
 func TestAFencedHoldIsNotTakenForALostOne(t *testing.T) {
 	t.Parallel()
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Secure: true, Configure: neverWaitForStore}))
+	w := enter(t, localtest.Start(t, neverWaiting(t, local.Options{Nodes: 3, Shards: 1, Secure: true})))
 	ada := w.newTenant()
 	snapshot := w.publishAs(ada)
 	m := w.newMachine()
@@ -233,6 +233,7 @@ func TestAFencedHoldIsNotTakenForALostOne(t *testing.T) {
 	renew.Proof = renewed.Renewal.Proof
 	w.cli(0, "fence", m.ID(), "--reason", "it is off", "--even-if-alive", "--yes")
 	w.killAll()
+	w.upgradeAtNextStart()
 	w.startAll()
 	w.waitForStatus(1, endsThePause)
 

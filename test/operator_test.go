@@ -68,7 +68,7 @@ func TestARestoreNeedsTheShardsThatWereAddedAfterTheBackup(t *testing.T) {
 
 func TestOldDisksThatWinTheRecordNoticeTheirLostLayers(t *testing.T) {
 	t.Parallel()
-	w, store := startOwned(t, local.Options{Nodes: 1, Shards: 1, Configure: neverWaitForStore})
+	w, store := startOwned(t, neverWaiting(t, local.Options{Nodes: 1, Shards: 1}))
 	node := w.cluster.Nodes()[0]
 	held := w.publish("", 1)
 	// The commits that will be lost must not reach the record.
@@ -85,6 +85,7 @@ func TestOldDisksThatWinTheRecordNoticeTheirLostLayers(t *testing.T) {
 	w.wantError(err, api.Unavailable)
 	later := saved{layers: draft.Layers()}
 	node.Kill()
+	w.upgradeAtNextStart()
 
 	w.swapDirs(".old")
 	store.stop()

@@ -111,7 +111,8 @@ func TestALeaderWithoutTheStoreHandsOver(t *testing.T) {
 // The nodes lose the store one after another, and get it back in the same way.
 func TestLeadersStayWhileTheStoreIsDownForAll(t *testing.T) {
 	t.Parallel()
-	w, proxies := startWithProxies(t, config.EngineRaft, neverWaitForStore)
+	w, proxies := startWithProxies(t, config.EngineRaft, withoutLease)
+	w.check(w.host.TakeTicket(w.ctx))
 	bases := w.publishOnEveryShard()
 	pinFor := func(d time.Duration) {
 		for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
@@ -153,7 +154,8 @@ func (w *world) logOf(p *local.Process) string {
 // made beside them on the same connection, with no retry, and none may be refused.
 func TestPublishesThatWaitForTheStoreLeaveRoomForPins(t *testing.T) {
 	t.Parallel()
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: neverWaitForStore}))
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: withoutLease}))
+	ticket := w.takeTicket()
 	base := w.publish("", 1)
 	draft := w.add("", randomLayers(1)...)
 	leader := w.leadingNode(0)
@@ -180,9 +182,9 @@ func TestPublishesThatWaitForTheStoreLeaveRoomForPins(t *testing.T) {
 	} {
 		pinAndRelease := func() {
 			for range 50 {
-				pinned, err := route.service.Pin(w.ctx, &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: base.Id}})
+				pinned, err := route.service.Pin(w.ctx, &api.PinRequest{Token: token(), Holder: w.host.ID(), Ticket: ticket, Target: &api.PinRequest_Snapshot{Snapshot: base.Id}})
 				if err == nil {
-					_, err = route.service.Release(w.ctx, &api.ReleaseRequest{Hold: pinned.Hold.Id})
+					_, err = route.service.Release(w.ctx, &api.ReleaseRequest{Hold: pinned.Hold.Id, Ticket: ticket})
 				}
 				if err != nil {
 					t.Fatalf("on %s: %v", route.name, err)

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"net/http"
@@ -16,7 +15,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
@@ -68,7 +66,6 @@ func startOwned(t *testing.T, o local.Options) (*world, *liar) {
 }
 
 func alwaysWaitForStore(_ int, c *config.Node) { c.WaitForStore = config.WaitAlways }
-func neverWaitForStore(_ int, c *config.Node)  { c.WaitForStore = config.WaitNever }
 
 func (w *world) startAll() {
 	for _, node := range w.cluster.Nodes() {
@@ -123,10 +120,9 @@ func TestACopyOfTheCatalogDeletesNothing(t *testing.T) {
 
 func TestACopyOfACatalogThatDoesNotWaitDeletesNothing(t *testing.T) {
 	t.Parallel()
-	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2, Configure: neverWaitForStore})
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2})
 	w.runACopyOfTheCatalog(func() {
 		w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
-		w.cli(0, "gc", "resume", "--unclean-stop")
 	})
 }
 
@@ -212,7 +208,7 @@ func TestOldDisksAreRecoveredOnlyOnAnOperatorsWord(t *testing.T) {
 
 func TestTheLossOfAMajorityOfDisksDeletesNothing(t *testing.T) {
 	t.Parallel()
-	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2, Configure: neverWaitForStore})
+	w, _ := startOwned(t, neverWaiting(t, local.Options{Nodes: 3, Shards: 2}))
 	kept := w.publishOnEveryShard()
 	nodes := w.cluster.Nodes()
 	time.Sleep(time.Second) // so that the first node has them
@@ -222,6 +218,7 @@ func TestTheLossOfAMajorityOfDisksDeletesNothing(t *testing.T) {
 		node.Kill()
 		w.check(os.RemoveAll(node.Dir))
 	}
+	w.upgradeAtNextStart()
 	w.startAll()
 	const lost = ": most replicas have lost their logs"
 	w.waitForStatus(1, "shard 0 on "+nodes[0].URL+lost, "shard 1 on "+nodes[0].URL+lost, "run `tidemark recover`")
@@ -335,7 +332,8 @@ func TestFalse404sDuringARecoveryLoseNothing(t *testing.T) {
 
 func TestADeletedRecordStopsDeletionUntilASalvage(t *testing.T) {
 	t.Parallel()
-	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1, Configure: neverWaitForStore})
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 1, Configure: withoutLease})
+	w.check(w.host.TakeTicket(w.ctx))
 	kept := w.publish("", 1)
 	garbage := w.publish("", 1)
 	last := w.pin(garbage.Id)
@@ -357,31 +355,6 @@ func TestADeletedRecordStopsDeletionUntilASalvage(t *testing.T) {
 	w.resumeSalvaged()
 	w.waitUntilGone(garbage.layers...)
 	w.restore(kept)
-}
-
-func TestPinsGoOnAfterAFailoverWithTheBucketDown(t *testing.T) {
-	t.Parallel()
-	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 1, Configure: neverWaitForStore})
-	kept, other := w.publish("", 1), w.publish("", 1)
-	bucket := w.cluster.Stores()[0]
-	bucket.Kill()
-	before := w.add(kept.Head, client.Bytes("disk", []byte("before")))
-	leader := w.leaderOf(0)
-	for _, node := range w.cluster.Nodes() {
-		if node.URL == leader {
-			node.Kill()
-		}
-	}
-	hold := w.pin(kept.Id)
-	after := w.add(kept.Head, client.Bytes("disk", []byte("after")))
-	w.expect(after.Layers()[0].Key != before.Layers()[0].Key, "two leaders to give out one key")
-	w.wantError(w.sdk.DeleteSnapshot(w.within(time.Second), other.Id), api.Unavailable)
-	w.restart(bucket)
-	for _, draft := range []*client.Draft{before, after} {
-		w.check(failure(draft.Publish(w.ctx, w.namespace(), nil)))
-	}
-	w.check(errors.Join(readAll(w.ctx, hold), hold.Release(w.ctx)))
-	w.restore(w.publish(kept.Head, 1))
 }
 
 // Each layer of a chain used to start its wait when its child had gone.

@@ -116,17 +116,19 @@ func TestARecoveryPausesWhateverFollows(t *testing.T) {
 	w.expect(w.collector(0).Paused == "", w.collector(0))
 }
 
-// Nothing skips the start gate, not even a restart of the process alone.
+// The dead node may have the only copy of a hold that was answered early, and whose holder has no ticket.
 func TestARestartBesideADeadNodeWaitsAndSaysWhatToDo(t *testing.T) {
 	t.Parallel()
-	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 1, Configure: neverWaitForStore})
+	w, _ := startOwned(t, neverWaiting(t, local.Options{Nodes: 3, Shards: 1}))
 	w.waitForStatus(0, "All is well")
-	restarted := w.cluster.Nodes()[0]
 	dead := w.cluster.Nodes()[2]
 	dead.Kill()
 	kept := w.publish("", 1)
-	restarted.Kill()
-	w.check(restarted.Start())
+	w.killAll()
+	w.upgradeAtNextStart()
+	for _, node := range w.cluster.Nodes()[:2] {
+		w.start(node)
+	}
 	w.waitForStatus(1, "waiting for "+dead.URL, "start a node with an empty dir at the same url")
 
 	w.check(os.RemoveAll(dead.Dir))

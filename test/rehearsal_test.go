@@ -70,7 +70,7 @@ func TestARestoreRefusesANodeThatHasNoMajority(t *testing.T) {
 // acknowledged, and it can do no harm when it wakes, even if it does not find out why.
 func TestAClusterThatWakesDuringASalvageNeitherShipsNorDeletes(t *testing.T) {
 	t.Parallel()
-	w, store := startOwned(t, local.Options{Nodes: 1, Shards: 1, Configure: neverWaitForStore})
+	w, store := startOwned(t, local.Options{Nodes: 1, Shards: 1, Configure: withoutLease})
 	kept := w.publish("", 1)
 	node := w.cluster.Nodes()[0]
 	node.Freeze()

@@ -214,13 +214,14 @@ func TestOneCopyAnswersNothingWithoutItsRecord(t *testing.T) {
 // Three replicas grant while the record cannot be written, so their old disks win it, and are in doubt.
 func TestThreeSlightlyOldDisksDeleteNothing(t *testing.T) {
 	t.Parallel()
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 1, Configure: neverWaitForStore})
+	w, refusing := startRefusingRecords(t, neverWaiting(t, local.Options{Nodes: 3, Shards: 1}))
 	base := w.publish("", 2)
 	w.waitForStatus(0, "All is well")
 	w.stopRecords(refusing)
 	w.copyRunningDirs(".old")
 	w.pin(base.Id)
 	w.killAll()
+	w.upgradeAtNextStart()
 	refusing.Store(false)
 	w.rollBack(".old")
 
@@ -306,7 +307,7 @@ func TestASlowStopPausesNoDeletion(t *testing.T) {
 // their records, and then grant, but delete nothing older until an operator vouches for the caller with no ticket.
 func TestOnlyAnUncleanStopPausesDeletion(t *testing.T) {
 	t.Parallel()
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2, Configure: neverWaitForStore})
+	w, refusing := startRefusingRecords(t, neverWaiting(t, local.Options{Nodes: 3, Shards: 2}))
 	garbage := w.publishOnEveryShard()
 	for _, node := range w.cluster.Nodes() {
 		node.Stop()
@@ -321,6 +322,7 @@ func TestOnlyAnUncleanStopPausesDeletion(t *testing.T) {
 	w.waitForStatus(0, "All is well")
 
 	w.killAll()
+	w.upgradeAtNextStart()
 	refusing.Store(true)
 	w.startAll()
 	w.waitForStatus(1, cannotClaim)
@@ -347,13 +349,12 @@ func TestOnlyAnUncleanStopPausesDeletion(t *testing.T) {
 // and a fence were not acknowledged, since the bucket lacked them. Afterwards the name keeps its snapshot, the fence holds, and nothing leaks.
 func TestShardsAgreeAgainAfterLostCommits(t *testing.T) {
 	t.Parallel()
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 2, Shards: 2, Configure: func(_ int, c *config.Node) {
+	w, refusing := startRefusingRecords(t, neverWaiting(t, local.Options{Nodes: 2, Shards: 2, Configure: func(_ int, c *config.Node) {
 		c.Replicas = 1
-		c.WaitForStore = config.WaitNever
 		c.Collector.MarkRest = 200 * time.Millisecond
 		c.Collector.ReconcileRest = time.Second
 		c.Collector.RetentionRest = 200 * time.Millisecond
-	}})
+	}}))
 	eventually(w, "each node has a shard", func() bool { return w.leaderOf(0) != w.leaderOf(1) })
 	w.waitForStatus(0, "All is well")
 	machine := w.leadingNode(1)
@@ -384,10 +385,11 @@ func TestShardsAgreeAgainAfterLostCommits(t *testing.T) {
 	w.wantError(w.sdk.Fence(w.within(2*time.Second), zombie.ID(), "powered off"), api.Unavailable)
 	lost := w.addAbroad(family[0])
 	w.check(lost.Upload(w.ctx))
-	machine.Kill()
+	w.killAll()
+	w.upgradeAtNextStart()
 	refusing.Store(false)
 	w.check(errors.Join(os.RemoveAll(machine.Dir), os.Rename(machine.Dir+".old", machine.Dir)))
-	w.start(machine)
+	w.startAll()
 
 	w.waitForStatus(1, "doubting", endsThePause)
 	w.cli(0, "fsck")

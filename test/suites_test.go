@@ -3,10 +3,6 @@ package test
 import (
 	"testing"
 	"time"
-
-	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/local"
-	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 type scenario struct {
@@ -48,16 +44,6 @@ func TestOneNode(t *testing.T) {
 		{"EveryCall", everyCallOnEveryNode},
 		{"WrongPlaces", wrongPlaces},
 	})
-}
-
-// TestOneCopyAnswersNothingWithoutItsRecord has the outage of a node that does wait.
-func TestStoreOutageOfOneNodeThatDoesNotWait(t *testing.T) {
-	t.Parallel()
-	storeOutage(enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Configure: func(_ int, c *config.Node) {
-		c.CacheMiB = 32
-		c.WaitForStore = config.WaitNever
-		c.Collector = config.Collector{TokenWindow: time.Hour, MarkRest: 200 * time.Millisecond, ReconcileRest: time.Second}
-	}})))
 }
 
 func TestHostsAndUsers(t *testing.T) {

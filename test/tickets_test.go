@@ -14,13 +14,15 @@ import (
 
 // startDoubting returns a function that runs some calls, and then has the shard lose them.
 func startDoubting(t *testing.T) (_ *world, lose func(calls func())) {
-	return startDoubtingWith(t, withoutLease)
+	return startDoubtingWith(t, local.Options{Configure: withoutLease})
 }
 
 func withoutLease(_ int, c *config.Node) { c.Testing.WithoutLease = true }
 
-func startDoubtingWith(t *testing.T, configure func(int, *config.Node)) (_ *world, lose func(calls func())) {
-	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 1, Configure: configure})
+func startDoubtingWith(t *testing.T, o local.Options) (_ *world, lose func(calls func())) {
+	o.Nodes = 3
+	o.Shards = 1
+	w, refusing := startRefusingRecords(t, o)
 	return w, func(calls func()) {
 		w.stopRecords(refusing)
 		w.copyRunningDirs(".old")
@@ -31,7 +33,12 @@ func startDoubtingWith(t *testing.T, configure func(int, *config.Node)) (_ *worl
 	}
 }
 
-// publishDurably publishes a layer with no early grant, so the flag for callers with no ticket stays clear.
+// takeTicket returns a ticket of the world's holder, for bare calls.
+func (w *world) takeTicket() []byte {
+	return ask(w, w.sdk.Raw().TakeTicket, &api.TakeTicketRequest{Token: token(), Holder: w.host.ID(), Journal: "/bare/calls"}).Ticket
+}
+
+// publishDurably publishes a layer with no early grant.
 func (w *world) publishDurably() saved {
 	data := []byte(token())
 	specs := []*api.LayerSpec{client.Bytes("memory", data).Spec}
@@ -100,7 +107,8 @@ func TestAHolderWithATicketGetsItsLostGrantsBack(t *testing.T) {
 
 func TestACallerWithNoTicketGetsItsLostHoldBackWithItsProof(t *testing.T) {
 	t.Parallel()
-	w, lose := startDoubtingWith(t, neverWaitForStore)
+	w, lose := startDoubtingWith(t, neverWaiting(t, local.Options{}))
+	w.upgradeAtNextStart()
 	base := w.publishDurably()
 	garbage := w.publishDurably()
 	pin := func() *api.PinResponse {

@@ -28,8 +28,6 @@ func startFleetWith(t *testing.T, set func(*config.Node)) *fleet {
 	return startWorldWith(t, open, local.Options{Nodes: 3, Shards: 2, Configure: func(_ int, c *config.Node) { set(c) }}).startFleet()
 }
 
-func neverWaitForStore(c *config.Node) { c.WaitForStore = config.WaitNever }
-
 func (w *world) start(nodes ...*local.Process) {
 	for _, node := range nodes {
 		w.check(node.Start())
@@ -225,34 +223,6 @@ func TestARestartThatCouldLoseAHoldWaits(t *testing.T) {
 	f.finish()
 }
 
-func TestARestartWaitsForEveryVoterIfCallersWithNoTicketAreAnsweredEarly(t *testing.T) {
-	f := startWorld(t, 3, open, neverWaitForStore).startFleet()
-	nodes := f.cluster.Nodes()
-	f.survive("WithACallerThatHasNoTicket", func(t *trial) {
-		other, err := t.sdk.Register(t.ctx, "other", "boot")
-		t.check(err)
-		first, err := other.Pin(t.ctx, t.template)
-		t.check(err)
-		nodes[2].Kill()
-		t.awaitRounds()
-		t.refusingHeads.Store(true)
-		t.copyRunningDir(nodes[1])
-		early, err := other.Pin(t.ctx, t.snapshot)
-		t.check(err)
-		t.startUnshippedVMs()
-		t.rollBack(nodes[1])
-		t.start(nodes[1:]...)
-		t.wantWaitingFor(nodes[0])
-		t.start(nodes[0])
-		if holds := t.holds(other.ID()); holds != 2 {
-			t.Fatalf("the caller has %d of its 2 holds", holds)
-		}
-		t.check(errors.Join(first.Release(t.ctx), early.Release(t.ctx)))
-		t.run("gc", "resume", "--unclean-stop")
-	})
-	f.finish()
-}
-
 // startCuttingTap returns a way to the bucket, and a switch that closes it to nodes but not to hosts.
 func startCuttingTap(t *testing.T) (*storetap.Tap, *atomic.Bool) {
 	var cutOff atomic.Bool
@@ -323,17 +293,12 @@ func TestAFleetOutlastsARecoveryBesideARunningMajority(t *testing.T) {
 func TestAFleetOutlastsAnOutageOfTheBucket(t *testing.T) { outlastOutage(t, 3*time.Second) }
 
 func outlastOutage(t *testing.T, length time.Duration) {
-	f := startFleetWith(t, neverWaitForStore)
+	f := startFleetWith(t, func(*config.Node) {})
 	f.survive("Outage", func(t *trial) {
 		t.startVMs()
 		store := t.cluster.Stores()[0]
 		store.Kill()
-		for began, resumes := time.Now(), 0; resumes == 0 || time.Since(began) < length; resumes++ {
-			for _, h := range t.hosts {
-				h.open("resumed", t.template)
-				t.wantFile(h.Path("resumed", "disk"), t.content)
-				h.close("resumed")
-			}
+		for began, tries := time.Now(), 0; tries == 0 || time.Since(began) < length; tries++ {
 			_, err := t.sdk.Raw().ConfirmGroup(t.within(time.Second), &api.ConfirmGroupRequest{})
 			t.wantError("a call that needs the bucket", err, api.Unavailable)
 		}

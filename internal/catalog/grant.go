@@ -204,8 +204,6 @@ type Add struct {
 	// FewSiblings says that the parent was just seen to have few children, so the new layers
 	// stay on this shard without another count. It affects only placement, so it may be wrong.
 	FewSiblings bool
-	// EarlyForward says that adds must go on without the bucket, so not even a forward waits for it.
-	EarlyForward bool
 }
 
 // onlyKeepsTerms reports whether the request is for the empty layer whose hold keeps a grant until the next checkpoint.
@@ -287,8 +285,7 @@ func (tx *Tx) Add(req Add) (Added, error) {
 	}
 	if err == nil && rec.Outcome == schema.OutcomeForwarded {
 		// No receipt restores a forward. If it were lost, a repeat would be decided afresh, although the other shard has the layers.
-		mayBeEarly := req.EarlyForward || req.Unwanted
-		if req.Durable || !mayBeEarly {
+		if req.Durable || !req.Unwanted {
 			tx.RestsOnItself()
 		}
 		tx.NeedsNoLease = req.Unwanted

@@ -28,24 +28,20 @@ func (tx *Tx) restOnGrant(stamp uint64, caller Caller) {
 		tx.RestsOn(stamp)
 	case caller.Unwanted:
 		tx.NeedsNoLease = true
-	case caller.HasTicket, !tx.IsEarly(), tx.State.Shipped(stamp):
-	default: // Whatever history survives must know that an operator is needed (H1).
-		tx.AdmitOthers(true)
-		tx.RestsOn(tx.State.Doubt.Others.Stamp)
+	case !caller.HasTicket: // It could not restore the grant (H1).
+		tx.RestsOn(stamp)
 	}
 }
 
-// mayBeRestoredUnshipped is false for a hold that was never lost, so that renewing a durable one sets no flag for others.
+// mayBeRestoredUnshipped is false for a hold that was never lost, so that renewing a durable one does not wait.
 func (tx *Tx) mayBeRestoredUnshipped(serial uint64) bool {
 	return !tx.State.Shipped(tx.State.Shipping.Restored) && tx.InGap(serial)
 }
 
-// AdmitOthers sets or clears the flag that lets callers with no ticket have early grants.
-func (tx *Tx) AdmitOthers(admitted bool) {
-	others := &tx.State.Doubt.Others
-	if others.Admitted != admitted {
-		others.Admitted = admitted
-		others.Stamp = tx.Stamp()
+// ClearOthers clears the flag that says that callers with no ticket have had early grants. It still counts until this is shipped.
+func (tx *Tx) ClearOthers() {
+	if others := &tx.State.Doubt.Others; others.Admitted {
+		*others = schema.Others{Stamp: tx.Stamp()}
 	}
 }
 

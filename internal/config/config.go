@@ -76,11 +76,6 @@ type Node struct {
 	// WaitAlways makes ticket holders wait too, which spares the shard its doubt after an unclean stop. It is off
 	// because every call then waits for the bucket. Use it if the disks of most replicas could be rolled back
 	// together. See journal/bugs/all-disks-of-a-replicated-shard-go-back.md.
-	//
-	// WaitNever answers every caller early and with no lease, so that pins, releases and reads go on without the
-	// bucket. It is off because old or lost disks then lose answered holds, nodes that a recovery has replaced give
-	// stale answers, and every unclean stop needs an operator. Use it only where service during an outage matters
-	// more than that. See journal/bugs/an-answered-hold-was-lost-without-a-ticket.md and journal/bugs/deposed-nodes-went-on-answering.md.
 	WaitForStore string `toml:"wait_for_store,omitempty"`
 	// CacheMiB bounds the cache for the rows that are not kept in memory.
 	CacheMiB int `toml:"cache_mib"`
@@ -116,14 +111,13 @@ type Node struct {
 // The values of Node.WaitForStore.
 const (
 	WaitAlways = "always"
-	WaitNever  = "never"
 	// WaitOthers means the same as no value.
 	WaitOthers = "others"
 )
 
 // WaitsForStore reports whether the answers of a shard with this many voters wait for the bucket.
 func (n *Node) WaitsForStore(voters int) bool {
-	return n.WaitForStore == WaitAlways || n.WaitForStore != WaitNever && voters < 3
+	return n.WaitForStore == WaitAlways || voters < 3
 }
 
 // Store is a bucket and the way to reach it.
@@ -229,7 +223,7 @@ type Testing struct {
 	// wait protects a running cluster from a copy of its disks. Set it only in tests. journal/product-and-lab.md
 	// says why the product refuses it, and no entry is about the setting itself.
 	RecordEvery time.Duration `toml:"record_every,omitzero"`
-	// WithoutLease lets leaders answer with no lease, as WaitNever does, but changes nothing else.
+	// WithoutLease lets leaders answer with no lease, so that early answers go on while the bucket takes no writes.
 	//
 	// A test can then lose ticket holders' answers from an outage of any length, with no race against the lease. It is off
 	// because deposed nodes then give stale answers. Set it only in tests. See journal/bugs/deposed-nodes-went-on-answering.md.
@@ -363,8 +357,10 @@ func (n *Node) complete() error {
 		}
 	}
 	switch {
-	case !slices.Contains([]string{"", WaitAlways, WaitNever, WaitOthers}, n.WaitForStore):
-		return fmt.Errorf("wait_for_store: use %q, %q or %q, or leave it out", WaitAlways, WaitOthers, WaitNever)
+	case n.WaitForStore == "never":
+		return errors.New(`wait_for_store: "never" could lose holds, and no longer exists; delete that line on every node, and start them again`)
+	case !slices.Contains([]string{"", WaitAlways, WaitOthers}, n.WaitForStore):
+		return fmt.Errorf("wait_for_store: use %q or %q, or leave it out", WaitAlways, WaitOthers)
 	case n.Dir == "":
 		return fmt.Errorf("dir: name a directory for this node's replicas")
 	case n.Shards < 1 || n.Shards > ids.MaxShards:

@@ -19,7 +19,6 @@ import (
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/collector"
-	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/events"
 	"github.com/tidemark/tidemark/internal/hosts"
@@ -82,7 +81,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		FirstBlock: schema.FirstBlock(n.layers.Repository()), RandomBelow: mathrand.Uint64N, ConfirmRecord: n.layers.ConfirmRecord,
 		Spacing: cmp.Or(n.config.Testing.RecordEvery/10, ownership.DefaultPeriod), Await: awaitDuring(ctx),
 		WaitsForStore: func() bool { return n.config.WaitsForStore(rows.Voters()) }, Voters: rows.Voters,
-		AddsInOutage: n.config.WaitForStore == config.WaitNever, LacksRoom: n.layers.Log(id).LacksRoom,
+		LacksRoom: n.layers.Log(id).LacksRoom,
 	})
 	thrifty := collector.Thrifty(owner, &n.clock, owner.Spacing, n.engine.Shards)
 	local := &server.Local{
@@ -91,7 +90,6 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			ColdStart: rows.ColdStart(), KeptSince: rows.KeptSince(), EngineGroup: engine.Group(rows.Term()), Announce: owner.EnsureRecord,
 			StoreTime: n.layers.EarliestTime, Monotonic: n.clock.Monotonic, Admission: shard.OpenAdmission(), SideBySide: task.SideBySide,
 			Batches: n.batches, Sleep: clock.Sleep, Rest: settings.Rest,
-			EarlyWithoutTicket: n.config.WaitForStore == config.WaitNever,
 		},
 		Loop: loop, Owner: owner,
 		Collector: &collector.Collector{
@@ -141,7 +139,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 
 // leasePolls returns a shard's ownership.Options.LastPoll.
 func (n *node) leasePolls(id ids.Shard) func() ownership.Poll {
-	if n.config.WaitForStore == config.WaitNever || n.config.Testing.WithoutLease {
+	if n.config.Testing.WithoutLease {
 		return nil
 	}
 	return func() ownership.Poll { return n.question.lastPoll(id) }

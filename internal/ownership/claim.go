@@ -25,14 +25,6 @@ const (
 // also claims blocks of holder numbers (I14).
 func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 	const interval = 200 * time.Millisecond
-	if o.mustKeepBlock() {
-		_, err := decide(ctx, o, func(tx *catalog.Tx) (struct{}, error) {
-			recovery.KeepSerials(tx)
-			return struct{}{}, nil
-		})
-		o.keptBlock = err == nil
-		return interval, err
-	}
 	if !o.rightBuckets.Load() {
 		// The bucket may be a copy. An epoch that has no block can put no layer there.
 		return interval, nil
@@ -58,16 +50,6 @@ func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 		return interval, nil
 	}
 	return task.Idle(ctx, interval), nil
-}
-
-// mustKeepBlock reports whether only an outage keeps this epoch from its first block, and nothing that the records have shown.
-func (o *Owner) mustKeepBlock() bool {
-	if !o.AddsInOutage || o.hasBlock || o.keptBlock {
-		return false
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.outageOfAnyBucket() != nil && !o.rejected && !o.Superseded()
 }
 
 // timeToClaim limits a claim. A request that hangs must time out sooner than the callers who wait for the block. But a claim

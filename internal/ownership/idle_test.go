@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -94,7 +95,7 @@ func TestWhatNobodyWaitsForIsShippedInTime(t *testing.T) {
 			s.wantWrites(t, 0, 8*time.Second)
 			s.wantWrites(t, 1, 2*time.Second)
 		}
-		s.answer(t, func(tx *catalog.Tx) { tx.AdmitOthers(true) })
+		s.answer(t, catalogtest.AdmitOthers)
 		s.commit(t, hold)
 		s.wantWrites(t, 1, time.Second)
 		s.wantWrites(t, 0, time.Minute)

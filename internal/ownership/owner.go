@@ -107,8 +107,6 @@ type Options struct {
 	Claimed bool
 	// LacksRoom is store.Log.LacksRoom. It may be nil.
 	LacksRoom func() error
-	// AddsInOutage lets an epoch that cannot claim a block go on in its predecessor's.
-	AddsInOutage bool
 	// FirstBlock is the repository's first block of serials. The default is 1.
 	FirstBlock uint64
 	// Epoch is a random value that no other epoch of any history has.
@@ -127,7 +125,6 @@ type Owner struct {
 	furtherFailed task.Notifier
 	furtherOutage atomic.Pointer[error]                // further.failure, once that has lasted
 	hasBlock      bool                                 // this epoch has claimed a block; only claim uses this field
-	keptBlock     bool                                 // it has tried to go on in its predecessor's; only claim uses this field
 	lateClaims    int                                  // how many claims in a row have run out of time; only claim uses this field
 	superseded    atomic.Bool                          // see Superseded
 	rightBuckets  atomic.Bool                          // the records have been read in this epoch, and were not stale

@@ -91,9 +91,8 @@ func (o *Owner) noteWriting(began time.Duration) {
 }
 
 // Stalled reports whether the shard has for a while been unable to write its head. An outage takes much longer to begin if the writes hang.
-// A shard that adds layers during an outage never counts as stalled.
 func (o *Owner) Stalled() bool {
-	if o == nil || o.AddsInOutage {
+	if o == nil {
 		return false
 	}
 	if o.Outage() != nil {

@@ -296,8 +296,6 @@ func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHolds
 	}
 	return lookAnd(ctx, s, list, func(tx *catalog.Tx) {
 		tx.AllowEarly()
-		if !s.EarlyWithoutTicket { // A listing has no ticket, and gives no receipts.
-			tx.RestsOn(max(tx.LastWrite(), tx.State.Shipping.Hold))
-		}
+		tx.RestsOn(max(tx.LastWrite(), tx.State.Shipping.Hold)) // A listing has no ticket, and gives no receipts.
 	})
 }

@@ -26,7 +26,7 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 		recovery.NoteColdStart(tx, s.ColdStart, s.KeptSince)
 		recovery.NoteGroup(tx, s.EngineGroup)
 		recovery.SkipSerials(tx)
-		tx.AdmitOthers(s.EarlyWithoutTicket)
+		tx.ClearOthers()
 		s.noteForeignLosses(tx)
 		return tx.State.Ready, nil
 	})

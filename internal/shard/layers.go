@@ -76,7 +76,6 @@ func (c *addCall) Prepare(ctx context.Context) (err error) {
 		}
 		// A forward waits for the bucket, so a stalled shard keeps its layers.
 		add.FewSiblings = add.FewSiblings || req.Beside != "" || s.Owner.Stalled()
-		add.EarlyForward = s.EarlyWithoutTicket
 		c.permit, c.denied = authorise(ctx, s, s.Grants.AddLayers, req)
 	}
 	applyPermit(&add.Request, c.permit, c.denied)

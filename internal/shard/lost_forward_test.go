@@ -13,7 +13,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 const holdOnShard1 = "the hold on shard 1"
@@ -26,17 +25,14 @@ func (besideShard1) AddForwarded(context.Context, *api.AddForwardedRequest) (*ap
 }
 
 // addAndRepeat has shard 0 forward a root, and then lose all that its answer did not wait for. It returns the hold of a repeat.
-func addAndRepeat(t *testing.T, neverWaits bool) string {
+func addAndRepeat(t *testing.T) string {
 	add := &api.AddLayersRequest{Layers: []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}}}
 	start := func() earlyShard {
 		s := newEarlyShard(t)
 		s.Peers = besideShard1{alone{s: s.Shard}}
-		s.EarlyWithoutTicket = neverWaits
 		s.commit(func(tx *catalog.Tx) { tx.State.Shards = 2 })
 		add.Holder = s.holder
-		if !neverWaits {
-			add.Ticket = s.takeTicket()
-		}
+		add.Ticket = s.takeTicket()
 		return s
 	}
 	s := start()
@@ -67,14 +63,7 @@ func addAndRepeat(t *testing.T, neverWaits bool) string {
 }
 
 func TestATicketHoldersForwardOutlivesARecovery(t *testing.T) {
-	if hold := addAndRepeat(t, false); hold != holdOnShard1 {
+	if hold := addAndRepeat(t); hold != holdOnShard1 {
 		t.Errorf("the repeat got a second hold, %s", hold)
-	}
-}
-
-func TestAForwardOutlivesARecoveryOfNodesThatNeverWait(t *testing.T) {
-	bug := knownbug.Open(t, "lost-forward-leaves-a-hold")
-	if hold := addAndRepeat(t, true); hold != holdOnShard1 {
-		bug.Errorf("the repeat got a second hold, %s", hold)
 	}
 }

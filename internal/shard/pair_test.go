@@ -176,7 +176,7 @@ func (p *pair) start(id int, rows *memory.Shard) {
 	loop := arbiter.NewLoop(must(arbiter.Begin(p.t.Context(), rows, arbiter.Settings{Shard: ids.Shard(id), Clock: slowClock{p, p.slow[id]}, TokenWindow: time.Hour})))
 	go loop.Run(p.t.Context())
 	p.rows[id] = rows
-	p.shards[id] = &shard.Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p, EarlyWithoutTicket: true}
+	p.shards[id] = &shard.Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p}
 	log := slog.New(slog.DiscardHandler)
 	owner := ownership.New(ownership.Options{
 		Shard: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Clock: p, Log: log,

@@ -26,7 +26,6 @@ func (s earlyShard) beginDoubt() {
 
 func TestNoAnswerShowsAPlaceThatTheBucketLacks(t *testing.T) {
 	s, ctx := newBoxShard(t), t.Context()
-	s.EarlyWithoutTicket = true // Neither this nor a ticket makes any difference.
 	ticket := s.takeTicket()
 	var opened *api.OpenedSandbox
 	open := func() { opened = must(s.Pin(ctx, s.opening(ticket))).Opened }

@@ -39,8 +39,7 @@ type settleable interface {
 // caller says how early a request may be answered. Only a ticket holder can restore a lost answer,
 // so every other caller is treated as if it had set durable (H1).
 func (s *Shard) caller(durable, hasTicket bool) catalog.Caller {
-	mayBeEarly := hasTicket || s.EarlyWithoutTicket
-	return catalog.Caller{Durable: durable || !mayBeEarly, HasTicket: hasTicket}
+	return catalog.Caller{Durable: durable || !hasTicket, HasTicket: hasTicket}
 }
 
 // callerOf is caller for a request, whose ticket it checks.

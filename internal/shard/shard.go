@@ -61,8 +61,6 @@ type Shard struct {
 	// Grants is nil on a node with no credential, and then all is allowed.
 	Grants    *grants.Checker
 	Admission Admission
-	// EarlyWithoutTicket lets callers with no ticket have early answers too, which they can lose for good (H1).
-	EarlyWithoutTicket bool
 	// These come from the engine. ColdStart identifies the shard's last cold start. KeptSince is an
 	// earlier one since which it has certainly lost no commit, or 0.
 	ColdStart, KeptSince uint64

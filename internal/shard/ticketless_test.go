@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -52,14 +52,13 @@ var callsAboutHolds = map[string]func(s earlyShard, ticket []byte) (waited bool)
 func TestOnlyATicketHolderIsAnsweredEarly(t *testing.T) {
 	for name, waits := range callsAboutHolds {
 		t.Run(name, func(t *testing.T) {
-			for _, c := range []struct{ hasTicket, earlyWithoutTicket, want bool }{{false, false, true}, {true, false, false}, {false, true, false}} {
+			for _, c := range []struct{ hasTicket, want bool }{{false, true}, {true, false}} {
 				s := newEarlyShard(t)
-				s.EarlyWithoutTicket = c.earlyWithoutTicket
 				var ticket []byte
 				if c.hasTicket {
 					ticket = s.takeTicket()
 				}
-				s.commit(func(tx *catalog.Tx) { tx.AdmitOthers(true) }) // as an earlier leader may have left it
+				s.commit(catalogtest.AdmitOthers) // as an earlier leader may have left it
 				s.ship()
 				if got := waits(s, ticket); got != c.want {
 					t.Errorf("with %+v, waiting for the bucket was %v", c, got)
@@ -91,7 +90,7 @@ func TestAListingOfHoldsShowsNothingThatCanBeLost(t *testing.T) {
 
 func TestANewLeaderClearsTheFlagForOthers(t *testing.T) {
 	s := newEarlyShard(t)
-	s.commit(func(tx *catalog.Tx) { tx.AdmitOthers(true) })
+	s.commit(catalogtest.AdmitOthers)
 	s.ship()
 	must(0, s.Start(t.Context(), 1))
 	if state := s.Arbiter.Committed().State(); !state.OthersMayHoldEarly() {

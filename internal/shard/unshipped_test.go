@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/catalog/migrate"
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -32,7 +33,7 @@ func (s earlyShard) waitsForWhatIsUnshipped(call func()) bool {
 // A shard that takes its link for firm would publish on a hold that a recovery can lose, and that nobody would restore.
 func TestALinksPinIsEarlyOnlyIfItsShardAsksForThat(t *testing.T) {
 	s := newEarlyShard(t)
-	s.commit(func(tx *catalog.Tx) { tx.AdmitOthers(true) }) // as after a migration
+	s.commit(catalogtest.AdmitOthers) // as after a migration
 	head := must(s.GetSnapshot(t.Context(), &api.GetSnapshotRequest{Snapshot: s.snapshot})).Snapshot.Head
 	firm := &api.PinForLinkRequest{Token: ids.LinkTokenAt(1<<41, 1, 1).String(), Layer: head, ForChild: true}
 	if !s.waits(func() { must(s.PinForLink(t.Context(), firm)) }) {

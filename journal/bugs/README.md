@@ -138,7 +138,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | The automatic fence of such a holder ended a new hold. | Fixed | None. That fence was undone. | The leak is back. | [Journal](../../journal/bugs/commands-fill-the-quota-of-holders.md) |
 | Lost data | A command's own fence of its holder ended a new hold. | Fixed | `TestACommandThatEndsSparesANewHoldOfItsHolder` in `test` | Such a holder counts for a minute more, and stays if its last report is lost. | [Journal](../../journal/bugs/a-command-fenced-its-holder-by-a-listing.md) |
 | Wrong answer | The example scheduler's `fork` succeeded if an unrelated sandbox had the name. | Fixed | `TestARepeatedForkTakesNoOtherSandboxForItsOwn` in `internal/agent` | None. | [Journal](../../journal/bugs/the-example-schedulers-fork-took-any-sandbox-for-its-own.md) |
-| Wrong answer | A shard that loses a forward answers a repeated add afresh, and leaves a hold on the other shard. That is left under `wait_for_store = "never"`. | Fixed in part | `TestATicketHoldersForwardOutlivesARecovery` and `TestAForwardOutlivesARecoveryOfNodesThatNeverWait` in `internal/shard`; `TestRecoverReleasesAShippedAddWhoseForwardWasLost` in `client` | A ticket holder's add that is forwarded waits for the bucket. With a store 20 ms away, [the p99 of adds misses 50 ms](../the-cost-of-closing-the-losses.md#forwards-that-wait). | [Journal](../../journal/bugs/a-lost-forward-leaves-a-hold.md) |
+| Wrong answer | A shard that loses a forward answers a repeated add afresh, and leaves a hold on the other shard. That is left under `wait_for_store = "never"`. | Fixed | `TestATicketHoldersForwardOutlivesARecovery` in `internal/shard` | `wait_for_store = "never"` is gone. | [Journal](../../journal/bugs/a-lost-forward-leaves-a-hold.md) |
 | Wrong answer | After a reboot, the example scheduler's `run` returned the last boot's dead volume. | Fixed | `TestARunAfterARebootReturnsNoDeadVolume` in `internal/agent` | None. | [Journal](../../journal/bugs/the-example-scheduler-ran-a-dead-volume.md) |
 | Wrong answer | A VM that shared a volume's read-only drive was saved as that volume's, and killed. | Fixed | `TestAVMThatSharesAVolumesDriveIsNotTakenForItsOwn` in `internal/agent` | None. | [Journal](../../journal/bugs/a-shared-drives-reader-was-overlooked.md) |
 | Wrong answer | After a recovery, a fork of a volume that had just been extended got `not_granted`. | Fixed | `TestAForkIsGrantedAfterItsOriginalsExtensionWasLost` in `internal/agent` | None. | [Journal](../../journal/bugs/a-fork-cited-a-lost-extension.md) |

@@ -51,7 +51,7 @@ func TestRecovery(t *testing.T) {
 		}
 		living := append(nodes[1:2:2], added...)
 		f.crash(living)
-		f.storm(living, all)
+		f.storm(living)
 		f.resume()
 		for _, p := range []*local.Process{nodes[0], nodes[2]} {
 			f.mustRun("node", "remove", p.URL, "--node", living[0].URL)
@@ -108,7 +108,6 @@ func TestRecoveryElsewhere(t *testing.T) {
 func underLoad(t *testing.T, secure bool, operate func(*disaster)) {
 	a := &audit{storms: 4*time.Minute + *duration}
 	a.start(t, local.Options{Secure: secure, Configure: func(_ int, c *config.Node) {
-		c.WaitForStore = config.WaitNever // Otherwise these callers would lose nothing, and need no operator.
 		c.Collector.TokenWindow = *window
 	}})
 	a.throughDisaster(t, func(f *disaster) {
@@ -311,15 +310,15 @@ func (f *disaster) crash(nodes []*local.Process) {
 	}
 }
 
-// storm harms nodes and the store in every way, and the recovered shards must go on waiting for the operator.
-func (f *disaster) storm(nodes []*local.Process, recovered []string) {
+// storm harms nodes and the store in every way, and no shard may come to wait for an operator.
+func (f *disaster) storm(nodes []*local.Process) {
 	targets := []target{{"a node", func() []*local.Process { return nodes[f.random.IntN(len(nodes)):][:1] }, harms},
 		{"all nodes", func() []*local.Process { return nodes }, harms}, {"the store", f.cluster.Stores, harms}}
 	for i, began := 0, time.Now(); i < len(targets) || time.Since(began) < min(*duration, time.Minute); i++ {
 		f.strike(f.random, targets[i%len(targets)])
 		var paused []string
 		f.await("every shard answers", func() (all bool) { paused, all = f.status().needingOperator(); return all })
-		f.expect("recovery", "the shards that wait for the operator", paused, recovered)
+		f.expect("recovery", "the shards that wait for the operator", paused, []string(nil))
 		time.Sleep(spell(f.random))
 	}
 }

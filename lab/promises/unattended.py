@@ -92,7 +92,7 @@ class PowerCuts(DiskFaults):
 
 
 class Outage(Faults):
-    """For nodes that never wait. The store is dead for five minutes, and later frozen for one. Neither lasts longer than the run's time."""
+    """The store is dead for five minutes, and later frozen for one. Neither lasts longer than the run's time."""
 
     OF_NODES = ["dead_bucket", "frozen_bucket"]
     OF_REPLICAS = []
@@ -132,10 +132,9 @@ class Outage(Faults):
         t0 = now()
         while now() < t0 + seconds:
             time.sleep(5)
-            note_time(self.w, "pins without the bucket", probes.pin_all)
-            note_time(self.w, "a cached resume without the bucket", resume)
             note_time(self.w, "a refusal without the bucket", self.try_a_decision)
         end()
+        note_time(self.w, "a resume after an outage", resume)
         note_time(self.w, "deletion after an outage", probes.be_reclaimed)
         box.close()
 

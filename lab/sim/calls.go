@@ -24,11 +24,7 @@ type clientCall struct {
 // once sends a client call once. It returns the reason for its failure, or "" if it succeeded.
 func (w *world) once(e clientCall) api.Reason {
 	_, err := message[bool]{to: e.to, site: w.current.site, what: e.what, client: true, serve: func(n *node) (bool, error) {
-		asked := moment(w.step)
-		if w.mayBeStale(n.shardHistory) {
-			asked = n.shardHistory.deposed
-		}
-		return true, e.serve(n, asked)
+		return true, e.serve(n, moment(w.step))
 	}}.send(w)
 	return api.ReasonOf(err)
 }
@@ -75,7 +71,6 @@ func (w *world) fence(h *holder) clientCall {
 	w.oracle.fenceAsked(h)
 	return clientCall{0, saying("FenceHost %s", h.name), func(n *node, _ moment) error {
 		_, err := n.FenceHost(context.Background(), &api.FenceHostRequest{Holder: h.name})
-		err = w.unlessStale(err, h.born)
 		if w.expect("FenceHost", err) {
 			w.note(&h.fenced)
 		}
@@ -85,15 +80,12 @@ func (w *world) fence(h *holder) clientCall {
 
 func (w *world) fenceRack(rack ...*holder) clientCall {
 	req := &api.FenceHostsRequest{}
-	oldest := rack[0].born
 	for _, h := range rack {
 		w.oracle.fenceAsked(h)
 		req.Holders = append(req.Holders, h.name)
-		oldest = min(oldest, h.born)
 	}
 	return clientCall{0, saying("FenceHosts %v", req.Holders), func(n *node, _ moment) error {
 		_, err := n.FenceHosts(context.Background(), req, func([]ids.Holder) error { return nil })
-		err = w.unlessStale(err, oldest)
 		if w.expect("FenceHosts", err) {
 			for _, h := range rack {
 				w.note(&h.fenced)
@@ -113,8 +105,7 @@ func (w *world) end(r *ref) clientCall {
 	if r.holder != nil {
 		release.Ticket = r.holder.ticket
 	}
-	mayBeEarly := release.Ticket != nil || w.neverWaits()
-	waits := release.Durable || !mayBeEarly
+	waits := release.Durable || release.Ticket == nil
 	return clientCall{shardOf(r.name), saying("the end of %s", r.name), func(n *node, _ moment) (err error) {
 		if r.holder != nil {
 			_, err = n.Release(context.Background(), release)
@@ -146,7 +137,6 @@ func (w *world) seal(l *layer) clientCall {
 	return clientCall{l.id.Shard, saying("Seal %s", l.name), func(n *node, asked moment) error {
 		uploaded := w.oracle.uploaded(l)
 		_, err := n.Seal(context.Background(), &api.SealRequest{Layer: l.name})
-		err = w.unlessStale(err, l.born)
 		switch reason := reasonOf(err); {
 		case err == nil:
 			w.oracle.inState(l, api.LayerState_LAYER_STATE_SEALED, asked)
@@ -162,7 +152,6 @@ func (w *world) seal(l *layer) clientCall {
 func (w *world) getLayer(l *layer) clientCall {
 	return clientCall{l.id.Shard, saying("GetLayer %s", l.name), func(n *node, asked moment) error {
 		reply, err := n.GetLayer(context.Background(), &api.GetLayerRequest{Layer: l.name})
-		err = w.unlessStale(err, l.born)
 		if reasonOf(err) == api.NotFound {
 			w.oracle.condemned(l, "GetLayer got not_found")
 		} else if w.expect("GetLayer", err) {
@@ -175,7 +164,6 @@ func (w *world) getLayer(l *layer) clientCall {
 func (w *world) getSnapshot(r *ref) clientCall {
 	return clientCall{shardOf(r.name), saying("GetSnapshot %s", r.name), func(n *node, asked moment) error {
 		reply, err := n.GetSnapshot(context.Background(), &api.GetSnapshotRequest{Snapshot: r.name})
-		err = w.unlessStale(err, r.born)
 		if reason := reasonOf(err); reason == api.NotFound || reason == api.SnapshotDeleted {
 			w.oracle.stands(r, false, asked)
 		} else if w.expect("GetSnapshot", err) {

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"slices"
-
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -32,24 +30,6 @@ func (e *earlyChecker) prepare(r *request) {
 	r.durable = e.w.chance(0.1)
 }
 
-// mayBeStale reports whether a history may answer as if it had not been deposed.
-func (w *world) mayBeStale(c *shardHistory) bool {
-	if !w.neverWaits() { // G22
-		return false
-	}
-	hasMissedBucket := c.wasCutOff || !w.punctual
-	return c.deposed != 0 && w.answersEarly && hasMissedBucket
-}
-
-// unlessStale takes a not_found for no reply, if it is from a history that was deposed before its subject was made.
-func (w *world) unlessStale(err error, born moment) error {
-	cannotKnow := func(c *shardHistory) bool { return w.mayBeStale(c) && c.deposed < born }
-	if reasonOf(err) == api.NotFound && slices.ContainsFunc(w.current.sources, cannotKnow) {
-		return errNoReply
-	}
-	return err
-}
-
 // deposedSource returns when the first of the histories that have answered the present call was deposed, or 0.
 func (w *world) deposedSource() (first moment) {
 	for _, c := range w.current.sources {
@@ -76,7 +56,7 @@ func (e *earlyChecker) ignores(r *request) bool {
 func (e *earlyChecker) accepts(r *request, hold *api.Hold, asked moment) bool {
 	w := e.w
 	for _, c := range w.current.sources {
-		if c.deposed.before(asked) && !w.mayBeStale(c) {
+		if c.deposed.before(asked) {
 			w.breach("answered after its deposition: %s has helped to grant %v", c.name, r)
 		}
 	}
@@ -157,7 +137,7 @@ func lostTokens(last, kept *commit) map[ids.Token]bool {
 
 // mayBeEarly reports whether a request's success may leave before it is shipped.
 func (e *earlyChecker) mayBeEarly(r *request) bool {
-	if r.ticket == nil && !e.w.neverWaits() {
+	if r.ticket == nil {
 		return false
 	}
 	return e.w.answersEarly && r.verb != publish && !r.durable

@@ -139,13 +139,6 @@ func (w *world) poll(c *shardHistory) ownership.Poll {
 	return ownership.Poll{Since: w.askedAt, Until: w.now}
 }
 
-func (n *node) leasePolls() func() ownership.Poll {
-	if n.w.neverWaits() {
-		return nil
-	}
-	return func() ownership.Poll { return n.w.poll(n.shardHistory) }
-}
-
 func (n *node) writeClaim(old store.Record, claimed bucketlog.Head) error {
 	w, c := n.w, n.shardHistory
 	log := w.logOf(c.id)

@@ -190,11 +190,6 @@ func (o *oracle) listed(told []*api.Name, asked moment) {
 func (w *world) getName(name string) clientCall {
 	return clientCall{0, saying("GetName %s", name), func(n *node, asked moment) error {
 		reply, err := n.resolve(name)
-		for _, keeper := range w.current.sources { // A keeper of copies can be stale just as shard 0 can.
-			if w.mayBeStale(keeper) {
-				asked = min(asked, keeper.deposed)
-			}
-		}
 		if reasonOf(err) == api.NotFound {
 			w.oracle.named(name, "", asked, nil)
 		} else if w.expect("GetName", err) {

@@ -156,17 +156,16 @@ func (n *node) start() (err error) {
 	}
 	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, ColdStart: n.replica.ColdStart()}
 	n.KeptSince = n.replica.KeptSince()
-	n.EarlyWithoutTicket = w.neverWaits()
 	n.owner = ownership.New(ownership.Options{
 		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Clock: n, Log: slog.New(slog.DiscardHandler),
 		Period: w.period(), Spacing: w.period() / 10, Epoch: n.name, EndEpoch: n.stop,
-		Claimed: n.shardHistory.claimed, AwaitPoll: n.awaitPoll, LastPoll: n.leasePolls(),
+		Claimed: n.shardHistory.claimed, AwaitPoll: n.awaitPoll, LastPoll: func() ownership.Poll { return w.poll(n.shardHistory) },
 		AskQuestion: func(context.Context) error {
 			w.ask()
 			return nil
 		},
-		ReadHead: recorder{w.bucket, n}.ReadHeadRecord, AddsInOutage: w.neverWaits(),
-		Shipper: n.newShipper(), AnswerSpacing: 40 * time.Millisecond,
+		ReadHead: recorder{w.bucket, n}.ReadHeadRecord,
+		Shipper:  n.newShipper(), AnswerSpacing: 40 * time.Millisecond,
 		WaitsForStore: func() bool { return !w.replicated }, Await: n.awaitClosed,
 		// Most claims leave out nothing, so that chance does not hide a claim that is not exclusive.
 		RandomBelow: func(bound uint64) uint64 { return oneOf(w, 0, 0, 0, w.rand.Uint64N(bound)) },

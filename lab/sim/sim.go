@@ -162,8 +162,6 @@ type world struct {
 	// onDatabase says that a cold start makes no claim, as on PostgreSQL.
 	onDatabase bool
 	noTickets  bool
-	// lax is set for every other seed. See neverWaits.
-	lax bool
 
 	template  *layer   // the popular parent, if there is one
 	linkHolds []string // the IDs of links' holds, seen in calls between shards
@@ -179,7 +177,7 @@ type world struct {
 }
 
 func (f Family) run(seed uint64, tracing bool) Result {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), tracing: tracing, reached: Paths{}, lax: seed%2 == 1}
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), tracing: tracing, reached: Paths{}}
 	w.mix = w.drawMix()
 	w.bucket = newBucket(w)
 	w.oracle = newOracle(w)
@@ -228,9 +226,6 @@ func (w *world) chooseEngine(replicated float64) {
 	w.answersEarly = w.replicated
 	w.onDatabase = !w.replicated && w.chance(0.6)
 }
-
-// neverWaits reports whether the nodes have wait_for_store = "never", which needs an operator after an unclean stop.
-func (w *world) neverWaits() bool { return w.lax && !w.early.noOperator }
 
 func (w *world) logf(format string, args ...any) {
 	if w.tracing && w.violation == "" {

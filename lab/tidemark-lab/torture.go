@@ -64,7 +64,7 @@ The fault clone needs root, and is left out without it.`,
 	flags.Float64Var(&o.Rate, "rate", o.Rate, "sessions a second; a session makes about ten calls")
 	flags.IntVar(&o.Nodes, "nodes", o.Nodes, "how many nodes found the cluster")
 	flags.IntVar(&o.Replicas, "replicas", o.Replicas, "replicas of each shard: 3 or 5")
-	flags.StringVar(&o.WaitForStore, "wait-for-store", "", "the nodes' wait_for_store: always or never")
+	flags.StringVar(&o.WaitForStore, "wait-for-store", "", "the nodes' wait_for_store: always, or empty for the default")
 	flags.IntVar(&o.Spares, "spares", o.Spares, "how many more nodes join during the run")
 	flags.IntVar(&o.Shards, "shards", o.Shards, "how many shards")
 	flags.IntVar(&o.MoreShards, "more-shards", o.MoreShards, "how many shards are added during the run")

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/lab/torture/history"
@@ -32,15 +31,9 @@ import (
 
 // Disks fill to the last byte with no warning: one node's, the store's, and
 // then every node's. No process may exit, and freeing space must be enough.
-// While the store's is full, pins are refused, unless they never wait for it.
+// While the store's is full, pins are refused.
 func TestFullDisks(t *testing.T) {
-	t.Run("ByDefault", func(t *testing.T) { fullDisks(t, "") })
-	t.Run("NeverWaitingForTheStore", func(t *testing.T) { fullDisks(t, config.WaitNever) })
-}
-
-func fullDisks(t *testing.T, waitForStore string) {
 	o := small(t)
-	o.WaitForStore = waitForStore
 	o.Rate = 50
 	disks := map[string]string{}
 	o.mount = func(dir string) error {
@@ -61,10 +54,7 @@ func fullDisks(t *testing.T, waitForStore string) {
 				return a.Stated && !a.Answered()
 			})
 		}
-		withFullStore := served
-		if waitForStore != config.WaitNever {
-			withFullStore = func() error { return awaitRefusalForTheBucket(ctx, s, snapshot.Head) }
-		}
+		withFullStore := func() error { return awaitRefusalForTheBucket(ctx, s, snapshot.Head) }
 		for _, step := range []struct {
 			full   []string
 			expect func() error

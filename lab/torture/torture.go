@@ -71,6 +71,8 @@ type Options struct {
 	RebuildKiB int
 	// ColdRows makes checkpoints common, and keeps tokens and tombstones on the disks.
 	ColdRows bool
+	// WaitForStore is the nodes' setting of that name.
+	WaitForStore string
 	// LoseMajority makes the run destroy a majority's disks once, and then follow the runbook.
 	LoseMajority bool
 
@@ -117,7 +119,6 @@ func Run(ctx context.Context, o Options) (checker.Verdict, error) {
 		return checker.Verdict{}, err
 	}
 	if o.LoseMajority {
-		o.WaitForStore = config.WaitNever // Only then does the doubt last until an operator ends it.
 		return play(ctx, o, loseMajority)
 	}
 	return play(ctx, o, func(ctx context.Context, r *run) (bool, error) {
@@ -260,7 +261,6 @@ func (r *run) runScript(ctx context.Context, s script) error {
 	defer cancel()
 	if r.injector != nil {
 		supervisor.Go(func() { r.injector.Supervise(ctx) })
-		supervisor.Go(func() { r.injector.VouchForHosts(ctx) })
 	} else {
 		// Somebody else injects the faults, so the run cannot tell whether a doubt has a reason.
 		supervisor.Go(func() {

@@ -62,11 +62,3 @@ func TakeSerials(tx *catalog.Tx, block, skip, firstBlock uint64) (taken bool) {
 	*s = schema.Serials{Next: s.Next, Floor: s.Floor, Claimed: true}
 	return true
 }
-
-// KeepSerials lets an epoch that cannot reach the bucket issue all IDs from the counter's block, as it does those of holds.
-// They are as unique as those, because the epoch has made its skip (G21), and a shard that has started cold does not serve.
-func KeepSerials(tx *catalog.Tx) {
-	s := &tx.State.Serials
-	// Below the floor, the upload of a lost grant would be unaccounted for (L5).
-	s.Claimed = s.Claimed || tx.State.Serving() == nil && s.AboveFloor(s.Next)
-}

@@ -26,7 +26,7 @@ type Doubt struct {
 	Others Others
 }
 
-// Others is the flag that lets callers with no ticket have early grants (H1).
+// Others is the flag that says that an earlier release has given early grants to callers with no ticket (H1).
 type Others struct {
 	Admitted bool
 	Stamp    uint64 // of the last change of Admitted

@@ -17,8 +17,7 @@ import (
 // Holds take theirs from the counter even before the epoch has a block, so that
 // pins go on after a failover while the bucket is down. That is safe because a
 // second history can only begin with a cold start, and after a cold start nothing
-// is granted until a new block has been claimed. Under wait_for_store = "never",
-// layers may do the same in an outage.
+// is granted until a new block has been claimed.
 
 // blockShift makes a block last for weeks on the busiest shard.
 const blockShift = 36
@@ -57,7 +56,7 @@ type Serials struct {
 	// have taken serials since, but a lost grant may have one of those too.
 	InheritedAt uint64
 
-	// Claimed says that this epoch has claimed the counter's block, or has kept it in an outage. It is not stored.
+	// Claimed says that this epoch has claimed the counter's block. It is not stored.
 	Claimed bool
 }
 

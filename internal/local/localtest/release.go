@@ -11,7 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/testreport"
 )
 
-// A cluster must be able to upgrade node by node from each of these commits. The promise check reads the same files.
+// A cluster must be able to upgrade from each of these commits. The promise check reads the same files.
 var (
 	//go:embed first-release
 	firstRelease string
@@ -34,6 +34,17 @@ func LastRelease(t testing.TB) string {
 // BinaryAt returns the path of the tidemark program of an earlier commit. The test cannot run in a checkout that lacks that commit.
 func BinaryAt(t testing.TB, commit string) string {
 	t.Helper()
+	return buildAt(t, commit, "./cmd/tidemark")
+}
+
+// LabAt is BinaryAt for tidemark-lab, which accepts the [testing] settings.
+func LabAt(t testing.TB, commit string) string {
+	t.Helper()
+	return buildAt(t, commit, "./lab/tidemark-lab")
+}
+
+func buildAt(t testing.TB, commit, pkg string) string {
+	t.Helper()
 	root, err := moduleRoot()
 	if err != nil {
 		t.Fatal(err)
@@ -44,11 +55,11 @@ func BinaryAt(t testing.TB, commit string) string {
 		t.Fatal(err)
 	}
 	defer lock.Close()
-	binary := filepath.Join(dir, "tidemark")
+	binary := filepath.Join(dir, filepath.Base(pkg))
 	if _, err := os.Stat(binary); err == nil {
 		return binary
 	}
-	mustRun(t, exec.Command("go", "build", "-C", sourceAt(t, commit), "-buildvcs=false", "-trimpath", "-o", binary+".partial", "./cmd/tidemark"))
+	mustRun(t, exec.Command("go", "build", "-C", sourceAt(t, commit), "-buildvcs=false", "-trimpath", "-o", binary+".partial", pkg))
 	if err := os.Rename(binary+".partial", binary); err != nil {
 		t.Fatal(err)
 	}

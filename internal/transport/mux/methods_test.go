@@ -37,11 +37,11 @@ func TestOnlyTheMethodsThatANodeStatesUseItsTrunk(t *testing.T) {
 		onTrunk.Add(1)
 		return "", call(ctx)
 	})
-	silent := impostor(func(l *framedConn) { untilACall(l) })
+	fewer := impostor(func(l *framedConn) { untilACall(l) })
 	for name, node := range map[string]struct {
 		accept http.Handler
 		want   int32
-	}{"ItStatesThem": {stating, 4}, "ItStatesNone": {silent, 0}} {
+	}{"ItStatesThem": {stating, 4}, "ItStatesFewer": {fewer, 0}} {
 		t.Run(name, func(t *testing.T) {
 			onTrunk.Store(0)
 			routes := http.NewServeMux()

@@ -95,7 +95,7 @@ func newNode(t *testing.T, accept http.HandlerFunc) *node {
 func impostor(talk func(*framedConn)) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		conn, buffered, _ := http.NewResponseController(w).Hijack()
-		fmt.Fprintf(conn, "HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n", protocol, methodsHeader, methods)
+		fmt.Fprintf(conn, "HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %d\r\n\r\n", protocol, methodsHeader, getTopology+1)
 		l := newFramedConn(conn, buffered)
 		defer l.end(io.EOF)
 		talk(l)

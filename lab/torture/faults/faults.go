@@ -105,8 +105,6 @@ type Options struct {
 	Replicas, Spares int
 	// MoreShards is how many shards may be added.
 	MoreShards int
-	// WaitForStore is the nodes' setting of that name.
-	WaitForStore string
 	// SystemClock says that the nodes run a program from package systemclock.
 	SystemClock bool
 	// FailingSyncs says that the nodes and the stores obey package failingsync.
@@ -124,12 +122,8 @@ type Injector struct {
 	deck     []kind
 	hand     []kind // what is left of the shuffled deck
 	random   *rand.Rand
-	// nodeStops counts the nodes that faults have stopped since the cluster was last healthy.
-	nodeStops atomic.Int32
 	// recovering is set from the loss of a majority until the operator resumes deletion.
 	recovering bool
-	// keepsDoubts is set for about as long, and holds VouchForHosts back.
-	keepsDoubts atomic.Bool
 	// logsLost is set if, in this storm, half of a shard's disks may have been damaged at once.
 	logsLost atomic.Bool
 	// oneCopy is set from a recovery in a storm until all replicas are rebuilt. No image is taken

@@ -41,7 +41,6 @@ func (f *fault) loseMajority(stopUsers func()) (lost, survivors []*process) {
 	loss := history.Event{Op: history.Loss, Start: f.record.Now(), Result: history.OK}
 	f.users.Ship(f.ctx)
 	f.users.LeaveDraft(f.ctx) // no snapshot can be lost, so only a late hold puts a layer at risk
-	f.keepsDoubts.Store(true)
 	f.crash(lost...)
 	stopUsers()
 	clock.Sleep(f.ctx, time.Second) // for the last DELETEs to be recorded
@@ -101,7 +100,6 @@ func (in *Injector) Resume(ctx context.Context) (err error) {
 		f.record.Add(history.Event{Op: history.Resume, Start: f.record.Now(), Result: history.OK})
 		err = errors.Join(err, f.operate("gc", "resume", "--unclean-stop"))
 		f.recovering = false
-		f.keepsDoubts.Store(false)
 	}})
 	f.run()
 	return err

@@ -97,9 +97,6 @@ func (f *fault) release(processes ...*process) {
 func (f *fault) stop(end func(*local.Process), processes ...*process) {
 	var ends sync.WaitGroup
 	for _, p := range processes {
-		if slices.Contains(f.live(), p) {
-			f.nodeStops.Add(1)
-		}
 		ends.Go(func() {
 			p.mu.Lock()
 			defer p.mu.Unlock()

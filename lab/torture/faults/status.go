@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
-	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/lab/torture/history"
 	"github.com/tidemark/tidemark/lab/torture/workload"
 )
@@ -155,32 +154,7 @@ func (in *Injector) Unattended(ctx context.Context) bool {
 		}
 	}
 	in.record.Add(e)
-	if !in.recovering {
-		in.nodeStops.Store(0)
-	}
 	return e.Result == history.OK
-}
-
-// VouchForHosts is an operator who ends each doubt at once, so that deletion still meets faults. The hosts have no
-// tickets, so if the nodes never wait, no doubt would end by itself.
-// It runs until ctx ends. It leaves a doubt that has no reason, and
-// Unattended then fails: answers wait for the store, or fewer than two nodes have been stopped.
-func (in *Injector) VouchForHosts(ctx context.Context) {
-	if in.WaitForStore != config.WaitNever {
-		return
-	}
-	for clock.Sleep(ctx, 500*time.Millisecond) {
-		mayDoubt := in.nodeStops.Load() >= 2 || len(in.databases) > 0 || in.logsLost.Load()
-		if mayDoubt && !in.keepsDoubts.Load() {
-			in.currentUsers().Vouch(ctx)
-		}
-	}
-}
-
-func (in *Injector) currentUsers() *workload.Workload {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.users
 }
 
 // everyShard reports whether each shard answers, and with a state that is accepted.
@@ -194,4 +168,10 @@ func (in *Injector) everyShard(ctx context.Context, admin api.AdminServiceClient
 		}
 	}
 	return true
+}
+
+func (in *Injector) currentUsers() *workload.Workload {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.users
 }

@@ -52,7 +52,6 @@ func (f *fault) repairSyncs(processes ...*process) {
 		f.restart(processes...)
 		f.release(processes...)
 	}
-	f.nodeStops.Add(int32(len(processes))) // their replicas may have stopped, even if the processes have not
 }
 
 func (f *fault) anyShare() float64 { return []float64{0.002, 0.02, 0.3, 1}[f.IntN(4)] }

@@ -1266,7 +1266,7 @@ export interface PinRequest {
    * as its head. It is not compared when the token is retried. */
   encryptionKey: Uint8Array;
   /** Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it.
-   * A request with no ticket waits anyway, unless the nodes have wait_for_store = "never". */
+   * A request with no ticket waits anyway. */
   durable: boolean;
   /** from TakeTicket; a retry may change it */
   ticket: Uint8Array;

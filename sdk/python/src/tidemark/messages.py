@@ -1354,7 +1354,7 @@ class PinRequest:
     as its head. It is not compared when the token is retried."""
     durable: bool = False
     """Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it.
-    A request with no ticket waits anyway, unless the nodes have wait_for_store = "never"."""
+    A request with no ticket waits anyway."""
     ticket: builtins.bytes = b""
     """from TakeTicket; a retry may change it"""
     unwanted: bool = False
