@@ -8,7 +8,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func holdOn(shard ids.Shard, serial uint64) string {
@@ -18,9 +17,8 @@ func holdOn(shard ids.Shard, serial uint64) string {
 // A forwarder is a doubter whose shard 0 forwards an AddLayers to shard 1, and then loses that forward.
 type forwarder struct {
 	*doubter
-	isShipped bool   // by shard 1, when it answers
-	again     string // the hold that shard 1 gives for the receipt
-	afresh    string // the hold that shard 0 gives to a repeat, or "" if it refuses that
+	again  string // the hold that shard 1 gives for the receipt
+	afresh string // the hold that shard 0 gives to a repeat, or "" if it refuses that
 
 	hasLost  bool
 	released []string
@@ -31,9 +29,8 @@ func (f *forwarder) AddLayers(_ context.Context, req *api.AddLayersRequest) (*ap
 	defer f.mu.Unlock()
 	hold := &api.Hold{Id: holdOn(1, 1)}
 	switch {
-	case !f.hasLost && !f.isShipped:
-		hold.Settlement = unshipped()
 	case !f.hasLost:
+		hold.Settlement = unshipped()
 	case req.Hold != "":
 		hold.Id = f.again
 	case f.afresh == "":
@@ -79,12 +76,5 @@ func TestRecoverReleasesAnAddWhoseForwardWasLost(t *testing.T) {
 				t.Errorf("only %v were released", f.released)
 			}
 		})
-	}
-}
-
-func TestRecoverReleasesAShippedAddWhoseForwardWasLost(t *testing.T) {
-	bug := knownbug.Open(t, "lost-forward-leaves-a-hold")
-	if f := (&forwarder{isShipped: true, again: holdOn(1, 1)}); !f.isReleasedByRecover(t) {
-		bug.Fatalf("only %v were released", f.released)
 	}
 }

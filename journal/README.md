@@ -192,6 +192,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 
 ## Testing, measuring and the repository
 
+- [Deleting the allowances for older programs, and `wait_for_store = "never"`](clearing-the-ground.md)
 - [The product, the lab, and the field's words](product-and-lab.md)
 - [The simulation](simulation.md)
 - [Simulating the log in the bucket](simulating-the-log.md)

@@ -3,6 +3,10 @@ package test
 import (
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 type scenario struct {
@@ -56,4 +60,16 @@ func TestHostsAndUsers(t *testing.T) {
 		{"LeaderDiesWhileFencing", leaderDiesWhileFencing},
 		{"NamesUnderFire", namesUnderFire},
 	})
+}
+
+// Without the lease, a ticket holder's calls go on. TestOneCopyAnswersNothingWithoutItsRecord has the outage of a node that waits.
+func TestStoreOutageOfNodesWithNoLease(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 2, Configure: func(i int, c *config.Node) {
+		withoutLease(i, c)
+		c.CacheMiB = 32
+		c.Collector = config.Collector{TokenWindow: time.Hour, MarkRest: 200 * time.Millisecond, ReconcileRest: time.Second}
+	}}))
+	w.check(w.host.TakeTicket(w.ctx))
+	storeOutage(w)
 }

@@ -2,23 +2,31 @@ package agent_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/testbed"
 )
 
-// Release 0.2 kept its records of calls in four ways. Today's nodes do not serve it, so they are upgraded with it.
+// buildRelease2 builds that release with only its protocol's number raised, so that today's programs talk to it.
+func buildRelease2(t *testing.T) string {
+	source := localtest.SourceAt(t, "cb26539d63158d61adcfc848031902add8ec718e")
+	const script = `sed -i 's/Protocol = 2/Protocol = 3/' api/protocol.go && go build -buildvcs=false -trimpath ./cmd/tidemark`
+	build := exec.Command("sh", "-c", script)
+	build.Dir = source
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return filepath.Join(source, "tidemark")
+}
+
+// Release 0.2 stored its records of calls in four ways.
 func TestTheAnswersOfRelease2OutlastAnUpgrade(t *testing.T) {
-	previous := localtest.BinaryAt(t, "cb26539d63158d61adcfc848031902add8ec718e")
-	w := startWorldWith(t, open, local.Options{
-		Nodes: 1, Shards: 1, NodeBinary: func(config.Node) string { return previous }, SaveNode: testbed.SaveWithoutDefaults,
-	})
+	previous := buildRelease2(t)
+	w := newWorld(t, 1)
 	h := w.newHost()
 	present := h.Command[0]
 	program := filepath.Join(t.TempDir(), "tidemark")
@@ -27,7 +35,7 @@ func TestTheAnswersOfRelease2OutlastAnUpgrade(t *testing.T) {
 	h.start()
 	h.createWithWork("suspended")
 	h.createWithWork("deleted")
-	deleted := h.checkpoint("deleted")
+	w.check(w.sdk.DeleteSnapshot(w.ctx, h.checkpoint("deleted")))
 	create := &api.CreateVolumeRequest{Name: "open", Token: "once"}
 	answers := func() [2]string {
 		_, err := h.CreateVolume(w.ctx, create)
@@ -36,11 +44,6 @@ func TestTheAnswersOfRelease2OutlastAnUpgrade(t *testing.T) {
 	}
 	first := answers()
 
-	node := w.cluster.Nodes()[0]
-	node.Stop()
-	node.Command[0] = localtest.Binary(t)
-	w.check(node.Start())
-	w.check(w.sdk.DeleteSnapshot(w.ctx, deleted))
 	server := h.Status().ServerPid
 	w.check(os.Remove(program))
 	w.check(os.Symlink(present, program))

@@ -27,12 +27,3 @@ func newBoxShard(t *testing.T) boxShard {
 	s.ship()
 	return boxShard{s, box.ID}
 }
-
-func (s boxShard) openBox(token uint64) sandbox.Place {
-	var req sandbox.OpenRequest
-	req.Request = catalog.Request{Token: numberedToken(token), Holder: must(ids.ParseHolder(s.holder))}
-	req.Sandbox = s.box
-	var opened sandbox.Opened
-	s.commit(func(tx *catalog.Tx) { opened = must(sandbox.Open(tx, req)) })
-	return sandbox.Place{Sandbox: req.Sandbox, Holder: req.Holder, Generation: opened.Generation}
-}

@@ -280,7 +280,7 @@ func TestALostLinkKeepsItsParentUntilTheDoubtEnds(t *testing.T) {
 // the doubt, because the caller of its only child never got an answer.
 func (p *pair) loseALinksHoldForGood() (parent string) {
 	parent = p.sealedOn0("")
-	must(p.child("")) // The first grant to a caller with no ticket is not early.
+	must(p.child(""))
 	start := p.oldDisks(0)
 	must(p.child(parent))
 	start()

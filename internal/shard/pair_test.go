@@ -21,13 +21,15 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
+	"github.com/tidemark/tidemark/internal/security/ticket"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A pair is two shards, which write their records only when an answer or a test asks for that.
-// Parents are on shard 0, and their children on shard 1. Every caller is answered early, so that a test can lose its holds.
+// Parents are on shard 0, and their children on shard 1. Adds are answered early, so that a test can lose their holds.
+// Their ticket is on no roll, and the flag for others is set as an earlier release leaves it. So an operator ends each doubt.
 type pair struct {
 	api.PeerServiceClient
 	t          *testing.T
@@ -191,6 +193,7 @@ func (p *pair) start(id int, rows *memory.Shard) {
 	p.do(id, func(tx *catalog.Tx) {
 		recovery.NoteColdStart(tx, p.coldStarts[id], 0)
 		recovery.SkipSerials(tx)
+		catalogtest.AdmitOthers(tx)
 	})
 	p.record(id)
 	p.run(owner.Tasks(), "claim")
@@ -269,9 +272,13 @@ func (p *pair) token() string {
 	return ids.TokenAt(p.Wall().UnixMilli(), 9, p.tokens).String()
 }
 
+func (p *pair) ticket() []byte {
+	return ticket.NewSigner("secret").Ticket(must(ids.ParseHolder(p.holder)).Number, ids.Token{})
+}
+
 func (p *pair) request(parent string) *api.AddLayersRequest {
 	return &api.AddLayersRequest{
-		Token: p.token(), Holder: p.holder, Parent: parent,
+		Token: p.token(), Holder: p.holder, Ticket: p.ticket(), Parent: parent,
 		Layers: []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}},
 	}
 }

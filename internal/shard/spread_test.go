@@ -8,8 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/store/parts"
 )
 
@@ -49,18 +47,6 @@ func TestALinkCopiesAllOfItsParentsSpec(t *testing.T) {
 	chain := must(p.shards[1].GetSnapshot(t.Context(), &api.GetSnapshotRequest{Snapshot: fork})).Chain
 	if !proto.Equal(chain[0].Spec, parent.Spec) {
 		t.Errorf("the fork's shard has %v for %v", chain[0].Spec, parent.Spec)
-	}
-}
-
-func TestNoLayerIsSpreadDuringAnUpgrade(t *testing.T) {
-	p := newPair(t)
-	p.do(0, func(tx *catalog.Tx) { tx.State.Migration = schema.Migration{From: 10} })
-	if p.addOnShard0(p.spreadRequest()).Spec.Spread {
-		t.Error("a layer is spread, although an old node may link to it")
-	}
-	p.do(0, func(tx *catalog.Tx) { tx.State.Migration.HasBases = true })
-	if !p.addOnShard0(p.spreadRequest()).Spec.Spread {
-		t.Error("no layer is spread after the upgrade either")
 	}
 }
 

@@ -59,7 +59,7 @@ func buildAt(t testing.TB, commit, pkg string) string {
 	if _, err := os.Stat(binary); err == nil {
 		return binary
 	}
-	mustRun(t, exec.Command("go", "build", "-C", sourceAt(t, commit), "-buildvcs=false", "-trimpath", "-o", binary+".partial", pkg))
+	mustRun(t, exec.Command("go", "build", "-C", SourceAt(t, commit), "-buildvcs=false", "-trimpath", "-o", binary+".partial", pkg))
 	if err := os.Rename(binary+".partial", binary); err != nil {
 		t.Fatal(err)
 	}
@@ -69,10 +69,11 @@ func buildAt(t testing.TB, commit, pkg string) string {
 // LastReleaseSource returns a directory with the last release's source, which the test may change.
 func LastReleaseSource(t testing.TB) string {
 	t.Helper()
-	return sourceAt(t, strings.TrimSpace(lastRelease))
+	return SourceAt(t, strings.TrimSpace(lastRelease))
 }
 
-func sourceAt(t testing.TB, commit string) string {
+// SourceAt is LastReleaseSource for any commit.
+func SourceAt(t testing.TB, commit string) string {
 	t.Helper()
 	root, err := moduleRoot()
 	if err != nil {
