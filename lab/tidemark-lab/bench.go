@@ -71,6 +71,7 @@ A rate that was not held is only a result.`,
 			},
 		},
 		f.layOut(),
+		lifeCommand(),
 		&cobra.Command{
 			Use: "worker", Hidden: true, Args: cobra.NoArgs,
 			RunE: func(cmd *cobra.Command, _ []string) error {

@@ -1,0 +1,153 @@
+package life
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/local"
+)
+
+// These are S3's prices in dollars. A listing costs as much as a write.
+const writePrice, readPrice = 0.005 / 1000, 0.0004 / 1000
+
+// storeCounts has the requests that the store was sent.
+type storeCounts struct{ writes, reads atomic.Int64 }
+
+func (c *storeCounts) count(w http.ResponseWriter, r *http.Request, store http.Handler) {
+	if r.Method == http.MethodPut || r.URL.Query().Has("list-type") {
+		c.writes.Add(1)
+	} else {
+		c.reads.Add(1)
+	}
+	store.ServeHTTP(w, r)
+}
+
+// A reading has totals since the cluster started.
+type reading struct {
+	at            time.Time
+	load, store   time.Duration   // of CPU
+	nodes         []time.Duration // likewise
+	writes, reads int64
+	stolen, all   float64  // the machine's seconds of CPU
+	commits, term []uint64 // of each shard; 0 if no node has said
+}
+
+// askTime is how long a gauge waits for an answer. Some cases overload the cluster, or kill nodes.
+const askTime = 500 * time.Millisecond
+
+// cpuTime asks the scheduler, because the clock's ticks are too coarse for a process that is nearly idle. One that has ended counts as 0.
+func cpuTime(pid int) (sum time.Duration) {
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		used, _ := thread.Schedstat() // It may just have ended.
+		sum += time.Duration(used.RunningNanoseconds)
+	}
+	return sum
+}
+
+func (r *run) read(ctx context.Context) reading {
+	now := reading{
+		at: time.Now(), load: cpuTime(os.Getpid()), store: cpuTime(r.cluster.Stores()[0].PID()),
+		writes: r.requests.writes.Load(), reads: r.requests.reads.Load(),
+		commits: make([]uint64, r.Shards), term: make([]uint64, r.Shards),
+	}
+	if machine, err := procfs.NewDefaultFS(); err == nil {
+		stat, _ := machine.Stat() // Without it, nothing counts as stolen.
+		now.stolen = stat.CPUTotal.Steal
+		now.all = stat.CPUTotal.Steal + stat.CPUTotal.User + stat.CPUTotal.System + stat.CPUTotal.Idle + stat.CPUTotal.Iowait + stat.CPUTotal.SoftIRQ
+	}
+	for _, node := range r.cluster.Nodes() {
+		now.nodes = append(now.nodes, cpuTime(node.PID()))
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, node := range r.cluster.Nodes() {
+		asking.Go(func() {
+			status, _ := raft.StatusOf(ctx, r.asNode, node.URL) // A silent node adds nothing.
+			mu.Lock()
+			defer mu.Unlock()
+			for shard, replica := range status.Hosted {
+				now.commits[shard] = max(now.commits[shard], replica.Commit)
+				now.term[shard] = max(now.term[shard], replica.Term)
+			}
+		})
+	}
+	asking.Wait()
+	return now
+}
+
+// growth sums over the shards that are known in both readings.
+func growth(before, after []uint64) (sum uint64) {
+	for shard := range after {
+		if before[shard] > 0 && after[shard] > before[shard] {
+			sum += after[shard] - before[shard]
+		}
+	}
+	return sum
+}
+
+// describe returns the step that has just ended, and lay between two readings.
+func (r *run) describe(ctx context.Context, step int, before, after reading) Step {
+	seconds := after.at.Sub(before.at).Seconds()
+	cores := func(from, to time.Duration) float64 { return max(0, (to-from).Seconds()) / seconds }
+	s := Step{
+		From: (time.Duration(step) * r.Step).Seconds(), To: (time.Duration(step+1) * r.Step).Seconds(),
+		Offered: map[string]float64{}, Calls: r.record.calls(step, step, r.Step), Unfinished: r.unfinished.Load(),
+		LoadCores: cores(before.load, after.load), StoreCores: cores(before.store, after.store),
+		Commits: float64(growth(before.commits, after.commits)) / seconds, Elections: growth(before.term, after.term),
+	}
+	if after.all > before.all {
+		s.Stolen = (after.stolen - before.stolen) / (after.all - before.all)
+	}
+	for load := range r.Loads {
+		s.Offered[load] = r.rate(load, step)
+	}
+	for i, node := range r.cluster.Nodes() {
+		s.Nodes = append(s.Nodes, describeNode(node, cores(before.nodes[i], after.nodes[i])))
+	}
+	if r.CountsStore {
+		const month = 30 * 24 * 3600
+		writes, reads := float64(after.writes-before.writes)/seconds, float64(after.reads-before.reads)/seconds
+		s.Store = &StoreLoad{Writes: writes, Reads: reads, Dollars: month * (writes*writePrice + reads*readPrice)}
+	}
+	if !r.isIdle() {
+		r.askCatalog(ctx, &s)
+	}
+	return s
+}
+
+func describeNode(node *local.Process, cores float64) NodeLoad {
+	n := NodeLoad{Cores: cores}
+	if process, err := procfs.NewProc(node.PID()); err == nil {
+		stat, _ := process.Stat() // It may just have been killed.
+		n.MiB = stat.ResidentMemory() >> 20
+		n.Descriptors, _ = process.FileDescriptorsLen()
+	}
+	return n
+}
+
+// askCatalog leaves out what the cluster does not say in time.
+func (r *run) askCatalog(ctx context.Context, s *Step) {
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	topology, _ := r.admin.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
+	for _, leader := range topology.GetLeaders() {
+		if i := slices.Index(r.cluster.File().URLs(), leader); i >= 0 {
+			s.Nodes[i].Leads++
+		}
+	}
+	if namespace, err := r.admin.Namespace(ctx, tenant); err == nil {
+		s.Snapshots = new(namespace.GetUsage().GetSnapshots())
+	}
+}
