@@ -20,7 +20,7 @@ type Log struct {
 // OrDefaults returns the settings with no zero among them.
 func (l Log) OrDefaults() Log {
 	const day = 24 * time.Hour
-	return Log{Spacing: cmp.Or(l.Spacing, 50*time.Millisecond), BaseEvery: cmp.Or(l.BaseEvery, day), Keep: cmp.Or(l.Keep, 7*day)}
+	return Log{Spacing: cmp.Or(l.Spacing, 20*time.Millisecond), BaseEvery: cmp.Or(l.BaseEvery, day), Keep: cmp.Or(l.Keep, 7*day)}
 }
 
 func (l Log) check() error {

@@ -25,6 +25,9 @@ const (
 	batchPatience = 4
 	// It waits for at least this long, or a node that is short of CPU would leave its seals to the dearer path.
 	leastBatchPatience = 750 * time.Millisecond
+	// A batch costs a probe and a call to each witness. A node begins one every leastSealSpacing at
+	// most, and a whole cluster one every sealSpacingPerNode, which is well within S3's limit on writes.
+	leastSealSpacing, sealSpacingPerNode = 4 * time.Millisecond, 500 * time.Microsecond
 )
 
 // A seal is one call's part of a batch.
@@ -32,6 +35,14 @@ type seal struct {
 	layers []schema.Layer
 	// done gets nil unless the node has found all the layers as they were declared. The objection is the witnesses'.
 	done func(b *batch.Batch, heads [][]s3.Head, objection error)
+}
+
+func (l *Layers) sealSpacing() time.Duration {
+	spacing := max(leastSealSpacing, batch.NodeTempo.Beat(time.Now()))
+	if l.witnesses == nil {
+		return spacing
+	}
+	return max(spacing, time.Duration(1+len(l.witnesses.peers.Others()))*sealSpacingPerNode)
 }
 
 func fitsBatch(layers []schema.Layer) bool {

@@ -23,11 +23,14 @@ var errChecksumsUnchecked = errors.New("the store takes bytes that do not match 
 // checksumProbes has a probe of each bucket that some new layers are in.
 type checksumProbes map[*guard]*gather.Turn
 
+// probesAtOnce lets each batch of seals have a probe at once, unless the store is slow.
+const probesAtOnce = 8
+
 // begin must be called after the layers' uploads have ended.
 func (p checksumProbes) begin(l *Layers, layers []schema.Layer) {
 	for _, layer := range layers {
 		if g := l.guardOf(layer.ID); p[g] == nil {
-			p[g] = g.checksumProbes.Join(g.requireCheckedChecksums)
+			p[g] = g.checksumProbes.JoinAmong(probesAtOnce, g.requireCheckedChecksums)
 		}
 	}
 }

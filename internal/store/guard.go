@@ -104,6 +104,7 @@ func (f *fault) after(d time.Duration) error {
 // guard gives Layers its buckets, each behind a guard.
 func (l *Layers) guard(buckets []s3.Bucket) {
 	l.seals.Run = l.verifyBatch
+	l.seals.Spacing = l.sealSpacing
 	for i, bucket := range buckets {
 		g := &guard{Bucket: bucket, layers: l, index: i}
 		g.heads.Rationed = true
