@@ -50,6 +50,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Volumes after a restore, and after a reboot](volumes-after-a-restore.md)
 - [Keeping one outage from becoming another](outages.md)
 - [Pacing the calls that need the store](pacing-calls-to-the-store.md)
+- [Slow and throttled stores](slow-stores.md)
 - [Overload](overload.md)
 - [Cancelling abandoned pins](cancelling-pins.md)
 - [Calls in batches](batched-calls.md)

@@ -73,6 +73,8 @@ type Collector struct {
 
 	// Trouble returns the engine's reason to stop deleting, if it has one.
 	Trouble func() error
+	// DeletionWaits is store.Layers.DeletionWaits. It may be nil.
+	DeletionWaits func() bool
 	// Revoked reports whether a credential has been revoked. It is nil if there are no credentials.
 	Revoked func(credential string) bool
 

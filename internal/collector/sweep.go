@@ -3,6 +3,7 @@ package collector
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/store/pace"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // deleteTimeout bounds how long a sweeper waits for the store's reply to a batch.
@@ -62,6 +65,9 @@ func (s *sweep) condemn(ctx context.Context) (time.Duration, error) {
 
 // deleteNext gives each entry of the delete queue its first try.
 func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
+	if s.mustWait() {
+		return pollInterval, nil
+	}
 	ctx = s.Store.Backdate(ctx, s.Shard)
 	view := s.Arbiter.Committed()
 	doomed, page := s.take(view)
@@ -80,11 +86,14 @@ func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 	// Try twice. If a lost reply were left to deleteAgain, it would delay the whole of a deep chain
 	// by seconds.
 	err := s.delete(ctx, doomed)
-	if err == nil {
-		return 0, nil
+	if err == nil || s3.IsThrottled(err) {
+		return 0, err
 	}
 	return 0, s.delete(ctx, doomed)
 }
+
+// mustWait reports whether another batch would only queue for the store's budget, and use up its time there.
+func (s *sweep) mustWait() bool { return s.DeletionWaits != nil && s.DeletionWaits() }
 
 // take returns the parents of the layers that have just been deleted or, if there are none, the
 // next entries of the queue. So a deep chain is deleted in small batches that follow each other
@@ -152,7 +161,7 @@ func (s *sweep) deleteOrHalve(ctx context.Context, doomed []catalog.Doomed) erro
 	s.Owner.Ask()
 	defer s.condemned.Notify() // Their parents may be ready now.
 	err := s.delete(ctx, doomed)
-	if n := len(doomed); err != nil && n > 1 {
+	if n := len(doomed); err != nil && !errors.Is(err, pace.ErrDeferred) && n > 1 {
 		middle := doomed[n/2-1].Place()
 		s.halves = append(s.halves,
 			schema.Span{After: middle, Through: doomed[n-1].Place()},

@@ -26,6 +26,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/shard"
+	"github.com/tidemark/tidemark/internal/store/pace"
 )
 
 // lead runs one epoch after another, for as long as the engine says that this node should try to
@@ -95,7 +96,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		Collector: &collector.Collector{
 			Shard: id, Arbiter: loop, Store: n.layers, Owner: thrifty, Peers: n.router.Peers(), Clock: &n.clock,
 			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log, SideBySide: task.SideBySide,
-			Trouble: func() error { return n.engine.Trouble(id) },
+			Trouble: func() error { return n.engine.Trouble(id) }, DeletionWaits: n.layers.DeletionWaits,
 		},
 	}
 	local.Events = events.NewFeed(shipper.Archive, order.Epoch(), n.eventCache)
@@ -107,6 +108,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		local.Admission = shard.NewAdmission(n.governor)
 	}
 	local.Healthy = func() bool { return n.fitToLead() && local.Serving() == nil }
+	local.StoreStrain = n.layers.Strain
 	local.Scrubber = &collector.Scrubber{Collector: local.Collector, Reader: n.layers}
 	local.Suspects = local.Scrubber
 	group.Go(func() error { return loop.Run(ctx) })
@@ -128,13 +130,21 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		local.Rest.Run(ctx, log, local.Stalls.Watch(slices.Concat(
 			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.DoubtTasks(collector.DefaultSizes.Batch), []task.Task{local.Dropping(collector.DefaultSizes.Batch, log)},
 			local.SandboxTasks(n.router.Clocks().Now, n.config.Collector.TokenWindow),
-			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.Migration(), local.KeyScan(), local.LossReports()},
+			inBackground(local.Collector.Tasks()), inBackground(local.Scrubber.Tasks()), []task.Task{local.Collector.Brake(), local.Migration(), local.KeyScan(), local.LossReports()},
 			[]task.Task{local.FinishUpgrade(heads{n}, log), shipper.ReadBack(), local.StubSweep()}, n.sleepTasks(local),
 		)))
 		return nil
 	})
 	err = group.Wait()
 	return cmp.Or(context.Cause(epoch), err)
+}
+
+// inBackground lets the tasks' requests to the store give way to users' saves. Deletions set their own class.
+func inBackground(tasks []task.Task) []task.Task {
+	for i, t := range tasks {
+		tasks[i].Step = func(ctx context.Context) (time.Duration, error) { return t.Step(pace.As(ctx, pace.Background)) }
+	}
+	return tasks
 }
 
 // leasePolls returns a shard's ownership.Options.LastPoll.

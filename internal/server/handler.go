@@ -36,6 +36,9 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 		r.observer.Replicas, r.observer.Founders = r.config.Replicas, len(r.config.Founders)
 	}
 	registry.MustRegister(r.observer.Metrics(r.leads), admitter.latency, doorMetric(entrance), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if r.Buckets != nil {
+		registry.MustRegister(storeMetrics(r.Buckets.Budgets())...)
+	}
 
 	services := calls{Router: r, inbound: true}
 	options := connect.WithHandlerOptions(

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/pace"
 )
 
 // A snapshot is deleted in favour of another, its successor, only if that is certainly there. This file
@@ -140,7 +141,7 @@ func (s *Shard) readAtStake(ctx context.Context, successors []successor, atStake
 	defer turn.End()
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout+readTimeout)
 	defer cancel()
-	return s.Store.ReadAll(ctx, layers)
+	return s.Store.ReadAll(pace.As(ctx, pace.Background), layers)
 }
 
 // layersAtStake returns the layers of each successor that a doomed snapshot may be able to do without. The loss of
@@ -183,6 +184,11 @@ func (s *Shard) layersAtStake(successors []successor, doomed displaced) map[ids.
 func (s *Shard) Unreadable(what, why string) error {
 	if s.Healthy != nil && !s.Healthy() {
 		return api.Errorf(api.Unavailable, "%s cannot be checked while this node cannot use the store: %s", what, why)
+	}
+	if s.StoreStrain != nil {
+		if strain := s.StoreStrain(); strain != nil {
+			return api.Errorf(api.Unavailable, "%s cannot be checked for now, because %v", what, strain)
+		}
 	}
 	return api.UnreadableLayers.Errorf(api.Unavailable, "%s has layers that cannot be read (%s); run tidemark fsck", what, why)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/pace"
 )
 
 // A sandbox whose head is lost can only be rolled back, and its shard may not have noticed the loss. So an expiry, a rule by
@@ -117,7 +118,7 @@ func sandboxesInTurn(checks []*laterCheck) []*laterCheck {
 func (s *Shard) readLater(ctx context.Context, c *laterCheck) error {
 	left := slices.Clone(c.layers)
 	for try := 1; ; try++ {
-		verdicts, err := s.Store.ReadAll(ctx, left)
+		verdicts, err := s.Store.ReadAll(pace.As(ctx, pace.Background), left)
 		for _, layer := range left {
 			if intact, answered := verdicts[layer.ID]; answered && !intact {
 				s.suspect(layer.ID)

@@ -72,6 +72,8 @@ type Shard struct {
 	StoreTime func() time.Time
 	// Healthy reports whether other shards may forward to this one. Nil means that they may.
 	Healthy func() bool
+	// StoreStrain is store.Layers.Strain. It may be nil.
+	StoreStrain func() error
 	// HostOf returns the host of a holder, from the node's own copy of the list. If it is nil, no
 	// host is charged for uploads.
 	HostOf func(ctx context.Context, holder uint32) string

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -101,8 +102,8 @@ func (l *Layers) verifyBatch(seals []*seal) {
 	objection := l.findBatch(seals, heads)
 	var b batch.Batch
 	for i, s := range seals {
-		probes.apply(l, s.layers, heads[i])
-		s.done(&b, heads[i], objection)
+		strained := probes.apply(l, s.layers, heads[i])
+		s.done(&b, heads[i], cmp.Or(objection, strained))
 	}
 	b.End()
 }
@@ -187,7 +188,7 @@ func (l *Layers) glance(keys []string, guards []*guard) []*s3.Head {
 	runs := l.planRuns(keys, guards)
 	inParallel(len(runs), func(r int) {
 		run := runs[r]
-		ctx, cancel := context.WithTimeout(context.Background(), max(batchPatience*run.guard.heads.Delay(), leastBatchPatience))
+		ctx, cancel := context.WithTimeout(context.Background(), max(batchPatience*run.guard.heads.Delay(), run.guard.budget.Limit(leastBatchPatience, 1)))
 		defer cancel()
 		for k, head := range run.glance(ctx) {
 			found[run.places[k]] = head

@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/gather"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/store/probe"
@@ -13,12 +15,21 @@ import (
 )
 
 // A store may begin at any time to repeat checksums that it has not checked, as after its upgrade. So a seal goes
-// by a checksum only if the store has refused wrong bytes since the upload. Otherwise it reads the layer.
+// by a checksum only if the store has refused wrong bytes since the upload. If the store takes them, or cannot be tried, the seal reads the layer.
 
-// checksumProbeTimeout is how long a seal waits for that refusal.
-const checksumProbeTimeout = time.Second
+const (
+	// checksumProbeTimeout is the least that one probe has, and checksumProbePatience the least for all its repeats.
+	checksumProbeTimeout  = time.Second
+	checksumProbePatience = 4 * time.Second
+	// checksumProbePause keeps a throttled node to ten probes a second, which is fewer than a busy one sends anyway.
+	// All of the node's seals wait for them, so the pause does not grow.
+	checksumProbePause = 100 * time.Millisecond
+)
 
-var errChecksumsUnchecked = errors.New("the store takes bytes that do not match their checksum")
+var (
+	errChecksumsUnchecked = errors.New("the store takes bytes that do not match their checksum")
+	errNoTimeForProbes    = errors.New("the store is too slow or too busy to show that it checks checksums")
+)
 
 // checksumProbes has a probe of each bucket that some new layers are in.
 type checksumProbes map[*guard]*gather.Turn
@@ -35,20 +46,24 @@ func (p checksumProbes) begin(l *Layers, layers []schema.Layer) {
 	}
 }
 
-// apply removes from the layers' heads the checksums that no probe vouches for.
-func (p checksumProbes) apply(l *Layers, layers []schema.Layer, heads [][]s3.Head) {
+// apply removes from the layers' heads the checksums that no probe vouches for. It fails if the
+// store has no time for probes, because reading the layers instead would only add to its load.
+func (p checksumProbes) apply(l *Layers, layers []schema.Layer, heads [][]s3.Head) (strained error) {
 	for i := range heads {
 		probe := p[l.guardOf(layers[i].ID)]
 		<-probe.Done
+		if errors.Is(probe.Err, errNoTimeForProbes) && hasChecksums(heads[i]) {
+			strained = probe.Err
+		}
 		for n := range heads[i] {
 			heads[i][n].HasChecksum = heads[i][n].HasChecksum && probe.Err == nil
 		}
 	}
+	return strained
 }
 
+// requireCheckedChecksums repeats a probe that is throttled or late, for a few seconds.
 func (g *guard) requireCheckedChecksums() error {
-	ctx, cancel := context.WithTimeout(context.Background(), checksumProbeTimeout)
-	defer cancel()
 	bucket, isS3 := g.client()
 	if !isS3 {
 		return nil
@@ -56,11 +71,25 @@ func (g *guard) requireCheckedChecksums() error {
 	if err := g.layers.mayUseLayers(); err != nil {
 		return err
 	}
-	err := bucket.ProbeChecksums(ctx, probe.Prefix+rand.Text())
-	if bucket.IgnoresChecksums() {
-		return errChecksumsUnchecked
+	ctx, cancel := context.WithTimeout(context.Background(), g.budget.Limit(checksumProbePatience, 2))
+	defer cancel()
+	for least := checksumProbeTimeout; ; {
+		try, cancel := context.WithTimeout(ctx, g.budget.Limit(least, 1))
+		err := bucket.ProbeChecksums(try, probe.Prefix+rand.Text())
+		late := try.Err() != nil
+		cancel()
+		switch {
+		case bucket.IgnoresChecksums():
+			return errChecksumsUnchecked
+		case err == nil, !late && !s3.IsThrottled(err):
+			return err
+		case late:
+			least *= 2
+		}
+		if !clock.Sleep(ctx, checksumProbePause) {
+			return fmt.Errorf("%w: %v", errNoTimeForProbes, err)
+		}
 	}
-	return err
 }
 
 func (g *guard) client() (_ *s3.Client, isS3 bool) {

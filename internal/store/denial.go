@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/pace"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -94,13 +95,24 @@ func (l *Layers) confirmDenial(ctx context.Context, id ids.Layer, key string, re
 // Responds returns nil if a layer's bucket gives a clear answer to requests beside that layer's. If those
 // for the layer fail all the same, the fault is the object's, and not that of the store or of the way to it.
 func (l *Layers) Responds(ctx context.Context, id ids.Layer) error {
-	return askBeside(ctx, l.bucket(id), l.Key(id))
+	g := l.guardOf(id)
+	if g.budget.Delays(ctx) {
+		return pace.ErrDeferred
+	}
+	if err := g.budget.Throttling(); err != nil {
+		return err
+	}
+	ctx, cancel := g.timeFor(ctx, besideRequests)
+	defer cancel()
+	return askBeside(ctx, g, l.Key(id))
 }
+
+// besideRequests is how many requests askBeside makes, because each 404 takes another to confirm it.
+const besideRequests = 4
 
 // askBeside asks for an object that does not exist, next to a key. It returns nil if the store says so.
 func askBeside(ctx context.Context, bucket s3.Bucket, key string) error {
-	ctx, cancel := context.WithTimeout(s3.Urgent(ctx), pollTimeout)
-	defer cancel()
+	ctx = s3.Urgent(ctx)
 	absent := path.Dir(key) + "/absent"
 	_, err := bucket.Head(ctx, absent)
 	if err != nil && !errors.Is(err, s3.ErrMissing) {
@@ -118,8 +130,6 @@ func askBeside(ctx context.Context, bucket s3.Bucket, key string) error {
 
 // putBeside returns an error if the store denies a PUT beside a key. It leaves nothing there.
 func putBeside(ctx context.Context, bucket s3.Bucket, key string) error {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
 	beside := path.Dir(key) + "/unwritten"
 	_, err := bucket.Replace(ctx, beside, []byte("probe\n"), "none")
 	if err == nil { // Some releases of MinIO ignore the condition if there is no object.
@@ -130,8 +140,6 @@ func putBeside(ctx context.Context, bucket s3.Bucket, key string) error {
 
 // deleteBeside returns an error if the store denies the DELETE of an absent key beside a key.
 func deleteBeside(ctx context.Context, bucket s3.Bucket, key string) error {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
 	errs := bucket.Delete(ctx, []string{path.Dir(key) + "/absent"})
 	return onlyDenial(errs[0])
 }

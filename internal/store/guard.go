@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/gather"
 	"github.com/tidemark/tidemark/internal/store/credentials"
 	"github.com/tidemark/tidemark/internal/store/hedge"
+	"github.com/tidemark/tidemark/internal/store/pace"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -41,6 +42,7 @@ type guard struct {
 	s3.Bucket
 	layers *Layers
 	index  int
+	budget *pace.Budget
 
 	checksumProbes gather.Turns
 
@@ -106,7 +108,10 @@ func (l *Layers) guard(buckets []s3.Bucket) {
 	l.seals.Run = l.verifyBatch
 	l.seals.Spacing = l.sealSpacing
 	for i, bucket := range buckets {
-		g := &guard{Bucket: bucket, layers: l, index: i}
+		g := &guard{Bucket: bucket, layers: l, index: i, budget: new(pace.Budget)}
+		if client, isS3 := g.client(); isS3 {
+			g.budget = client.Budget()
+		}
 		g.heads.Rationed = true
 		g.ballast.bucket = bucket
 		g.unchecked.set(errUnchecked)
@@ -301,7 +306,7 @@ func (g *guard) Head(ctx context.Context, key string) (s3.Head, error) {
 		head s3.Head
 		err  error
 	}
-	first := hedge.Do(ctx, &g.heads, func(ctx context.Context) (r reply) {
+	first := hedgeUnlessPaced(ctx, g, &g.heads, func(ctx context.Context) (r reply) {
 		r.head, r.err = g.Bucket.Head(ctx, key)
 		return r
 	})

@@ -17,7 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store/credentials"
-	"github.com/tidemark/tidemark/internal/store/hedge"
+	"github.com/tidemark/tidemark/internal/store/pace"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -162,6 +162,7 @@ func (l *Layers) keysOf(ctx context.Context, d catalog.Doomed) ([]string, error)
 // Delete returns the layers of which the store says that every object is gone,
 // and one of the errors of the others.
 func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, failed error) {
+	ctx = pace.As(ctx, pace.Deletion)
 	keys := make([][]string, len(doomed))
 	errs := make([]error, len(doomed))
 	orphans := 0 // Only their keys take a request.
@@ -185,9 +186,10 @@ func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []ca
 	inParallel(len(batches), func(bucket int) {
 		b := batches[bucket]
 		done := 0
-		for some := range slices.Chunk(b.keys, s3.PageSize) {
-			request := func(ctx context.Context) []error { return l.buckets[bucket].Delete(ctx, some) }
-			answer := hedge.Do(datedFor(ctx, bucket), l.guards[bucket].deletesOf(len(some)), request)
+		for g := l.guards[bucket]; done < len(b.keys); {
+			some := b.keys[done:min(done+g.budget.Burst(s3.PageSize), len(b.keys))]
+			request := func(ctx context.Context) []error { return g.Delete(ctx, some) }
+			answer := hedgeUnlessPaced(datedFor(ctx, bucket), g, g.deletesOf(len(some)), request)
 			for k, err := range answer {
 				owner := b.owners[done+k]
 				if err != nil {

@@ -29,6 +29,8 @@ const (
 	pollTimeout    = 4 * time.Second
 	probeTimeout   = 20 * time.Second
 	ballastTimeout = 5 * time.Minute
+	// probeRequests is about how many requests a first check makes, one after another.
+	probeRequests = 24
 
 	// faultGrace is how long a fault must last before it counts. It covers several polls, so that
 	// one lost reply or one false 404 has no effect.
@@ -181,8 +183,10 @@ type monitor struct {
 	probed       time.Time // zero until the bucket has passed its first check
 	verdictKept  bool      // see verdictPath
 	rulesRead    time.Time
-	harmfulRules error           // what the lifecycle rules would do to the repository
-	unrefreshed  fault           // why the credentials could not be refreshed
+	harmfulRules error // what the lifecycle rules would do to the repository
+	unrefreshed  fault // why the credentials could not be refreshed
+	throttled    fault
+	slow         fault
 	reported     map[string]bool // the kinds of problem that Health has
 }
 
@@ -215,7 +219,7 @@ func (m *monitor) poll(ctx context.Context) error {
 	if m.unchecked.err() == nil {
 		m.pollRules(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.budget.Limit(probeTimeout, probeRequests))
 	defer cancel()
 	switch {
 	case m.unchecked.err() != nil:
@@ -254,21 +258,23 @@ func (m *monitor) checkUploadsCannotCopy(ctx context.Context) error {
 // pollLayers finds out whether the store fails all of this node's requests for layers, as when its role has
 // lost their prefix, or all its writes. It asks only after such a request has failed, and then until it gets an answer.
 func (m *monitor) pollLayers(ctx context.Context) {
-	ask := func(doubted *atomic.Pointer[string], try func(context.Context, s3.Bucket, string) error) error {
+	ask := func(doubted *atomic.Pointer[string], requests int, try func(context.Context, s3.Bucket, string) error) error {
 		key := doubted.Load()
 		if key == nil {
 			return nil
 		}
+		ctx, cancel := m.timeFor(ctx, requests)
+		defer cancel()
 		err := try(ctx, m.Bucket, *key)
 		if err == nil {
 			doubted.CompareAndSwap(key, nil)
 		}
 		return err
 	}
-	reading := ask(&m.doubtedKey, askBeside)
-	storing := ask(&m.doubtedPut, putBeside)
-	deleting := ask(&m.doubtedDelete, deleteBeside)
-	writing := ask(&m.doubtedWrite, tryWrite)
+	reading := ask(&m.doubtedKey, besideRequests, askBeside)
+	storing := ask(&m.doubtedPut, 1, putBeside)
+	deleting := ask(&m.doubtedDelete, 1, deleteBeside)
+	writing := ask(&m.doubtedWrite, 1, tryWrite)
 	m.refusesLayers.set(cmp.Or(reading, storing, deleting, writing))
 }
 
@@ -407,6 +413,7 @@ func (m *monitor) report() {
 	}
 	m.problem("store_unreachable", silent,
 		"Check the store, this node's way to it, and [[store]] in the node's config; tidemark doctor tries them.")
+	m.reportStrain(silent == nil)
 	m.unrefreshed.set(m.Session().RefreshError)
 	m.problem("store_credentials", m.unrefreshed.after(faultGrace),
 		"This node signs with its last credentials until they expire, and then hands its shards over. Check its role, and its way to the metadata service or to STS.")

@@ -73,3 +73,24 @@ func TestAStoreOnWhichTwoConditionalWritesCanWinIsRefused(t *testing.T) {
 		})
 	}
 }
+
+// An oddBucket refuses the right ETag a few times.
+type oddBucket struct {
+	*memoryBucket
+	refusals atomic.Int32
+}
+
+func (b *oddBucket) Replace(ctx context.Context, key string, data []byte, version string) (string, error) {
+	if b.refusals.Add(-1) >= 0 {
+		return "", s3.ErrStale
+	}
+	return b.memoryBucket.Replace(ctx, key, data, version)
+}
+
+func TestOneRefusalOfTheRightETagStopsNothing(t *testing.T) {
+	b := &oddBucket{memoryBucket: newMemoryBucket()}
+	l := NewLayers(found(t, b), []s3.Bucket{b})
+	b.refusals.Store(1)
+	wantError(t, "the check", l.Check(t.Context()), nil)
+	wantError(t, "a record", (&testNode{Layers: l, t: t}).advance(), nil)
+}

@@ -39,8 +39,6 @@ func (l *Layers) TakesWrites() bool {
 
 // tryWrite returns an error unless the store answers a conditional write in time. It leaves nothing there.
 func tryWrite(ctx context.Context, bucket s3.Bucket, key string) error {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
 	err := bucket.Create(ctx, key, []byte("probe\n"))
 	if !answersWrite(err) {
 		return fmt.Errorf("it takes no writes: %w", err)

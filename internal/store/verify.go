@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -58,7 +59,10 @@ func (l *Layers) witnessedHeads(ctx context.Context, layers []schema.Layer) (hea
 	probes := checksumProbes{}
 	probes.begin(l, layers)
 	l.confirmLayers(ctx, layers, answers)
-	probes.apply(l, layers, heads)
+	strained := probes.apply(l, layers, heads)
+	for i := range answers {
+		answers[i] = cmp.Or(answers[i], strained)
+	}
 	return heads, answers
 }
 

@@ -8,11 +8,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // Prefix is where probes put their objects, each for a moment.
-const Prefix = s3.OwnPrefix + "probes/"
+const Prefix = s3.ProbePrefix
 
 // A Probe tries a bucket's conditional writes on an object of its own. Each check
 // fails with ErrUnfit if the store gave a wrong answer. Any other error means
@@ -51,6 +52,17 @@ func (p *Probe) Run(ctx context.Context) error {
 	return nil
 }
 
+// outwaitKeyLimit repeats a write that gets a 429, since some stores allow a key only one write a second.
+func outwaitKeyLimit(ctx context.Context, write func() error) error {
+	const tries, pause = 3, 1100 * time.Millisecond
+	for try := 1; ; try++ {
+		err := write()
+		if !s3.IsTooManyRequests(err) || try == tries || !clock.Sleep(ctx, pause) {
+			return err
+		}
+	}
+}
+
 func (p *Probe) create(ctx context.Context) error {
 	return p.Write(ctx, func() error { return p.bucket.Create(ctx, p.Key, []byte(rand.Text())) })
 }
@@ -67,7 +79,7 @@ func (p *Probe) CreateOnly(ctx context.Context) error {
 	if err := p.create(ctx); err != nil {
 		return err
 	}
-	err := p.create(ctx)
+	err := outwaitKeyLimit(ctx, func() error { return p.create(ctx) })
 	switch {
 	case err == nil:
 		return fmt.Errorf("%w: it ignores If-None-Match on a PUT", s3.ErrUnfit)
@@ -80,17 +92,11 @@ func (p *Probe) CreateOnly(ctx context.Context) error {
 // IfMatch checks that the object's ETag is accepted once, and only once. A store that refuses every
 // ETag would pass a check that tried only the stale one.
 func (p *Probe) IfMatch(ctx context.Context) error {
-	_, version, err := p.bucket.Read(ctx, p.Key)
+	version, err := p.replacePresent(ctx)
 	if err != nil {
 		return err
 	}
-	err = p.replace(ctx, version)
-	if errors.Is(err, s3.ErrStale) {
-		return fmt.Errorf("%w: it refuses If-Match on a PUT with the right ETag, with and without quotes", s3.ErrUnfit)
-	} else if err != nil {
-		return err
-	}
-	err = p.replace(ctx, version)
+	err = outwaitKeyLimit(ctx, func() error { return p.replace(ctx, version) })
 	switch {
 	case err == nil:
 		return fmt.Errorf("%w: it ignores If-Match on a PUT", s3.ErrUnfit)
@@ -98,6 +104,24 @@ func (p *Probe) IfMatch(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// replacePresent replaces the object on its present ETag, which it returns. One refusal may come from
+// a stale read, or from a proxy that has sent the write twice. It endangers nothing, so it counts only if it repeats.
+func (p *Probe) replacePresent(ctx context.Context) (version string, err error) {
+	const tries, pause = 4, 100 * time.Millisecond
+	for range tries {
+		_, version, err = p.bucket.Read(ctx, p.Key)
+		if err != nil {
+			return "", err
+		}
+		err = outwaitKeyLimit(ctx, func() error { return p.replace(ctx, version) })
+		if !errors.Is(err, s3.ErrStale) {
+			return version, err
+		}
+		clock.Sleep(ctx, pause)
+	}
+	return "", fmt.Errorf("%w: it refuses If-Match on a PUT with the right ETag, with and without quotes", s3.ErrUnfit)
 }
 
 // RemoveOld deletes the objects of probes that were cut short.

@@ -31,7 +31,7 @@ const (
 // RaceCreates checks that only one of two simultaneous create-only writes wins.
 func (p *Probe) RaceCreates(ctx context.Context) error {
 	return p.race(ctx, func(own *Probe) error {
-		return wantOneWinner("If-None-Match", func() error { return own.create(ctx) })
+		return wantOneWinner(ctx, "If-None-Match", func() error { return own.create(ctx) })
 	})
 }
 
@@ -45,7 +45,7 @@ func (p *Probe) RaceReplaces(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return wantOneWinner("If-Match", func() error { return own.replace(ctx, version) })
+		return wantOneWinner(ctx, "If-Match", func() error { return own.replace(ctx, version) })
 	})
 }
 
@@ -83,17 +83,19 @@ func (p *Probe) race(ctx context.Context, run func(own *Probe) error) error {
 }
 
 // wantOneWinner sends a write twice at once. Any error is right for the loser, since S3 may answer 409 as well as 412.
-func wantOneWinner(condition string, write func() error) error {
-	var first, second error
-	var writing sync.WaitGroup
-	writing.Go(func() { first = write() })
-	writing.Go(func() { second = write() })
-	writing.Wait()
-	if first == nil && second == nil {
-		return fmt.Errorf("%w: two simultaneous PUTs with %s have both succeeded, as on a MinIO with several pools", s3.ErrUnfit, condition)
-	}
-	if first == nil || second == nil {
-		return nil
-	}
-	return first
+func wantOneWinner(ctx context.Context, condition string, write func() error) error {
+	return outwaitKeyLimit(ctx, func() error {
+		var first, second error
+		var writing sync.WaitGroup
+		writing.Go(func() { first = write() })
+		writing.Go(func() { second = write() })
+		writing.Wait()
+		if first == nil && second == nil {
+			return fmt.Errorf("%w: two simultaneous PUTs with %s have both succeeded, as on a MinIO with several pools", s3.ErrUnfit, condition)
+		}
+		if first == nil || second == nil {
+			return nil
+		}
+		return first
+	})
 }

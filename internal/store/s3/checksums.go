@@ -32,6 +32,9 @@ func (s *Client) ProbeChecksums(ctx context.Context, key string) error {
 		if s.refusesBytes(err) {
 			return nil
 		}
+		if IsThrottled(err) {
+			return s.failed("upload", key, err)
+		}
 		if err := s.uploadProbe(ctx, key, declaredBytes); err != nil {
 			return s.failed("upload", key, err)
 		}
@@ -48,7 +51,7 @@ func (s *Client) uploadProbe(ctx context.Context, key, sent string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.sendPut(ctx, upload, []byte(sent)); err != nil && !errors.Is(err, ErrVersioned) {
+	if _, err := s.exchangePut(ctx, upload, []byte(sent)); err != nil {
 		return err
 	}
 	s.Delete(ctx, []string{key}) // the caller removes old probes

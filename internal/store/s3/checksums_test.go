@@ -10,6 +10,7 @@ import (
 
 func TestAStoreMayRefuseWrongBytesInAnyWay(t *testing.T) {
 	fail := func(w http.ResponseWriter) { w.WriteHeader(http.StatusInternalServerError) }
+	throttle := func(w http.ResponseWriter) { w.WriteHeader(http.StatusServiceUnavailable) }
 	hangUp := func(http.ResponseWriter) { panic(http.ErrAbortHandler) }
 	take := func(w http.ResponseWriter) { w.Header().Set("ETag", `"1"`) }
 	deny := func(w http.ResponseWriter) { w.WriteHeader(http.StatusForbidden) }
@@ -27,6 +28,7 @@ func TestAStoreMayRefuseWrongBytesInAnyWay(t *testing.T) {
 		"by hanging up":             {right: take, wrong: hangUp},
 		"an outage is no refusal":   {right: fail, wrong: fail, isDown: true},
 		"one failure is no refusal": {right: take, wrong: once(fail), takesAny: true},
+		"nor is throttling":         {right: take, wrong: throttle, isDown: true},
 		"with a denial":             {right: take, wrong: deny},
 		"one denial is no refusal":  {right: take, wrong: once(deny), takesAny: true},
 	} {

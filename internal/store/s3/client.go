@@ -23,6 +23,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tidemark/tidemark/internal/config"
 )
@@ -31,6 +32,7 @@ const (
 	// PageSize is the most keys that S3 lists or deletes in one request.
 	PageSize       = 1000
 	checksumHeader = "X-Amz-Checksum-Sha256"
+	versionHeader  = "X-Amz-Version-Id"
 	lengthHeader   = "Content-Length"
 )
 
@@ -50,6 +52,9 @@ type Client struct {
 
 	etagForm  atomic.Int32 // the form of If-Match that the store has accepted
 	suspended atomic.Bool  // CheckVersioning has accepted suspended versioning
+
+	versionVerdict atomic.Pointer[versionVerdict]
+	versionTrials  singleflight.Group
 
 	ignoresChecksums atomic.Bool // see ProbeChecksums
 	replacesMissing  atomic.Bool // see ProbeMissingKey
@@ -161,7 +166,7 @@ func (s *Client) Create(ctx context.Context, key string, data []byte) error {
 	if code(err) == minio.PreconditionFailed {
 		err = ErrExists
 	} else if err == nil {
-		err = versioned(info.VersionID)
+		err = s.versioned(ctx, info.VersionID)
 	}
 	return s.failed("create", key, err)
 }
@@ -232,7 +237,7 @@ func (s *Client) Head(ctx context.Context, key string) (Head, error) {
 		// The reply to a HEAD does not say whether the key or the bucket is missing.
 		err = s.confirmMissing(ctx)
 	case resp.StatusCode != http.StatusOK:
-		err = errors.New(resp.Status)
+		err = minio.ErrorResponse{StatusCode: resp.StatusCode, Message: resp.Status}
 	case resp.ContentLength < 0:
 		err = errors.New("the store's reply has no size")
 	}

@@ -109,27 +109,32 @@ func (s *Client) put(ctx context.Context, key string, data []byte, headers map[s
 	if err != nil {
 		return "", err
 	}
-	return s.sendPut(ctx, t, data)
-}
-
-func (s *Client) sendPut(ctx context.Context, t Transfer, data []byte) (version string, _ error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPut, t.URL, bytes.NewReader(data))
+	header, err := s.exchangePut(ctx, t, data)
 	if err != nil {
 		return "", err
+	}
+	return strings.Trim(header.Get("ETag"), `"`), s.versioned(ctx, header.Get(versionHeader))
+}
+
+// exchangePut returns the headers of the reply, if the store has taken the object.
+func (s *Client) exchangePut(ctx context.Context, t Transfer, data []byte) (http.Header, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, t.URL, bytes.NewReader(data))
+	if err != nil {
+		return nil, err
 	}
 	for name, value := range t.Headers {
 		req.Header.Set(name, value)
 	}
 	resp, err := s.transport.RoundTrip(req)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer resp.Body.Close()
 	reply, _ := io.ReadAll(io.LimitReader(resp.Body, maxSmallObject))
 	if resp.StatusCode == http.StatusOK {
-		return strings.Trim(resp.Header.Get("ETag"), `"`), versioned(resp.Header.Get("X-Amz-Version-Id"))
+		return resp.Header, nil
 	}
-	return "", parseRefusal(resp.StatusCode, reply)
+	return nil, parseRefusal(resp.StatusCode, reply)
 }
 
 // parseRefusal builds the S3 client library's error type from a reply to a request that bypassed

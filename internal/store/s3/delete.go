@@ -8,14 +8,22 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/tidemark/tidemark/internal/store/pace"
 )
 
 var errUnmentioned = errors.New("the store's reply does not mention the key")
 
 func (s *Client) Delete(ctx context.Context, keys []string) []error {
+	if err := s.Budget().Admit(ctx, len(keys)); err != nil {
+		return slices.Repeat([]error{err}, len(keys))
+	}
+	reply := pace.Reply{Class: pace.ClassOf(ctx), Sent: time.Now()}
 	said, failure := s.deleteAll(ctx, keys)
 	errs := make([]error, len(keys))
 	for i, key := range keys {
@@ -24,7 +32,13 @@ func (s *Client) Delete(ctx context.Context, keys []string) []error {
 			err = errUnmentioned
 		}
 		errs[i] = s.failed("delete", key, cmp.Or(failure, err))
+		if errs[i] == nil {
+			reply.Accepted++
+		} else if IsThrottled(errs[i]) {
+			reply.Throttled = true
+		}
 	}
+	s.Budget().Note(reply)
 	return errs
 }
 

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/store/pace"
 )
 
 // A node sends two HEADs for every new object, and net/http takes five times the CPU that their packets do.
@@ -64,7 +66,7 @@ func RunLength(bucket Bucket) int {
 
 func (s *Client) glance(ctx context.Context, keys []string, found []*Head) {
 	signer, err := s.signer()
-	if err != nil {
+	if err != nil || s.Budget().Admit(ctx, len(keys)) != nil {
 		return
 	}
 	select {
@@ -100,6 +102,7 @@ func (s *Client) glance(ctx context.Context, keys []string, found []*Head) {
 		conn.Close()
 		return
 	}
+	s.Budget().Note(pace.Reply{Class: pace.ClassOf(ctx), Sent: began, Accepted: len(keys)})
 	s.glances.giveBack(conn, time.Since(began)/time.Duration(len(keys)))
 }
 

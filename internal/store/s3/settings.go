@@ -2,11 +2,9 @@ package s3
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +14,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/store/pace"
 )
 
 // This file has what differs from one store or bucket to the next.
@@ -55,7 +54,8 @@ func (s *Client) classify(err error) error {
 // A datedTransport learns the store's time from the Date of each reply.
 type datedTransport struct {
 	*http.Transport
-	last atomic.Pointer[clockReading]
+	last   atomic.Pointer[clockReading]
+	budget pace.Budget
 
 	// These are for poolFor.
 	layersPrefix string
@@ -71,8 +71,7 @@ type clockReading struct {
 }
 
 func (t *datedTransport) RoundTrip(req *http.Request) (*http.Response, error) {
-	sent := time.Now()
-	resp, err := t.poolFor(req).RoundTrip(req)
+	resp, sent, err := t.sendPaced(req)
 	if err != nil {
 		return nil, err
 	}
@@ -126,47 +125,4 @@ func (s *Client) signingTime() time.Time {
 		return time.Now()
 	}
 	return time.Now().Add(-offset)
-}
-
-// CheckVersioning implements Bucket. It accepts suspended versioning if a lifecycle rule removes
-// the old versions, because a bucket that was once versioned can never be made unversioned.
-func (s *Client) CheckVersioning(ctx context.Context) error {
-	versioning, err := s.core.GetBucketVersioning(ctx, s.bucket)
-	if err != nil {
-		return s.failed("ask about versioning of", "", err)
-	}
-	tolerated := false
-	if versioning.Suspended() {
-		rules, err := s.rules(ctx)
-		if err != nil {
-			return fmt.Errorf("%w; it is suspended, but the lifecycle rules cannot be read: %v", ErrVersioned, err)
-		}
-		tolerated = slices.ContainsFunc(rules, s.expiresOldVersions)
-	}
-	s.suspended.Store(tolerated)
-	switch {
-	case versioning.Enabled():
-		return ErrVersioned
-	case versioning.Suspended() && !tolerated:
-		return fmt.Errorf("%w; it is suspended, but no lifecycle rule expires the noncurrent versions", ErrVersioned)
-	}
-	return nil
-}
-
-// versioned returns ErrVersioned if the reply to a write names a version. A
-// bucket whose versioning is suspended calls every new version "null".
-func versioned(version string) error {
-	if version == "" || version == "null" {
-		return nil
-	}
-	return ErrVersioned
-}
-
-// deleted returns nil if an entry in the reply to a deletion means that the bytes will really be
-// freed.
-func (s *Client) deleted(entry deletion) error {
-	if entry.isMarker && !s.suspended.Load() {
-		return ErrVersioned
-	}
-	return versioned(entry.markerVersion)
 }

@@ -7,6 +7,8 @@ import (
 	"encoding/hex"
 	"net/http"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/store/pace"
 )
 
 // HasBytes reads a whole object with one GET, on a connection of Glance. It reports whether that has plainly
@@ -17,7 +19,7 @@ func HasBytes(ctx context.Context, bucket Bucket, key string, size int64, sum [s
 		return false
 	}
 	signer, err := s.signer()
-	if err != nil {
+	if err != nil || s.Budget().Admit(ctx, 1) != nil {
 		return false
 	}
 	select {
@@ -48,6 +50,7 @@ func HasBytes(ctx context.Context, bucket Bucket, key string, size int64, sum [s
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	intact := conn.fetchAndCompare(size, sum)
 	if open := stop(); open && intact {
+		s.Budget().Note(pace.Reply{Class: pace.ClassOf(ctx), Sent: began, Accepted: 1})
 		s.glances.giveBack(conn, time.Since(began))
 	} else {
 		conn.Close()

@@ -1,0 +1,56 @@
+# Slow and throttled stores
+
+## The problem
+
+Release 0.3 answered a store's trouble with more requests. All runs here are of real programs behind a gateway that imitates a store, on a busy machine. None met a real cloud.
+
+- A seal's probe of checksums had one second and one try. If that failed, the node downloaded the layer. With 85% of probes refused, it downloaded 69 of 99 new layers, and at 1.1 s for each request, all of them.
+- A sweeper tried each failed batch twice and then in halves, with eight sweepers for each shard. A throttled purge sent thousands of refused keys a second, and took the capacity that uploads needed.
+- `status` said that all was well, or the log blamed the layers and advised `fsck`.
+- The monitor asked four questions in a row under one limit of 4 s. So at 1.1 s for each, one failed HEAD made a node unfit to lead.
+
+## One budget
+
+`internal/store/pace` has one budget for each node and bucket. A context carries a request's class, and the S3 client asks the budget, so no caller can forget to.
+
+| Option | Why not, or why |
+|---|---|
+| A fixed rate for deletion | It is too low for Amazon S3 after its prefixes have split, and too high for a small Ceph. |
+| A limit on requests in flight | Stores count keys a second. One batch has 1,000 keys. |
+| Sending at most a multiple of what is accepted, for each class | A purge then stays just above the store's limit, and saves are refused as often as it is. |
+| Delaying saves too | Users wait for them, hosts upload without asking the node, and the callers already back off. |
+| **One rate for deletion and background reads, cut when any class is refused** | Chosen. Nothing waits while the store copes. |
+
+A cut leaves 0.6 of what was accepted. The rate then grows by e^(t/T)³, which stays low for long, and still ends an outage's limit soon.
+
+- The first curve was e^(t/3.5 s)², and a cut needed three refusals. On a store that took 300 writes a second, it used 98% of them, and half of all uploads were still refused. A store's own burst hides an overshoot for a second, and under a limit there are too few requests to show three refusals soon.
+- Cutting at the first refusal while limited, with a cube and T = 6 s, brought that to 29%. The rate then overshot for one second in seven.
+- So T is 20 s where the cut has found a real capacity, and 6 s where it has gone to the least rate, as in an outage.
+
+In the package's simulated store, which takes 3,500 keys a second beside 500 saves, those three versions deleted 2,660, 2,448 and 2,234 keys a second, and had 43, 12 and 2 refused.
+
+Two things do not count as throttling. One is a stray refusal, since every store has some. The other is the same object refused again, since a store may answer 503 for one that it has lost, and the scrub must be able to blame it.
+The scrub blames no layer while the budget delays it or the store throttles.
+
+Latency cuts the rate only when it has tripled and is over a second. An absolute threshold would keep a store that is always slow at the least rate for ever.
+
+## Probes
+
+A throttled or late probe is repeated, and after a few seconds the seal fails with no verdict. A probe that fails otherwise, as in a full bucket, still leads to a download.
+With growing pauses, the slowest tenth of checkpoints took 4 s when 85% of probes were refused, because all of a node's seals share one probe. The pause is therefore a fixed 100 ms, which is fewer probes than a busy node sends anyway.
+This is a cost for tiny layers, whose download was quicker than seven tries: their median rose from 0.2 s to 0.4 s.
+
+One refusal of the right ETag once stopped shards for 2.5 s. Its cause was never found. Such a refusal endangers nothing, so it now counts only if it comes four times in a row.
+A write that succeeds against its condition still counts at once. It is proof, and a MinIO with several pools gives it only in one race of four.
+
+## Time limits
+
+A limit is twice the median of the last nine replies for each request in a row, and never less than it was. Requests that time out are not counted.
+Counting them would lengthen the limits during an outage, and one request that hangs would then keep a shard down after the store is back.
+The marker's poll keeps its fixed 4 s, so a node whose own way to the store has become that slow still hands its shards over. The lease is unchanged.
+
+## Versions
+
+R2 names a version for each PUT. The client now writes and deletes an object of its own, and asks for that version. It accepts the store only if the setting is not on, the deletion leaves no marker, and the version is gone.
+A 403 counts as versioning, because that is what Amazon answers a role that may not read versions. Overwriting the object was the first idea, but R2 allows a key one write a second, and it is deletion that matters.
+The probes of conditions wait out a 429 for the same reason.
