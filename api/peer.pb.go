@@ -3136,6 +3136,7 @@ func (*IntentResponse) Descriptor() ([]byte, []int) {
 type ReadLivenessRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Holder        uint32                 `protobuf:"varint,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"` // of the release; it may be empty
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3177,9 +3178,15 @@ func (x *ReadLivenessRequest) GetHolder() uint32 {
 	return 0
 }
 
+func (x *ReadLivenessRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 type ReadLivenessResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Liveness      Liveness               `protobuf:"varint,1,opt,name=liveness,proto3,enum=tidemark.v1.Liveness" json:"liveness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3212,13 +3219,6 @@ func (x *ReadLivenessResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReadLivenessResponse.ProtoReflect.Descriptor instead.
 func (*ReadLivenessResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{55}
-}
-
-func (x *ReadLivenessResponse) GetLiveness() Liveness {
-	if x != nil {
-		return x.Liveness
-	}
-	return Liveness_LIVENESS_UNSPECIFIED
 }
 
 // Shard 0 has removed a snapshot's names, and asks its shard to delete it.
@@ -5151,7 +5151,7 @@ type NamespaceDeletionPage struct {
 	SkipTrash     bool                    `protobuf:"varint,2,opt,name=skip_trash,json=skipTrash,proto3" json:"skip_trash,omitempty"`
 	Stage         uint32                  `protobuf:"varint,3,opt,name=stage,proto3" json:"stage,omitempty"` // this and `listing_token` say where the search goes on
 	ListingToken  string                  `protobuf:"bytes,4,opt,name=listing_token,json=listingToken,proto3" json:"listing_token,omitempty"`
-	Snapshots     []*Snapshot             `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                                                                                                         // only `id` and `undeletions`
+	Snapshots     []*Snapshot             `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                                                                                                         // only `id`
 	Sandboxes     []*DeleteSandboxRequest `protobuf:"bytes,6,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"`                                                                                                         // only the token, the ID and what is expected
 	NameSums      map[string]uint64       `protobuf:"bytes,7,rep,name=name_sums,json=nameSums,proto3" json:"name_sums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`               // a checksum of the names of each snapshot that had any
 	AfterRefusals map[string]uint64       `protobuf:"bytes,8,rep,name=after_refusals,json=afterRefusals,proto3" json:"after_refusals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // what each snapshot's deletion cites, if that is not 0
@@ -6041,11 +6041,11 @@ const file_peer_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\x04R\x06intent\x12\x1a\n" +
 	"\bunnaming\x18? \x01(\x04R\bunnamingJ\x04\b\x03\x10\x04\"\x16\n" +
-	"\x0eIntentResponseJ\x04\b\x01\x10\x02\"-\n" +
+	"\x0eIntentResponseJ\x04\b\x01\x10\x02\"C\n" +
 	"\x13ReadLivenessRequest\x12\x16\n" +
-	"\x06holder\x18\x01 \x01(\rR\x06holder\"I\n" +
-	"\x14ReadLivenessResponse\x121\n" +
-	"\bliveness\x18\x01 \x01(\x0e2\x15.tidemark.v1.LivenessR\bliveness\"x\n" +
+	"\x06holder\x18\x01 \x01(\rR\x06holder\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\x16\n" +
+	"\x14ReadLivenessResponse\"x\n" +
 	"\x1cDeleteUnnamedSnapshotRequest\x12<\n" +
 	"\arequest\x18\x01 \x01(\v2\".tidemark.v1.DeleteSnapshotRequestR\arequest\x12\x1a\n" +
 	"\bunnaming\x18\x02 \x01(\x04R\bunnaming\"\xf2\x01\n" +
@@ -6490,168 +6490,167 @@ var file_peer_proto_depIdxs = []int32{
 	107, // 9: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
 	108, // 10: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
 	100, // 11: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	0,   // 12: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
-	109, // 13: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
-	59,  // 14: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	60,  // 15: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	62,  // 16: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	64,  // 17: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	63,  // 18: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	64,  // 19: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	110, // 20: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	111, // 21: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	84,  // 22: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	77,  // 23: tidemark.v1.HearHostsRequest.hosts:type_name -> tidemark.v1.Presence
-	78,  // 24: tidemark.v1.HearHostsResponse.hosts:type_name -> tidemark.v1.PresenceReply
-	112, // 25: tidemark.v1.Presence.heartbeat:type_name -> tidemark.v1.HeartbeatRequest
-	113, // 26: tidemark.v1.Presence.roll_call:type_name -> tidemark.v1.AnswerRollCallRequest
-	114, // 27: tidemark.v1.PresenceReply.heartbeat:type_name -> tidemark.v1.HeartbeatResponse
-	115, // 28: tidemark.v1.PresenceReply.roll_call:type_name -> tidemark.v1.AnswerRollCallResponse
-	116, // 29: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	84,  // 30: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	53,  // 31: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	117, // 32: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	118, // 33: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
-	119, // 34: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
-	116, // 35: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
-	120, // 36: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
-	101, // 37: tidemark.v1.NamespaceDeletionPage.name_sums:type_name -> tidemark.v1.NamespaceDeletionPage.NameSumsEntry
-	102, // 38: tidemark.v1.NamespaceDeletionPage.after_refusals:type_name -> tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
-	92,  // 39: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
-	92,  // 40: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
-	121, // 41: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
-	92,  // 42: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
-	122, // 43: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	123, // 44: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	99,  // 45: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
-	124, // 46: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	1,   // 47: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	6,   // 48: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	8,   // 49: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	9,   // 50: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	125, // 51: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	126, // 52: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	127, // 53: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	128, // 54: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	129, // 55: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	130, // 56: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	131, // 57: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 58: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 59: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	18,  // 60: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	24,  // 61: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	26,  // 62: tidemark.v1.PeerService.CloseHolder:input_type -> tidemark.v1.CloseHolderRequest
-	20,  // 63: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
-	22,  // 64: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
-	28,  // 65: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	75,  // 66: tidemark.v1.PeerService.HearHosts:input_type -> tidemark.v1.HearHostsRequest
-	55,  // 67: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	132, // 68: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	133, // 69: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 70: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 71: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	30,  // 72: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
-	32,  // 73: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	34,  // 74: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	36,  // 75: tidemark.v1.PeerService.FindLink:input_type -> tidemark.v1.FindLinkRequest
-	38,  // 76: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	41,  // 77: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	43,  // 78: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	40,  // 79: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	45,  // 80: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	48,  // 81: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	50,  // 82: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	52,  // 83: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 84: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 85: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 86: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	53,  // 87: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	53,  // 88: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	109, // 89: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	57,  // 90: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	134, // 91: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	58,  // 92: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	65,  // 93: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	67,  // 94: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	69,  // 95: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	71,  // 96: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	81,  // 97: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	73,  // 98: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	79,  // 99: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	83,  // 100: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	86,  // 101: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	88,  // 102: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	98,  // 103: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	97,  // 104: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	95,  // 105: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
-	89,  // 106: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
-	94,  // 107: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
-	135, // 108: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 109: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	136, // 110: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	137, // 111: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 112: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	138, // 113: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	138, // 114: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	139, // 115: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	140, // 116: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	141, // 117: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	136, // 118: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 119: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	17,  // 120: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	19,  // 121: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	25,  // 122: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	27,  // 123: tidemark.v1.PeerService.CloseHolder:output_type -> tidemark.v1.CloseHolderResponse
-	21,  // 124: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
-	23,  // 125: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
-	29,  // 126: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	76,  // 127: tidemark.v1.PeerService.HearHosts:output_type -> tidemark.v1.HearHostsResponse
-	56,  // 128: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	142, // 129: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	143, // 130: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	144, // 131: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 132: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	31,  // 133: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	33,  // 134: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	35,  // 135: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	37,  // 136: tidemark.v1.PeerService.FindLink:output_type -> tidemark.v1.FindLinkResponse
-	39,  // 137: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	42,  // 138: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	44,  // 139: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	145, // 140: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	46,  // 141: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	49,  // 142: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	51,  // 143: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	146, // 144: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	116, // 145: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	116, // 146: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 147: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	54,  // 148: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	54,  // 149: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	147, // 150: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	147, // 151: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	148, // 152: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	61,  // 153: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	66,  // 154: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	68,  // 155: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	70,  // 156: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	72,  // 157: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	82,  // 158: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	74,  // 159: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	80,  // 160: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	85,  // 161: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	87,  // 162: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	149, // 163: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	150, // 164: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	151, // 165: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	96,  // 166: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
-	90,  // 167: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
-	92,  // 168: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
-	108, // [108:169] is the sub-list for method output_type
-	47,  // [47:108] is the sub-list for method input_type
-	47,  // [47:47] is the sub-list for extension type_name
-	47,  // [47:47] is the sub-list for extension extendee
-	0,   // [0:47] is the sub-list for field type_name
+	109, // 12: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	59,  // 13: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	60,  // 14: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	62,  // 15: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	64,  // 16: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	63,  // 17: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	64,  // 18: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	110, // 19: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	111, // 20: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	84,  // 21: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	77,  // 22: tidemark.v1.HearHostsRequest.hosts:type_name -> tidemark.v1.Presence
+	78,  // 23: tidemark.v1.HearHostsResponse.hosts:type_name -> tidemark.v1.PresenceReply
+	112, // 24: tidemark.v1.Presence.heartbeat:type_name -> tidemark.v1.HeartbeatRequest
+	113, // 25: tidemark.v1.Presence.roll_call:type_name -> tidemark.v1.AnswerRollCallRequest
+	114, // 26: tidemark.v1.PresenceReply.heartbeat:type_name -> tidemark.v1.HeartbeatResponse
+	115, // 27: tidemark.v1.PresenceReply.roll_call:type_name -> tidemark.v1.AnswerRollCallResponse
+	116, // 28: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	84,  // 29: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	53,  // 30: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	117, // 31: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	118, // 32: tidemark.v1.PlanShardDeletionRequest.request:type_name -> tidemark.v1.PlanDeletionRequest
+	119, // 33: tidemark.v1.PlanShardDeletionResponse.plan:type_name -> tidemark.v1.PlanDeletionResponse
+	116, // 34: tidemark.v1.NamespaceDeletionPage.snapshots:type_name -> tidemark.v1.Snapshot
+	120, // 35: tidemark.v1.NamespaceDeletionPage.sandboxes:type_name -> tidemark.v1.DeleteSandboxRequest
+	101, // 36: tidemark.v1.NamespaceDeletionPage.name_sums:type_name -> tidemark.v1.NamespaceDeletionPage.NameSumsEntry
+	102, // 37: tidemark.v1.NamespaceDeletionPage.after_refusals:type_name -> tidemark.v1.NamespaceDeletionPage.AfterRefusalsEntry
+	92,  // 38: tidemark.v1.EventCursor.places:type_name -> tidemark.v1.EventPlace
+	92,  // 39: tidemark.v1.ListShardEventsRequest.after:type_name -> tidemark.v1.EventPlace
+	121, // 40: tidemark.v1.ListShardEventsResponse.events:type_name -> tidemark.v1.Event
+	92,  // 41: tidemark.v1.ListShardEventsResponse.place:type_name -> tidemark.v1.EventPlace
+	122, // 42: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	123, // 43: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	99,  // 44: tidemark.v1.ListShardSnapshotsRequest.among:type_name -> tidemark.v1.SnapshotChoice
+	124, // 45: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	1,   // 46: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	6,   // 47: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 48: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 49: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	125, // 50: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	126, // 51: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	127, // 52: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	128, // 53: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	129, // 54: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	130, // 55: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	131, // 56: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 57: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 58: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	18,  // 59: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	24,  // 60: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	26,  // 61: tidemark.v1.PeerService.CloseHolder:input_type -> tidemark.v1.CloseHolderRequest
+	20,  // 62: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
+	22,  // 63: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
+	28,  // 64: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	75,  // 65: tidemark.v1.PeerService.HearHosts:input_type -> tidemark.v1.HearHostsRequest
+	55,  // 66: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	132, // 67: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	133, // 68: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 69: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 70: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	30,  // 71: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	32,  // 72: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	34,  // 73: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	36,  // 74: tidemark.v1.PeerService.FindLink:input_type -> tidemark.v1.FindLinkRequest
+	38,  // 75: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	41,  // 76: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	43,  // 77: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	40,  // 78: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	45,  // 79: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	48,  // 80: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	50,  // 81: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	52,  // 82: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 83: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 84: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 85: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	53,  // 86: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	53,  // 87: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	109, // 88: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	57,  // 89: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	134, // 90: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	58,  // 91: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	65,  // 92: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	67,  // 93: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	69,  // 94: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	71,  // 95: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	81,  // 96: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	73,  // 97: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	79,  // 98: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	83,  // 99: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	86,  // 100: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	88,  // 101: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	98,  // 102: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	97,  // 103: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	95,  // 104: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
+	89,  // 105: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
+	94,  // 106: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
+	135, // 107: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 108: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	136, // 109: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	137, // 110: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 111: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	138, // 112: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	138, // 113: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	139, // 114: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	140, // 115: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	141, // 116: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	136, // 117: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 118: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	17,  // 119: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	19,  // 120: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	25,  // 121: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	27,  // 122: tidemark.v1.PeerService.CloseHolder:output_type -> tidemark.v1.CloseHolderResponse
+	21,  // 123: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	23,  // 124: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	29,  // 125: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	76,  // 126: tidemark.v1.PeerService.HearHosts:output_type -> tidemark.v1.HearHostsResponse
+	56,  // 127: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	142, // 128: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	143, // 129: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	144, // 130: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 131: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	31,  // 132: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	33,  // 133: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	35,  // 134: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	37,  // 135: tidemark.v1.PeerService.FindLink:output_type -> tidemark.v1.FindLinkResponse
+	39,  // 136: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	42,  // 137: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	44,  // 138: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	145, // 139: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	46,  // 140: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	49,  // 141: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	51,  // 142: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	146, // 143: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	116, // 144: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	116, // 145: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 146: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	54,  // 147: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	54,  // 148: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	147, // 149: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	147, // 150: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	148, // 151: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	61,  // 152: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	66,  // 153: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	68,  // 154: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	70,  // 155: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	72,  // 156: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	82,  // 157: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	74,  // 158: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	80,  // 159: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	85,  // 160: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	87,  // 161: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	149, // 162: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	150, // 163: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	151, // 164: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	96,  // 165: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
+	90,  // 166: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
+	92,  // 167: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
+	107, // [107:168] is the sub-list for method output_type
+	46,  // [46:107] is the sub-list for method input_type
+	46,  // [46:46] is the sub-list for extension type_name
+	46,  // [46:46] is the sub-list for extension extendee
+	0,   // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

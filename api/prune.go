@@ -20,8 +20,9 @@ const MaxPlanned = 10_000
 
 // These are the values of Leftover.Why.
 const (
-	LeftRunning = "running"
-	LeftChanged = "changed"
-	LeftNamed   = "named"
-	LeftName    = "name"
+	LeftRunning   = "running"
+	LeftChanged   = "changed"
+	LeftNamed     = "named"
+	LeftName      = "name"
+	LeftUndeleted = "undeleted"
 )

@@ -1776,7 +1776,10 @@ type FenceHostRequest struct {
 	// A holder that still sends heartbeats is refused with `holder_alive`, and one that has just stopped is answered with
 	// `unavailable` until it has missed two. This skips that check, and so does `rebooted`. Set it for a stolen host.
 	// Only an admin may set either for another machine.
-	EvenIfAlive   bool `protobuf:"varint,63,opt,name=even_if_alive,json=evenIfAlive,proto3" json:"even_if_alive,omitempty"`
+	EvenIfAlive bool `protobuf:"varint,63,opt,name=even_if_alive,json=evenIfAlive,proto3" json:"even_if_alive,omitempty"`
+	// Send the same one with every try. None of them can then fence the holder once another has got `holder_alive`.
+	// After a request with no token has got that, every further one for the holder needs a token.
+	Token         string `protobuf:"bytes,70,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1846,6 +1849,13 @@ func (x *FenceHostRequest) GetEvenIfAlive() bool {
 	return false
 }
 
+func (x *FenceHostRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 type FenceHostResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1890,6 +1900,7 @@ type FenceHostsRequest struct {
 	Holders       []string               `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty"` // at most 4,000
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	EvenIfAlive   bool                   `protobuf:"varint,3,opt,name=even_if_alive,json=evenIfAlive,proto3" json:"even_if_alive,omitempty"`
+	Token         string                 `protobuf:"bytes,70,opt,name=token,proto3" json:"token,omitempty"`   // as in FenceHostRequest
 	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1944,6 +1955,13 @@ func (x *FenceHostsRequest) GetEvenIfAlive() bool {
 		return x.EvenIfAlive
 	}
 	return false
+}
+
+func (x *FenceHostsRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 func (x *FenceHostsRequest) GetCaller() *Caller {
@@ -2835,11 +2853,12 @@ type ReleaseRequest struct {
 	ByOperator bool                   `protobuf:"varint,2,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"` // nodes set this for an admin, whatever the caller says; see `for_another`
 	Durable    bool                   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`                        // as in PinRequest
 	// Set this if the hold is not your own. The request is then checked as FenceHost is, and so needs shard 0.
-	ForAnother    bool   `protobuf:"varint,63,opt,name=for_another,json=forAnother,proto3" json:"for_another,omitempty"`
-	Ticket        []byte `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"`   // as in PinRequest
-	Receipt       []byte `protobuf:"bytes,72,opt,name=receipt,proto3" json:"receipt,omitempty"` // of the hold, unless it is settled; if the hold was lost, this ends whatever its token has made since
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ForAnother      bool   `protobuf:"varint,63,opt,name=for_another,json=forAnother,proto3" json:"for_another,omitempty"`
+	ForAnotherToken string `protobuf:"bytes,73,opt,name=for_another_token,json=forAnotherToken,proto3" json:"for_another_token,omitempty"` // with `for_another`: as `token` in FenceHostRequest
+	Ticket          []byte `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"`                                            // as in PinRequest
+	Receipt         []byte `protobuf:"bytes,72,opt,name=receipt,proto3" json:"receipt,omitempty"`                                          // of the hold, unless it is settled; if the hold was lost, this ends whatever its token has made since
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
@@ -2898,6 +2917,13 @@ func (x *ReleaseRequest) GetForAnother() bool {
 		return x.ForAnother
 	}
 	return false
+}
+
+func (x *ReleaseRequest) GetForAnotherToken() string {
+	if x != nil {
+		return x.ForAnotherToken
+	}
+	return ""
 }
 
 func (x *ReleaseRequest) GetTicket() []byte {
@@ -4582,13 +4608,12 @@ func (x *GetSnapshotRequest) GetCitedHolds() []string {
 }
 
 type GetSnapshotResponse struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot       *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Chain          []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`                                             // the whole chain, from one consistent view; reading it takes no hold
-	Intact         bool                   `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"`                                          // `only_if_intact` was set, and the node has made that check
-	UndeletedAgoMs int64                  `protobuf:"varint,63,opt,name=undeleted_ago_ms,json=undeletedAgoMs,proto3" json:"undeleted_ago_ms,omitempty"` // with `or_trashed`: at least this much time has passed since its last undeletion, alone or with its sandbox, if any
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Chain         []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`    // the whole chain, from one consistent view; reading it takes no hold
+	Intact        bool                   `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"` // `only_if_intact` was set, and the node has made that check
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetSnapshotResponse) Reset() {
@@ -4640,13 +4665,6 @@ func (x *GetSnapshotResponse) GetIntact() bool {
 		return x.Intact
 	}
 	return false
-}
-
-func (x *GetSnapshotResponse) GetUndeletedAgoMs() int64 {
-	if x != nil {
-		return x.UndeletedAgoMs
-	}
-	return 0
 }
 
 type ListSnapshotsRequest struct {
@@ -5619,18 +5637,20 @@ const file_repository_proto_rawDesc = "" +
 	"\x0fexpires_unix_ms\x18\x03 \x01(\x03R\rexpiresUnixMs\":\n" +
 	"\x11HeartbeatResponse\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\x03R\n" +
-	"intervalMsJ\x04\b\x02\x10\x03\"\xaf\x01\n" +
+	"intervalMsJ\x04\b\x02\x10\x03\"\xc5\x01\n" +
 	"\x10FenceHostRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
 	"\brebooted\x18\x03 \x01(\bR\brebooted\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12\"\n" +
-	"\reven_if_alive\x18? \x01(\bR\vevenIfAlive\"\x13\n" +
-	"\x11FenceHostResponse\"\x96\x01\n" +
+	"\reven_if_alive\x18? \x01(\bR\vevenIfAlive\x12\x14\n" +
+	"\x05token\x18F \x01(\tR\x05token\"\x13\n" +
+	"\x11FenceHostResponse\"\xac\x01\n" +
 	"\x11FenceHostsRequest\x12\x18\n" +
 	"\aholders\x18\x01 \x03(\tR\aholders\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\"\n" +
-	"\reven_if_alive\x18\x03 \x01(\bR\vevenIfAlive\x12+\n" +
+	"\reven_if_alive\x18\x03 \x01(\bR\vevenIfAlive\x12\x14\n" +
+	"\x05token\x18F \x01(\tR\x05token\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x14\n" +
 	"\x12FenceHostsResponse\"\xa5\x05\n" +
 	"\n" +
@@ -5717,14 +5737,15 @@ const file_repository_proto_rawDesc = "" +
 	"\asha256s\x18\a \x01(\fR\asha256s\x12\x1d\n" +
 	"\n" +
 	"part_sizes\x18\b \x03(\x03R\tpartSizes\x12\x16\n" +
-	"\x06spread\x18\t \x03(\bR\x06spread\"\xb2\x01\n" +
+	"\x06spread\x18\t \x03(\bR\x06spread\"\xde\x01\n" +
 	"\x0eReleaseRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x1f\n" +
 	"\vby_operator\x18\x02 \x01(\bR\n" +
 	"byOperator\x12\x18\n" +
 	"\adurable\x18F \x01(\bR\adurable\x12\x1f\n" +
 	"\vfor_another\x18? \x01(\bR\n" +
-	"forAnother\x12\x16\n" +
+	"forAnother\x12*\n" +
+	"\x11for_another_token\x18I \x01(\tR\x0fforAnotherToken\x12\x16\n" +
 	"\x06ticket\x18G \x01(\fR\x06ticket\x12\x18\n" +
 	"\areceipt\x18H \x01(\fR\areceipt\"J\n" +
 	"\x0fReleaseResponse\x127\n" +
@@ -5884,12 +5905,11 @@ const file_repository_proto_rawDesc = "" +
 	"\n" +
 	"or_trashed\x18? \x01(\bR\torTrashed\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
-	"citedHolds\"\xb4\x01\n" +
+	"citedHolds\"\x90\x01\n" +
 	"\x13GetSnapshotResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12\x16\n" +
-	"\x06intact\x18\x03 \x01(\bR\x06intact\x12(\n" +
-	"\x10undeleted_ago_ms\x18? \x01(\x03R\x0eundeletedAgoMs\"\xb1\x03\n" +
+	"\x06intact\x18\x03 \x01(\bR\x06intactJ\x04\b?\x10@\"\xb1\x03\n" +
 	"\x14ListSnapshotsRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +

@@ -52,6 +52,7 @@ type Sandbox struct {
 	Deleted            bool   `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	TrashedUntilUnixMs int64  `protobuf:"varint,12,opt,name=trashed_until_unix_ms,json=trashedUntilUnixMs,proto3" json:"trashed_until_unix_ms,omitempty"` // if it is in the trash: the time until which its deletion can be undone
 	DeletedUnixMs      int64  `protobuf:"varint,160,opt,name=deleted_unix_ms,json=deletedUnixMs,proto3" json:"deleted_unix_ms,omitempty"`                 // if it is in the trash: when it was deleted
+	Undeletions        uint64 `protobuf:"varint,70,opt,name=undeletions,proto3" json:"undeletions,omitempty"`                                             // how often it, or one of its checkpoints, has come back from the trash
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -187,6 +188,13 @@ func (x *Sandbox) GetTrashedUntilUnixMs() int64 {
 func (x *Sandbox) GetDeletedUnixMs() int64 {
 	if x != nil {
 		return x.DeletedUnixMs
+	}
+	return 0
+}
+
+func (x *Sandbox) GetUndeletions() uint64 {
+	if x != nil {
+		return x.Undeletions
 	}
 	return 0
 }
@@ -998,9 +1006,12 @@ type DeleteSandboxRequest struct {
 	ExpectedSequence   uint64                 `protobuf:"varint,4,opt,name=expected_sequence,json=expectedSequence,proto3" json:"expected_sequence,omitempty"`
 	TrashForMs         int64                  `protobuf:"varint,5,opt,name=trash_for_ms,json=trashForMs,proto3" json:"trash_for_ms,omitempty"` // as in DeleteSnapshotRequest
 	TrashMode          TrashMode              `protobuf:"varint,6,opt,name=trash_mode,json=trashMode,proto3,enum=tidemark.v1.TrashMode" json:"trash_mode,omitempty"`
-	Caller             *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The sandbox's `undeletions` when you decided to delete it. With any other count the request gets `sandbox_moved`.
+	// It may be left out unless a checkpoint has been undeleted, or the sandbox came back with none.
+	Undeletions   uint64  `protobuf:"varint,70,opt,name=undeletions,proto3" json:"undeletions,omitempty"`
+	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteSandboxRequest) Reset() {
@@ -1073,6 +1084,13 @@ func (x *DeleteSandboxRequest) GetTrashMode() TrashMode {
 		return x.TrashMode
 	}
 	return TrashMode_TRASH_MODE_UNSPECIFIED
+}
+
+func (x *DeleteSandboxRequest) GetUndeletions() uint64 {
+	if x != nil {
+		return x.Undeletions
+	}
+	return 0
 }
 
 func (x *DeleteSandboxRequest) GetCaller() *Caller {
@@ -1155,7 +1173,7 @@ var File_sandbox_proto protoreflect.FileDescriptor
 
 const file_sandbox_proto_rawDesc = "" +
 	"\n" +
-	"\rsandbox.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\fticket.proto\"\xe1\x03\n" +
+	"\rsandbox.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\fticket.proto\"\x83\x04\n" +
 	"\aSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1176,7 +1194,8 @@ const file_sandbox_proto_rawDesc = "" +
 	"\x0eexpiry_version\x18\r \x01(\x03R\rexpiryVersion\x12\x18\n" +
 	"\adeleted\x18\v \x01(\bR\adeleted\x121\n" +
 	"\x15trashed_until_unix_ms\x18\f \x01(\x03R\x12trashedUntilUnixMs\x12'\n" +
-	"\x0fdeleted_unix_ms\x18\xa0\x01 \x01(\x03R\rdeletedUnixMs\"A\n" +
+	"\x0fdeleted_unix_ms\x18\xa0\x01 \x01(\x03R\rdeletedUnixMs\x12 \n" +
+	"\vundeletions\x18F \x01(\x04R\vundeletions\"A\n" +
 	"\x0fSandboxResponse\x12.\n" +
 	"\asandbox\x18\x01 \x01(\v2\x14.tidemark.v1.SandboxR\asandbox\"\xbd\x01\n" +
 	"\x14CreateSandboxRequest\x12\x14\n" +
@@ -1242,7 +1261,7 @@ const file_sandbox_proto_rawDesc = "" +
 	"\asandbox\x18\x02 \x01(\tR\asandbox\x126\n" +
 	"\x17expected_expiry_version\x18\x03 \x01(\x03R\x15expectedExpiryVersion\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\x03R\x05ttlMs\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xaa\x02\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xcc\x02\n" +
 	"\x14DeleteSandboxRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\asandbox\x18\x02 \x01(\tR\asandbox\x12/\n" +
@@ -1251,7 +1270,8 @@ const file_sandbox_proto_rawDesc = "" +
 	"\ftrash_for_ms\x18\x05 \x01(\x03R\n" +
 	"trashForMs\x125\n" +
 	"\n" +
-	"trash_mode\x18\x06 \x01(\x0e2\x16.tidemark.v1.TrashModeR\ttrashMode\x12+\n" +
+	"trash_mode\x18\x06 \x01(\x0e2\x16.tidemark.v1.TrashModeR\ttrashMode\x12 \n" +
+	"\vundeletions\x18F \x01(\x04R\vundeletions\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xa6\x01\n" +
 	"\x16UndeleteSandboxRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +

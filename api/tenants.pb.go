@@ -2191,7 +2191,7 @@ func (x *PlanDeletionResponse) GetIncomplete() bool {
 }
 
 // Deletes a namespace's sandboxes, and its snapshots with their names, a page at a time. It leaves the sandboxes that have
-// a writer. The namespace's settings and keys stay, so whoever may write to it can fill it again.
+// a writer, and all that has ever been undeleted. The namespace's settings and keys stay, so whoever may write to it can fill it again.
 //
 // The first call deletes nothing. Each later one deletes just what the call before it has found, unless that has been
 // opened or undeleted since. So a late or repeated request does no harm. Go on while there is a `next_page_token`.
@@ -2337,7 +2337,9 @@ type Leftover struct {
 	What  string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"` // a sandbox's name, an ID, or a snapshot's name
 	// "running": the sandbox has a writer. "changed": it was opened, named or undeleted meanwhile.
 	// "named": the snapshot has a name of another namespace. "name": the name's snapshot is still there.
+	// "undeleted": it has come back from the trash, so only a deletion that states its count can take it.
 	Why           string `protobuf:"bytes,2,opt,name=why,proto3" json:"why,omitempty"`
+	Undeletions   uint64 `protobuf:"varint,70,opt,name=undeletions,proto3" json:"undeletions,omitempty"` // with "undeleted": that count
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2384,6 +2386,13 @@ func (x *Leftover) GetWhy() string {
 		return x.Why
 	}
 	return ""
+}
+
+func (x *Leftover) GetUndeletions() uint64 {
+	if x != nil {
+		return x.Undeletions
+	}
+	return 0
 }
 
 var File_tenants_proto protoreflect.FileDescriptor
@@ -2582,10 +2591,11 @@ const file_tenants_proto_rawDesc = "" +
 	"\tsnapshots\x18\x01 \x01(\x03R\tsnapshots\x12\x1c\n" +
 	"\tsandboxes\x18\x02 \x01(\x03R\tsandboxes\x12)\n" +
 	"\x04left\x18\x03 \x03(\v2\x15.tidemark.v1.LeftoverR\x04left\x12&\n" +
-	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\"0\n" +
+	"\x0fnext_page_token\x18\x04 \x01(\tR\rnextPageToken\"R\n" +
 	"\bLeftover\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x10\n" +
-	"\x03why\x18\x02 \x01(\tR\x03why2\xa7\b\n" +
+	"\x03why\x18\x02 \x01(\tR\x03why\x12 \n" +
+	"\vundeletions\x18F \x01(\x04R\vundeletions2\xa7\b\n" +
 	"\rTenantService\x12Y\n" +
 	"\x0eListNamespaces\x12\".tidemark.v1.ListNamespacesRequest\x1a#.tidemark.v1.ListNamespacesResponse\x12S\n" +
 	"\fGetNamespace\x12 .tidemark.v1.GetNamespaceRequest\x1a!.tidemark.v1.GetNamespaceResponse\x12M\n" +

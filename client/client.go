@@ -21,6 +21,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/route"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/apikey"
 	"github.com/tidemark/tidemark/internal/store/hedge"
 )
@@ -65,7 +66,6 @@ type Client struct {
 	// grantsAbandoned has those whose callers have given up, and whose holds are yet to be released.
 	grantsAbandoned sync.Map
 	refused         refusedRequests
-	undeleted       ownUndeletions
 	// registrations has the RegisterHostRequest of each holder that Register has returned.
 	registrations sync.Map
 	// reading has each Hold that is being renewed, by its *held.
@@ -151,7 +151,7 @@ func (c *Client) MachineHolders(ctx context.Context, host string) iter.Seq2[*api
 // that still runs can let the collector delete layers that its VMs are using.
 // It fails with api.HolderAlive if the holder goes on sending heartbeats, and waits up to two of their intervals to find out.
 func (c *Client) Fence(ctx context.Context, holder, reason string) error {
-	_, err := c.rpc.FenceHost(ctx, &api.FenceHostRequest{Holder: holder, Reason: reason})
+	_, err := c.rpc.FenceHost(ctx, &api.FenceHostRequest{Token: ids.NewToken().String(), Holder: holder, Reason: reason})
 	return err
 }
 
@@ -163,7 +163,7 @@ func (c *Client) FenceEvenIfAlive(ctx context.Context, holder, reason string) er
 
 // FenceAll is Fence for up to api.MaxFenced holders, and needs an admin or a key that names their hosts. It fences none if one is unknown or alive.
 func (c *Client) FenceAll(ctx context.Context, holders []string, reason string) error {
-	_, err := c.rpc.FenceHosts(ctx, &api.FenceHostsRequest{Holders: holders, Reason: reason})
+	_, err := c.rpc.FenceHosts(ctx, &api.FenceHostsRequest{Token: ids.NewToken().String(), Holders: holders, Reason: reason})
 	return err
 }
 

@@ -37,6 +37,8 @@ const replaceTries = 10
 // taken over the snapshot's names by then. If the snapshot keeps a name that the caller may not see or move, Replace
 // deletes the copy in the same way, and fails with api.SnapshotNamed. After any other error, both snapshots may exist.
 //
+// It fails with api.SnapshotUndeleted if the snapshot has been undeleted since the copy was published.
+//
 // No node can compare the files, so the snapshot stays in the trash for api.DefaultTrash.
 func (c *Client) Replace(ctx context.Context, old, replacement string) error {
 	return c.replace(ctx, old, replacement, false)
@@ -83,7 +85,7 @@ func (c *Client) replace(ctx context.Context, old, replacement string, sameFiles
 // withdrawCopy deletes a copy that is not wanted after all, and adds the outcome to the reason. If the
 // data is to live on in a twin, and that has been deleted since, the copy may be the last, and the node refuses.
 func (c *Client) withdrawCopy(ctx context.Context, reason error, id, twin string) error {
-	_, err := c.deleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id, ReplacedBy: twin})
+	_, err := c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id, ReplacedBy: twin})
 	if err != nil {
 		return fmt.Errorf("%w, but its copy %s is still there: %w", reason, id, err)
 	}
@@ -95,7 +97,7 @@ func (c *Client) withdrawCopy(ctx context.Context, reason error, id, twin string
 func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string, sameFiles bool) (_ *api.DeleteSnapshotResponse, moved []string, _ error) {
 	var pause backoff.Backoff
 	for tries := 0; ; tries++ {
-		deleted, err := c.deleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: old, ReplacedBy: replacement, SameFiles: sameFiles})
+		deleted, err := c.deleteOriginal(ctx, &api.DeleteSnapshotRequest{Snapshot: old, ReplacedBy: replacement, SameFiles: sameFiles})
 		if tries == replaceTries || !errors.Is(err, api.SnapshotNamed) {
 			return deleted, moved, err
 		}
@@ -118,4 +120,29 @@ func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string
 			}
 		}
 	}
+}
+
+// deleteOriginal deletes a snapshot in favour of its copy. A copy records its original's last undeletion. If there has been
+// none since, then the copy shows that the caller has decided after it, and stands for the caller's count.
+func (c *Client) deleteOriginal(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+	deleted, refusal := c.rpc.DeleteSnapshot(ctx, req)
+	if !errors.Is(refusal, api.SnapshotUndeleted) {
+		return deleted, refusal
+	}
+	original, err := c.rpc.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: req.Snapshot, OrTrashed: true})
+	if errors.Is(err, api.SnapshotDeleted) {
+		return c.rpc.DeleteSnapshot(ctx, req) // The reply says what has replaced it.
+	}
+	if err != nil {
+		return nil, err
+	}
+	copied, err := c.rpc.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: req.ReplacedBy, OrTrashed: true})
+	if err != nil {
+		return nil, err
+	}
+	if copied.Snapshot.GetUndeletedUnixMs() != original.Snapshot.GetUndeletedUnixMs() {
+		return nil, refusal
+	}
+	req.Undeletions = new(original.Snapshot.GetUndeletions())
+	return c.rpc.DeleteSnapshot(ctx, req)
 }

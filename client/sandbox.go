@@ -126,7 +126,7 @@ type SandboxDeletion struct {
 func (c *Client) DeleteSandbox(ctx context.Context, seen *api.Sandbox, how SandboxDeletion) (*api.Sandbox, error) {
 	return sandboxIn(c.rpc.DeleteSandbox(ctx, &api.DeleteSandboxRequest{
 		Token: ids.NewToken().String(), Sandbox: seen.GetId(), TrashForMs: milliseconds(how.TrashFor), TrashMode: how.Mode,
-		ExpectedGeneration: seen.GetGeneration(), ExpectedSequence: seen.GetSequence(),
+		ExpectedGeneration: seen.GetGeneration(), ExpectedSequence: seen.GetSequence(), Undeletions: seen.GetUndeletions(),
 	}))
 }
 

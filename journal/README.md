@@ -180,6 +180,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Usage and quotas](quotas.md)
 - [Warnings that stood in for safe defaults](safe-defaults.md)
 - [The trash](trash.md)
+- [Late requests](late-requests.md)
 - [A feed of events](events.md)
 - [Deleting a tenant](deleting-a-tenant.md)
 - [Copying to another repository](copying.md)

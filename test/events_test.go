@@ -80,7 +80,7 @@ func aTenantSeesItsOwnEvents(w *world) {
 	until := w.trash(s.Id, client.Deletion{TrashFor: time.Hour})
 	_, err = ada.sdk.Undelete(w.ctx, s.Id)
 	w.check(err)
-	w.delete(s)
+	w.trash(s.Id, client.Deletion{Undeletions: new(uint64(1))})
 	events := feed.catchUp()
 	feed.wantLives(map[string]string{s.Id: "published deleted undeleted deleted "})
 	for _, e := range events[:3] {

@@ -40,25 +40,6 @@ func TestAParentThatWasNotYetSealedIsNotCalledCondemned(t *testing.T) {
 	w.check(err)
 }
 
-// A client that has had to repeat a deletion goes by that age to tell whether the undeletion came first.
-func TestAnUndeletionAgesAfterAnEarlierOutage(t *testing.T) {
-	t.Parallel()
-	const outage, age = 10 * time.Second, 5 * time.Second
-	w := enter(t, startCluster(t, 1, 1, time.Hour))
-	s := w.publish("", 1)
-	node := w.cluster.Nodes()[0]
-	node.Stop()
-	time.Sleep(outage)
-	w.restart(node)
-
-	ask(w, w.sdk.Raw().DeleteSnapshot, &api.DeleteSnapshotRequest{Snapshot: s.Id, TrashForMs: time.Hour.Milliseconds()})
-	w.check(failure(w.sdk.Undelete(w.ctx, s.Id)))
-	time.Sleep(age)
-	if ask(w, w.sdk.Raw().GetSnapshot, &api.GetSnapshotRequest{Snapshot: s.Id, OrTrashed: true}).UndeletedAgoMs == 0 {
-		t.Errorf("%v after an undeletion, its age is 0", age)
-	}
-}
-
 func TestATenantMayRepeatADeletionThatIsForgotten(t *testing.T) {
 	t.Parallel()
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true, Configure: func(_ int, c *config.Node) {

@@ -69,7 +69,7 @@ func aPurgeFromTheTrashNeedsItsSuccessor(w *world) {
 		purge.AfterRefusal = nil
 		w.expect(!ask(w, raw.DeleteSnapshot, purge).Spared, "the snapshot to be spared although its successor is back")
 		w.wantInTrash(s, false)
-		w.trash(copied.Id, client.Deletion{})
+		w.trash(copied.Id, client.Deletion{Undeletions: new(uint64(1))})
 		w.expect(!ask(w, raw.DeleteSnapshot, purge).Spared, "the repeat of a purge to depend on the successor")
 	}
 }

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
 	"path"
 	"strings"
@@ -12,7 +13,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestAnRmThatWasCutOffUndoesNoUndeletion(t *testing.T) {
@@ -41,7 +41,7 @@ func TestAnRmThatWasCutOffUndoesNoUndeletion(t *testing.T) {
 	isCutOff.Store(true)
 	w.wantText(w.cli(4, "rm", "--now", "--yes", id), "undeleted")
 	ask(w, w.sdk.Raw().GetSnapshot, &api.GetSnapshotRequest{Snapshot: id})
-	w.cli(0, "rm", "--now", "--yes", id)
+	w.cli(0, "rm", "--now", "--yes", id+"@1")
 }
 
 // startHoldingUp returns a world, and a function that has something done while the next request of a call is on its way.
@@ -67,13 +67,12 @@ func TestAPurgeWithASlowFirstTryUndoesNoUndeletion(t *testing.T) {
 	t.Parallel()
 	w, holdUp := startHoldingUp(t)
 	id := w.pushText("", "1").Id
-	for range 2 { // The second time, the SDK remembers an undeletion of its own.
-		w.cli(0, "rm", "--yes", id)
+	for count := range uint64(2) {
+		w.cli(0, "rm", "--yes", fmt.Sprint(id, "@", count))
 		holdUp("DeleteSnapshot", func() { w.meanwhile(w.sdk.Undelete(w.ctx, id)) })
-		_, err := w.sdk.Delete(w.ctx, id, client.Deletion{Mode: api.TrashMode_TRASH_MODE_PURGE})
+		_, err := w.sdk.Delete(w.ctx, id, client.Deletion{Mode: api.TrashMode_TRASH_MODE_PURGE, Undeletions: &count})
 		w.wantError(err, api.SnapshotUndeleted)
 		ask(w, w.sdk.Raw().GetSnapshot, &api.GetSnapshotRequest{Snapshot: id})
-		time.Sleep(time.Second)
 	}
 }
 
@@ -85,7 +84,7 @@ func TestAnRmUndoesNoUndeletionOfItsFirstMoments(t *testing.T) {
 	holdUp("GetSnapshot", func() { w.meanwhile(w.sdk.Undelete(w.ctx, id)) })
 	w.wantText(w.cli(4, "rm", "--now", "--yes", id), "undeleted")
 	ask(w, w.sdk.Raw().GetSnapshot, &api.GetSnapshotRequest{Snapshot: id})
-	w.cli(0, "rm", "--now", "--yes", id)
+	w.cli(0, "rm", "--now", "--yes", id+"@1")
 }
 
 // trashedSandbox returns a sandbox that is in the trash. It alone keeps the layers from which it began.
@@ -117,10 +116,7 @@ func TestAHeldUpCommandUndoesNoUndeletionOfASandbox(t *testing.T) {
 			w.meanwhile(back, err)
 			w.meanwhile(w.sdk.RollBackSandbox(w.ctx, back, 1))
 		}},
-		"with no checkpoint": {0, func(w *world, box *api.Sandbox) {
-			time.Sleep(1100 * time.Millisecond)
-			undelete(w, box)
-		}},
+		"with no checkpoint": {0, undelete},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -130,9 +126,8 @@ func TestAHeldUpCommandUndoesNoUndeletionOfASandbox(t *testing.T) {
 				holdUp("GetSandbox", func() { c.meanwhile(w, box) })
 				w.wantText(w.cli(4, append(purge, box.Id)...), "undeleted")
 				w.expect(!w.sandbox(box.Id).Deleted, "the sandbox is deleted")
-				time.Sleep(time.Second)
-				w.cli(0, "rm", "--yes", box.Id)
-				w.cli(0, append(purge, box.Id)...)
+				w.cli(0, "rm", "--yes", box.Id+"@1")
+				w.cli(0, append(purge, box.Id+"@1")...)
 				w.wantError(failure(w.sdk.Sandbox(w.ctx, box.Id)), api.NotFound)
 			}
 		})
@@ -141,17 +136,45 @@ func TestAHeldUpCommandUndoesNoUndeletionOfASandbox(t *testing.T) {
 
 func TestABrieflyHeldUpRmUndoesNoUndeletionOfASandboxWithNoCheckpoint(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "held-up-purge")
 	w, holdUp := startHoldingUp(t)
-	for range 10 { // A busy machine may hold the command up for so long that it notices.
+	for range 10 {
 		box := w.trashedSandbox(0)
 		holdUp("GetSandbox", func() { w.meanwhile(w.sdk.UndeleteSandbox(w.ctx, box)) })
 		said, err := w.command(localtest.Binary(t), "rm", "--now", "--yes", box.Id).CombinedOutput()
 		if err == nil {
 			w.wantError(failure(w.sdk.Sandbox(w.ctx, box.Id)), api.NotFound)
-			bug.Fatalf("an rm from before the undeletion has destroyed the sandbox")
+			t.Fatalf("an rm from before the undeletion has destroyed the sandbox")
 		}
 		w.wantText(string(said), "undeleted")
-		w.cli(0, "rm", "--yes", box.Id)
+		w.cli(0, "rm", "--yes", box.Id+"@1")
 	}
+}
+
+func TestACountIsForOneUndeletion(t *testing.T) {
+	t.Parallel()
+	w, _ := startHoldingUp(t)
+	id := w.pushText("", "1").Id
+	w.wantText(w.cli(4, "rm", "--yes", id+"@1"), "never been undeleted")
+	w.cli(0, "name", "set", "base:1", id)
+	w.cli(0, "rm", "--yes", "base:1@0")
+	w.cli(0, "undelete", id)
+	w.cli(0, "rm", "--dry-run", "base:1")
+	w.wantText(w.cli(4, "rm", "--yes", "base:1"), id+"@1")
+	w.cli(0, "rm", "--yes", "base:1@1")
+	w.cli(0, "undelete", id)
+	w.wantText(w.cli(4, "rm", "--yes", "base:1@1"), id+"@2")
+}
+
+func TestACopyReplacesASnapshotUnlessThatWasUndeletedSince(t *testing.T) {
+	t.Parallel()
+	w, _ := startHoldingUp(t)
+	id := w.pushText(w.pushText("", "1").Id, "2").Id
+	w.cli(0, "rm", "--yes", id)
+	w.cli(0, "undelete", id)
+	w.cli(0, "namespace", "set", w.namespace(), "--trash", "1h")
+	copied := w.cli(0, "squash", id)
+	_, _, err := w.sdk.Snapshot(w.ctx, id)
+	w.wantError(err, api.SnapshotDeleted)
+	w.cli(0, "undelete", id)
+	w.wantError(w.sdk.Replace(w.ctx, id, copied), api.SnapshotUndeleted)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
+// Only BeginChange tells such a swap from a late one whose clock is fast.
 func TestANameThatCameBackCanBeSwappedAtOnce(t *testing.T) {
 	t.Parallel()
 	w := enter(t, startCluster(t, 1, 1, time.Hour))
@@ -23,8 +24,9 @@ func TestANameThatCameBackCanBeSwappedAtOnce(t *testing.T) {
 	w.check(failure(raw.SetName(w.ctx, &api.SetNameRequest{Token: token(), Name: name, Snapshot: one, Expected: new("")})))
 	w.check(failure(raw.DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: one, Names: []string{name}, TrashForMs: time.Hour.Milliseconds()})))
 	w.check(failure(w.sdk.Undelete(w.ctx, one)))
-	time.Sleep(2 * time.Second) // so that the token is plainly later
-	if _, err := raw.SetName(w.ctx, &api.SetNameRequest{Token: token(), Name: name, Snapshot: two, Expected: &one}); err != nil {
+	_, err := raw.SetName(w.ctx, &api.SetNameRequest{Token: token(), Name: name, Snapshot: two, Expected: &one})
+	w.wantError(err, api.TokenExpired)
+	if err := w.sdk.MoveName(w.ctx, name, one, two); err != nil {
 		t.Errorf("a fresh compare-and-swap got %v", err)
 	}
 }

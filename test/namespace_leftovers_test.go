@@ -25,7 +25,7 @@ func TestANamespacesDeletionLeavesNothingInSilence(t *testing.T) {
 
 		done, err := w.sdk.DeleteNamespace(w.ctx, namespace, client.NamespaceDeletion{})
 		w.check(err)
-		if done.Snapshots != 1 || len(done.Left) != 1 {
+		if done.Snapshots != 0 || len(done.Left) != 2 {
 			t.Errorf("with one named and one undeleted checkpoint, the deletion of %s gave %v", namespace, done)
 		}
 	}

@@ -17,6 +17,7 @@ func TestTheNodesDefaultsAreSafe(t *testing.T) {
 	}})
 	for _, s := range []scenario{
 		{"ALiveHolderKeepsItsHolds", aLiveHolderKeepsItsHolds},
+		{"LateTriesEndNoHolds", lateTriesEndNoHolds},
 		{"ARackIsFencedWholeOrNotAtAll", aRackIsFencedWholeOrNotAtAll},
 		{"AMergePassesAFullQuota", aMergePassesAFullQuota},
 		{"EmptyVolumesUseNoQuota", emptyVolumesUseNoQuota},

@@ -290,7 +290,7 @@ func undeleteCheckpoint(w *world, template saved, box *api.Sandbox) {
 	back, _, err := w.sdk.Snapshot(w.ctx, first.Id)
 	w.check(err)
 	w.expect(back.Sandbox == "", "a snapshot to belong to a sandbox that is gone")
-	w.check(w.sdk.DeleteSnapshot(w.ctx, first.Id))
+	w.trash(first.Id, client.Deletion{Undeletions: &back.Undeletions})
 }
 
 func (w *world) waitUntilSandboxIsGone(box *api.Sandbox) {

@@ -40,12 +40,12 @@ func TestTheCommandsOfTheTrashTakeSandboxes(t *testing.T) {
 	w.cli(0, "undelete", "acme/box")
 	w.expect(w.sandbox("acme/box").Sequence == 2, w.sandbox(id))
 
-	w.cli(0, "rm", "acme/box", "--trash-for", "2d", "--yes")
+	w.cli(0, "rm", "acme/box@1", "--trash-for", "2d", "--yes")
 	w.expect(time.Until(time.UnixMilli(w.sandbox(id).TrashedUntilUnixMs)) > 24*time.Hour, w.sandbox(id))
 	refused("ls --deleted", "rm", "acme/box", "--now", "--yes")
 	w.cli(0, "sandbox", "create", "acme/box")
 	for range 2 {
-		w.cli(0, "rm", id, "--now", "--yes")
+		w.cli(0, "rm", id+"@1", "--now", "--yes")
 	}
 	w.wantError(failure(w.sdk.Sandbox(w.ctx, id)), api.NotFound)
 	w.cli(0, "rm", "acme/box", "--now", "--yes") // Its successor was still there.

@@ -82,8 +82,8 @@ func aMistakenRmIsUndone(w *world) {
 	w.wantText(w.cli(0, "why", "--json", id), `"owner"`, `"ada"`)
 	w.wantText(w.cli(0, "ls", "--namespace", namespace, "--label", "owner=ada"), id)
 
-	w.cli(0, "rm", "--yes", name)
-	w.cli(0, "rm", "--yes", "--now", id)
+	w.cli(0, "rm", "--yes", name+"@1")
+	w.cli(0, "rm", "--yes", "--now", id+"@1")
 	w.waitUntilGone(chain...)
 	w.wantText(w.cli(3, "undelete", id), "not in the trash")
 }
@@ -105,7 +105,7 @@ func lateRequestsUndoNothing(w *world) {
 	}
 	w.restore(s)
 
-	w.trash(s.Id, client.Deletion{TrashFor: time.Hour})
+	w.trash(s.Id, client.Deletion{TrashFor: time.Hour, Undeletions: new(uint64(1))})
 	w.wantError(failure(raw.UndeleteSnapshot(w.ctx, undeletion)), api.SnapshotUndeleted)
 	w.wantError(failure(raw.DeleteSnapshot(w.ctx, purge)), api.SnapshotUndeleted)
 	w.expect(slices.Equal(w.trashOf(s.Namespace), []string{s.Id}), "the snapshot to have left the trash")
@@ -229,7 +229,7 @@ func theTrashIsATenantsOwn(w *world) {
 	}
 	first := deleters()
 	w.expect(len(first) == 1 && first[0] != "ada", fmt.Sprint("the audit log to name ", first))
-	w.check(ada.sdk.DeleteSnapshot(w.ctx, s.Id))
+	w.check(failure(ada.sdk.Delete(w.ctx, s.Id, client.Deletion{Undeletions: new(uint64(1))})))
 	w.expect(slices.Equal(deleters(), append(first, "ada")), fmt.Sprint("the audit log to name ", deleters()))
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // idleSandbox makes "acme/box" with two checkpoints and no writer, and returns the first.
@@ -22,7 +21,6 @@ func (w *world) idleSandbox() *api.Snapshot {
 
 func TestAHeldUpPurgeOfASandboxUndoesNoUndeletionOfItsCheckpoint(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "late-purge-takes-an-undeleted-checkpoint")
 	w, holdUp := startHoldingUp(t)
 	first := w.idleSandbox()
 	w.trash(first.Id, client.Deletion{TrashFor: time.Hour})
@@ -31,7 +29,7 @@ func TestAHeldUpPurgeOfASandboxUndoesNoUndeletionOfItsCheckpoint(t *testing.T) {
 	if _, _, err := w.sdk.Snapshot(w.ctx, first.Id); err != nil {
 		w.check(refusal) // One would be right, if it had spared the checkpoint.
 		w.wantError(err, api.SnapshotDeleted)
-		bug.Fatalf("a purge from before the undeletion has destroyed the checkpoint")
+		t.Fatalf("a purge from before the undeletion has destroyed the checkpoint")
 	}
 }
 

@@ -7,19 +7,21 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestANamespacesDeletionSparesWhatComesBackFromTheTrashThatItHasFound(t *testing.T) {
 	t.Parallel()
 	w := enter(t, startCluster(t, 1, 1, time.Hour))
-	// deleteAround undeletes after so many pages, and then follows the others.
-	deleteAround := func(namespace string, pages int, undelete func()) error {
+	// deleteAround undeletes after so many pages, and then follows the others. It returns the last thing that was left.
+	deleteAround := func(namespace string, pages int, undelete func()) (last *api.Leftover) {
 		req := &api.DeleteNamespaceRequest{Namespace: namespace, SkipTrash: true}
 		for turned := 1; ; turned++ {
-			reply, err := w.sdk.Raw().DeleteNamespace(w.ctx, req)
-			if err != nil || reply.NextPageToken == "" {
-				return err
+			reply := ask(w, w.sdk.Raw().DeleteNamespace, req)
+			for _, left := range reply.Left {
+				last = left
+			}
+			if reply.NextPageToken == "" {
+				return last
 			}
 			req.PageToken = reply.NextPageToken
 			if turned == pages {
@@ -29,23 +31,25 @@ func TestANamespacesDeletionSparesWhatComesBackFromTheTrashThatItHasFound(t *tes
 	}
 
 	box := w.trashedSandbox(1)
-	err := deleteAround("acme", 1, func() { w.check(failure(w.sdk.UndeleteSandbox(w.ctx, box))) })
+	left := deleteAround("acme", 1, func() { w.check(failure(w.sdk.UndeleteSandbox(w.ctx, box))) })
 	w.expect(!w.sandbox(box.Id).Deleted, "the sandbox is deleted")
-	w.wantError(err, api.SandboxMoved)
+	w.expect(left.GetWhat() == box.Id && left.Why == api.LeftUndeleted && left.Undeletions == 1, left)
 
 	s := w.saveIn("other", "", 10)
 	w.trash(s.Id, client.Deletion{TrashFor: time.Hour})
-	err = deleteAround("other", 2, func() { w.check(failure(w.sdk.Undelete(w.ctx, s.Id))) })
+	left = deleteAround("other", 2, func() { w.check(failure(w.sdk.Undelete(w.ctx, s.Id))) })
 	w.restore(s)
-	w.wantError(err, api.SnapshotUndeleted)
+	w.expect(left.GetWhat() == s.Id && left.Why == api.LeftUndeleted && left.Undeletions == 1, left)
 
-	w.wantText(w.cli(0, "namespace", "delete", "acme", "--now", "--yes"), "1 sandbox")
-	w.wantText(w.cli(0, "namespace", "delete", "other", "--now", "--yes"), "deleted 1 snapshot")
+	for namespace, id := range map[string]string{"acme": box.Id, "other": s.Id} {
+		w.wantText(w.cli(1, "namespace", "delete", namespace, "--now", "--yes"), "tidemark rm "+id+"@1")
+		w.cli(0, "rm", "--now", "--yes", id+"@1")
+		w.cli(0, "namespace", "delete", namespace, "--now", "--yes")
+	}
 }
 
 func TestAHeldUpDeletionOfANamespaceUndoesNoUndeletion(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "held-up-namespace-deletion")
 	w, holdUp := startHoldingUp(t)
 	s := w.saveIn("acme", "", 10)
 	w.trash(s.Id, client.Deletion{TrashFor: time.Hour})
@@ -53,6 +57,6 @@ func TestAHeldUpDeletionOfANamespaceUndoesNoUndeletion(t *testing.T) {
 	said, _ := w.command(localtest.Binary(t), "namespace", "delete", "acme", "--now", "--yes").CombinedOutput() // A refusal would be right.
 	if _, _, err := w.sdk.Snapshot(w.ctx, s.Id); err != nil {
 		w.wantError(err, api.SnapshotDeleted)
-		bug.Fatalf("a command from before the undeletion has destroyed the snapshot: %s", said)
+		t.Fatalf("a command from before the undeletion has destroyed the snapshot: %s", said)
 	}
 }

@@ -152,8 +152,8 @@ func TestTheCommandsOfSandboxes(t *testing.T) {
 	}
 	w.wantSnapshot(w.sandbox(name).Head, kept)
 	id := w.sandbox(name).Id
-	w.run("sandbox", "delete", name)
-	w.run("sandbox", "delete", id, "--now")
+	w.run("sandbox", "delete", name+"@1")
+	w.run("sandbox", "delete", id+"@1", "--now")
 	w.wantRefusal(api.NotFound, "sandbox", "undelete", name)
 	w.wantRefusal(api.SnapshotDeleted, "snapshot", "get", first)
 

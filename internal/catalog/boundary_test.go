@@ -101,14 +101,14 @@ func TestOnlyTheRightCodeMakesProofs(t *testing.T) {
 }
 
 func TestOnlyTheRulesWriteRows(t *testing.T) {
-	writers := []string{"catalog", "schema", "policy", "registry", "names", "expiry", "recovery", "mend", "migrate", "sandbox", "doubt", "synthetic"}
+	writers := []string{"catalog", "schema", "policy", "registry", "names", "expiry", "recovery", "mend", "migrate", "sandbox", "late", "doubt", "synthetic"}
 	// A method that skips the rules' checks, and the catalog's packages that may call it.
 	allowed := map[string][]string{
 		"PutRow":                  writers,
 		"PutKey":                  writers,
 		"DeleteRow":               writers,
 		"PutLayer":                writers,
-		"DecideOnce":              {"catalog", "sandbox", "doubt", "names", "synthetic"},
+		"DecideOnce":              {"catalog", "sandbox", "late", "doubt", "names", "synthetic"},
 		"PutTombstones":           {"catalog", "recovery"},
 		"UnmarkMissing":           {"catalog", "recovery"},
 		"CondemnRow":              {"catalog", "recovery", "mend"},

@@ -55,6 +55,7 @@ func (tx *Tx) RecordFence(id ids.Holder, reason string) {
 		tx.LogFence(id.Number)
 		tx.Unwatch(id.Number)
 		tx.DeleteTickets(id.Number)
+		tx.ForgetRefusedFence(id.Number)
 		tx.Refuse(id.Number)
 		policy.UncountHolder(&tx.Tx, h)
 	}

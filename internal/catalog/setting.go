@@ -100,11 +100,7 @@ func (tx *Tx) ChangeInOrder(req Request, setting Setting, blind bool, change fun
 	if begun && !own.ToCopy {
 		// Neither the caller's clock nor the node's can make this too late by itself.
 		now := max(tx.State.Reached(tx.Env.Window), min(token.UnixMilli(), tx.Env.Now))
-		until := now + futureSlack
-		if req.Restores { // No caller has begun a change, so their dates still decide.
-			until = min(until, tx.LatestTime())
-		}
-		tx.putOrder(setting.doubtRow(), schema.Order{Until: uint64(until)})
+		tx.putOrder(setting.doubtRow(), schema.Order{Until: uint64(now + futureSlack)})
 	}
 	var latest schema.Order
 	anyBegun := tx.Get(lastBegun.key(), &latest)

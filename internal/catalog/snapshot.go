@@ -181,7 +181,7 @@ func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint
 		return s.Intent
 	}
 	if kept := tx.keepInTrash(s); !kept {
-		tx.forgetRefusal(id.Serial)
+		tx.ForgetRefusedDeletion(id.Serial)
 	}
 	policy.UnlistSnapshot(&tx.Tx, &s)
 	tx.DeleteReference(s.Reference())

@@ -13,7 +13,7 @@ import (
 // displaces nothing. Beside that, the trash keeps its row, a reference to its head, and its charge in the quota.
 //
 // A snapshot counts its undeletions. Each request to delete, purge or undelete it states the count that its sender
-// knew, so a late or repeated one cannot undo what came after it (I17). See journal/trash.md.
+// knew, so a late or repeated one cannot undo what came after it (I17). See package late, and journal/trash.md.
 
 // A Stay says how a deleted snapshot stays in the trash. Its namespace may require a longer one.
 type Stay struct {
@@ -88,7 +88,6 @@ func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64, names []string) (sch
 	}
 	s.Undeletions++
 	s.Undeleted = tx.latestNow()
-	tx.State.Cache.Undeleted(id.Serial, tx.Env.Uptime)
 	s.Deleter = 0
 	s.ReplacedBy = ids.Snapshot{}
 	s.Squashed = false
@@ -100,6 +99,7 @@ func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64, names []string) (sch
 			s.LeaveSandbox()
 		} else {
 			s.Undeleted = max(s.Undeleted, box.TrashedSince+1) // LifespanOf compares the two, and clocks may differ.
+			tx.countInSandbox(box)
 		}
 	}
 	if s.Expires <= s.Undeleted {
@@ -114,23 +114,14 @@ func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64, names []string) (sch
 	return tx.Snapshot(id)
 }
 
-// LastUndeletion returns when a snapshot last came back from the trash, alone or with its sandbox, and a number of milliseconds
-// that have certainly passed since. Both are 0 if it never did.
-// The uptime goes back only to the start of the epoch, the two clocks may disagree, and the
-// horizon lags by all the time without a leader. But none of them is ever too long, so the longest counts.
-func (tx *Tx) LastUndeletion(s schema.Snapshot) (at, ago int64) {
-	at = LifespanOf(&tx.View, s).Undeleted
-	if at == 0 && s.Undeletions == 0 {
-		return 0, 0
+// countInSandbox keeps a late deletion of a sandbox from taking a checkpoint that has just come back. A sandbox in the
+// trash needs no count, since such a checkpoint outlives it.
+func (tx *Tx) countInSandbox(box schema.Sandbox) {
+	if box.Stage == schema.SandboxLive {
+		box.Undeletions++
+		box.NeedsCount = true
+		tx.PutRow(schema.SandboxKey(box.ID.Serial), &box)
 	}
-	uptime := tx.State.Cache.UndeletedBy(s.ID.Serial)
-	if s.Checkpoint.Sandbox != 0 {
-		uptime = max(uptime, tx.State.Cache.UndeletedBy(s.Checkpoint.Sandbox))
-	}
-	byUptime := tx.Env.Uptime - uptime - 1 // Both times are rounded down.
-	byClocks := min(tx.Env.Now, tx.Env.StoreTime) - tx.Env.StoreLag - at
-	byHorizon := tx.State.Reached(tx.Env.Window) - at
-	return at, max(byUptime, byClocks, byHorizon, 0)
 }
 
 // OweNames records, with new tokens, the names that a snapshot has yet to get back.
@@ -169,19 +160,6 @@ func (tx *Tx) putOwedNames(snapshot uint64, owed []schema.OwedName) {
 // AwaitingNames lists up to limit snapshots that have yet to get names back, beginning after one.
 func AwaitingNames(v *schema.View, after uint64, limit int) []uint64 {
 	return lastSerials(v.Keys(schema.RenamingKey(after+1), schema.Table(schema.TableRenaming).End(), limit))
-}
-
-// CheckUndeletions refuses a request to delete or purge a snapshot that may be from before its last undeletion.
-// A request that states no count expects 0, because it may have been on its way for any time.
-func (tx *Tx) CheckUndeletions(id ids.Snapshot, count uint64) error {
-	s, gone := tx.Snapshot(id)
-	if gone != nil && !tx.Has(schema.TrashKey(id.Serial)) {
-		return nil
-	}
-	if count != s.Undeletions {
-		return schema.ErrUndeleted
-	}
-	return nil
 }
 
 // AtStake returns the snapshot that a deletion would change: a live one, or one whose stay in the trash a purge would shorten.
@@ -223,7 +201,7 @@ func (tx *Tx) DropTrashed(serial uint64) {
 		return
 	}
 	tx.deleteTrashed(t)
-	tx.forgetRefusal(serial)
+	tx.ForgetRefusedDeletion(serial)
 	tx.LetGo(t.Snapshot)
 }
 

@@ -18,8 +18,9 @@ func init() {
 		Use:   "delete NAMESPACE",
 		Short: "Delete all of a namespace's sandboxes and snapshots",
 		Long: `Delete moves a namespace's sandboxes, and its snapshots with their names, to the trash
-for 30 minutes, once you agree. It leaves running sandboxes, and snapshots that have a name
-of another namespace. It lists what it has left, and then exits with 1. You may repeat it.
+for 30 minutes, once you agree. It leaves running sandboxes, snapshots that have a name of
+another namespace, and all that has ever been undeleted. It lists what it has left, and then
+exits with 1. You may repeat it.
 
 Revoke the tenant's keys and stop its VMs first, or they can fill the namespace again.
 Its quota, its retention rule and its least time in the trash stay.`,
@@ -65,7 +66,11 @@ func (r *remote) deleteNamespace(ctx context.Context, namespace string, how clie
 	done, err := r.DeleteNamespace(ctx, namespace, how)
 	r.row("deleted " + describeContents(done.Snapshots, done.Sandboxes))
 	for _, left := range done.Left {
-		r.row("left " + left.What + ": " + cmp.Or(leftoverAdvice[left.Why], left.Why))
+		advice := cmp.Or(leftoverAdvice[left.Why], left.Why)
+		if left.Why == api.LeftUndeleted {
+			advice = fmt.Sprintf("it has been undeleted; use `tidemark rm %v`", target{left.What, left.Undeletions})
+		}
+		r.row("left " + left.What + ": " + advice)
 	}
 	if err == nil && len(done.Left) > 0 {
 		err = fmt.Errorf("%q is not empty; see to what is left, and run this again", namespace)

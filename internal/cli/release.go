@@ -34,7 +34,7 @@ A hold of another holder than yours is refused while that holder sends heartbeat
 		for _, hold := range args {
 			id, _ := ids.ParseHold(hold) // The node refuses an invalid ID.
 			forAnother := id.Holder != own.Number && !*evenIfAlive
-			resp, err := r.Raw().Release(ctx, &api.ReleaseRequest{Hold: hold, ForAnother: forAnother, Durable: topology.IssuesTickets})
+			resp, err := r.Raw().Release(ctx, &api.ReleaseRequest{Hold: hold, ForAnother: forAnother, ForAnotherToken: ids.NewToken().String(), Durable: topology.IssuesTickets})
 			if err == nil {
 				r.row("released " + hold)
 				err = r.object(resp, map[string]any{"hold": hold})

@@ -22,26 +22,26 @@ func sandboxDelete() *cobra.Command {
 		Long: `Delete frees the name at once. "sandbox undelete" undoes it for 30 minutes.
 Until then the checkpoints stay. One that has a name stays until it has none.
 
-It succeeds if there is no such sandbox. To delete one from the trash, give its ID and --now.`,
+It succeeds if there is no such sandbox. To delete one from the trash, give its ID and --now.
+
+` + undeletionsHelp,
 		Example: `  tidemark sandbox delete acme/box`,
 		Args:    cobra.ExactArgs(1),
 	}
 	read := addSandboxConditions(cmd)
 	now := cmd.Flags().Bool("now", false, "skip the trash, so that it cannot be undone")
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
-		order := newDeletionOrder(*now)
-		box, err := read(ctx, r, args[0])
+		t := parseTarget(args[0])
+		box, err := read(ctx, r, t.what)
 		if errors.Is(err, api.NotFound) {
-			r.row("there was no " + args[0])
+			r.row("there was no " + t.what)
 			return r.object(&api.Sandbox{Deleted: true}, nil)
 		}
 		if err != nil {
 			return err
 		}
-		if !cmd.Flags().Changed("take-over") { // A generation that the user gives is from before the command.
-			if err := order.checkSandbox(ctx, r, box); err != nil {
-				return err
-			}
+		if err := t.check(api.SandboxMoved, box.Id, box.Undeletions); err != nil {
+			return err
 		}
 		how := client.SandboxDeletion{TrashFor: api.DefaultTrash}
 		if *now {

@@ -27,7 +27,7 @@ func isSandbox(arg string) bool {
 }
 
 // planSandboxDeletion is planDeletion for a sandbox.
-func planSandboxDeletion(ctx context.Context, r *remote, order *deletionOrder, arg string) (deletion, string, error) {
+func planSandboxDeletion(ctx context.Context, r *remote, arg string) (deletion, string, error) {
 	box, err := r.Sandbox(ctx, arg)
 	isName := ids.IsSandboxName(arg)
 	switch {
@@ -41,14 +41,11 @@ func planSandboxDeletion(ctx context.Context, r *remote, order *deletionOrder, a
 		return deletion{}, "", fmt.Errorf(`%w: %s is open on %s; close its volume, or use "sandbox delete --take-over %d"`,
 			api.SandboxTaken, box.Name, describeWriter(box), box.Generation)
 	}
-	if err := order.checkSandbox(ctx, r, box); err != nil {
-		return deletion{}, "", err
-	}
 	if isName {
 		err = r.refuseLikeName(ctx, box)
 	}
 	line := fmt.Sprintf("the sandbox %s (%s), with all its checkpoints up to number %d", box.Name, box.Id, box.Sequence)
-	return deletion{id: box.Id, sandbox: box}, escapeLine(line), err
+	return deletion{id: box.Id, sandbox: box, undeletions: box.Undeletions}, escapeLine(line), err
 }
 
 // refuseLikeName is for a user who types "acme/box", and means the snapshot "acme/box:latest".

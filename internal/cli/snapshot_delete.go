@@ -34,6 +34,8 @@ require a longer stay, even with --now; see "tidemark namespace set".
 Given a name, it removes that name and its snapshot. A snapshot with any other name is
 refused, unless --named.
 
+` + undeletionsHelp + `
+
 "tidemark rm" also takes a sandbox, such as acme/box, unless it has a writer.
 "tidemark snapshot delete" takes only snapshots.`,
 		Example: `  tidemark rm $SNAPSHOT python:3.11
@@ -43,25 +45,31 @@ refused, unless --named.
 	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		how := client.Deletion{TrashFor: time.Duration(trashFor)}
 		plan := fmt.Sprintf("This moves to the trash, and deletes for good after %s:", trashFor.String())
-		purges := now || trashFor == 0
-		if purges {
+		if now || trashFor == 0 {
 			how = client.Deletion{Mode: api.TrashMode_TRASH_MODE_PURGE}
 			plan = "This deletes for good, with the layers that nothing else needs:"
 		}
 		var doomed []deletion
-		order := newDeletionOrder(purges)
-		order.isDryRun = dryRun
+		var targets []target
 		for _, arg := range args {
-			planOne := planDeletion
-			if takesSandboxes(cmd) && isSandbox(arg) {
-				planOne = planSandboxDeletion
+			targets = append(targets, parseTarget(arg))
+		}
+		isGiven := func(name string) bool {
+			return slices.ContainsFunc(targets, func(t target) bool { return t.what == name })
+		}
+		for _, t := range targets {
+			planOne, reason := planDeletion, api.SnapshotUndeleted
+			if takesSandboxes(cmd) && isSandbox(t.what) {
+				planOne, reason = planSandboxDeletion, api.SandboxMoved
 			}
-			d, line, err := planOne(ctx, r, order, arg)
+			d, line, err := planOne(ctx, r, t.what)
+			if err == nil && !dryRun && !d.isGone() {
+				err = t.check(reason, d.id, d.undeletions)
+			}
 			if err != nil {
 				return err
 			}
-			order.endStep()
-			if i := slices.IndexFunc(d.names, func(n string) bool { return !slices.Contains(args, n) }); i >= 0 && !named {
+			if i := slices.IndexFunc(d.names, func(n string) bool { return !isGiven(n) }); i >= 0 && !named {
 				return fmt.Errorf("%w: %s is called %s; give that name too, or pass --named", api.SnapshotNamed, d.id, d.names[i])
 			}
 			if !slices.ContainsFunc(doomed, func(other deletion) bool { return other.id == d.id }) {
@@ -98,11 +106,13 @@ type deletion struct {
 	namespace string
 	// unknown says that the ID is forgotten, names nothing, or is not the user's to read.
 	unknown bool
-	// undeletions is the snapshot's count when the user was asked.
+	// undeletions is the count that was read, which the user must have given.
 	undeletions uint64
 	// sandbox is set if the ID is a sandbox's, and is as the user was shown it.
 	sandbox *api.Sandbox
 }
+
+func (d deletion) isGone() bool { return d.namespace == "" && d.sandbox.GetName() == "" }
 
 // remove fails if the snapshot has gained a name since the plan was made. It also fails if a name has
 // moved or the snapshot has been squashed, because the data then may live on under another ID.
@@ -132,8 +142,17 @@ func (d deletion) remove(ctx context.Context, r *remote, how client.Deletion) er
 
 const isUnknown = "never existed, was deleted long ago, or is not yours to read"
 
-func planDeletion(ctx context.Context, r *remote, order *deletionOrder, arg string) (deletion, string, error) {
-	found, err := order.readSnapshot(ctx, r, arg)
+// readToDelete reads a snapshot by its name or its ID. The ID may be that of one in the trash.
+func (r *remote) readToDelete(ctx context.Context, arg string) (*api.GetSnapshotResponse, error) {
+	if !client.IsName(arg) {
+		return r.Raw().GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: arg, OrTrashed: true})
+	}
+	s, chain, err := r.Snapshot(ctx, arg)
+	return &api.GetSnapshotResponse{Snapshot: s, Chain: chain}, err
+}
+
+func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string, error) {
+	found, err := r.readToDelete(ctx, arg)
 	switch isID := !client.IsName(arg); {
 	case isID && errors.Is(err, api.SnapshotDeleted):
 		return deletion{id: arg}, arg + ", which is gone already", nil

@@ -1,97 +1,109 @@
 package hosts
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/lab/knownbug"
+	"github.com/tidemark/tidemark/internal/shard"
 )
 
-// try is one try of a fence of the first holder.
-func (f *fleet) try() api.Liveness {
-	holder, err := ids.ParseHolder(f.holders[0])
-	f.check(err)
-	liveness, err := f.watch.Liveness(holder.Number)
-	f.check(err)
-	return liveness
+// try is one try of a fence. It returns the reason for which that fails, or "".
+func (f *fleet) try(token string, holders ...string) api.Reason {
+	_, err := f.shard.FenceHosts(f.Context(), &api.FenceHostsRequest{Token: token, Holders: holders}, func(holders []ids.Holder) (heard error) {
+		for _, holder := range holders {
+			liveness, err := f.watch.Liveness(holder.Number)
+			f.check(err)
+			if liveness == api.Liveness_LIVENESS_ALIVE {
+				heard = schema.HolderAlive
+			} else if liveness == api.Liveness_LIVENESS_UNSPECIFIED && heard == nil {
+				heard = errors.New("it is too early to tell")
+			}
+		}
+		return heard
+	})
+	return api.ReasonOf(shard.Explain(err))
 }
 
-// refuseFence has the first holder answer a fence with a heartbeat.
-func (f *fleet) refuseFence() {
+func (f *fleet) newToken() string {
+	return ids.TokenAt(f.Wall().UnixMilli(), 0, uint64(f.now.Add(1))).String()
+}
+
+// refuseFence has the last of some holders answer their fence with a heartbeat.
+func (f *fleet) refuseFence(token string, holders ...string) {
 	f.pass(interval, 0)
-	f.same(f.try(), api.Liveness_LIVENESS_UNSPECIFIED)
+	f.same(f.try(token, holders...), api.Unavailable)
 	f.now.Add(int64(2 * time.Second))
-	f.send(&api.HeartbeatRequest{Holder: f.holders[0]})
-	f.same(f.try(), api.Liveness_LIVENESS_ALIVE)
+	f.send(&api.HeartbeatRequest{Holder: holders[len(holders)-1]})
+	f.same(f.try(token, holders...), api.HolderAlive)
+}
+
+// withAndWithoutToken also gives the reason that a late try must get.
+func withAndWithoutToken(t *testing.T, test func(f *fleet, token string, refusal api.Reason)) {
+	t.Run("with a token", func(t *testing.T) {
+		f := newFleet(t, 6)
+		test(f, f.newToken(), api.HolderAlive)
+	})
+	t.Run("with none", func(t *testing.T) { test(newFleet(t, 6), "", api.InvalidArgument) })
 }
 
 func TestLateTriesOfARefusedFenceDoNotFenceAHostThatIsCutOff(t *testing.T) {
-	for _, silence := range []time.Duration{3 * interval, time.Hour} {
-		f := newFleet(t, 4)
-		f.refuseFence()
-		for range 2 { // The host is heard between two outages.
-			f.pass(silence, 1)
+	withAndWithoutToken(t, func(f *fleet, token string, refusal api.Reason) {
+		f.refuseFence(token, f.holders[0])
+		for _, silence := range []time.Duration{3 * interval, time.Hour, 3 * interval} {
 			for range 3 {
-				f.same(f.try(), api.Liveness_LIVENESS_UNSPECIFIED)
+				f.pass(silence, 1)
+				f.same(f.try(token, f.holders[0]), refusal)
 			}
-			f.pass(2*interval, 0)
+			f.pass(2*interval, 0) // The host is heard between two outages.
 		}
-	}
-}
-
-func TestAHostThatDiesAfterARefusalIsFencedHoweverSeldomItsCallerRetries(t *testing.T) {
-	f := newFleet(t, 4)
-	f.refuseFence()
-	f.pass(time.Hour, 1)
-	f.same(f.try(), api.Liveness_LIVENESS_UNSPECIFIED)
-	f.pass(3*interval, 1)
-	for range 2 { // A rack's fence asks again while it waits for another host.
-		f.same(f.try(), api.Liveness_LIVENESS_SILENT)
-	}
-}
-
-func TestARacksRefusalCoversTheHostsThatHadNotBeenHeardYet(t *testing.T) {
-	f := newFleet(t, 6)
-	tryRack := func(first, second api.Liveness) {
-		t.Helper()
-		rack := make([]ids.Holder, 2)
-		for i := range rack {
-			var err error
-			rack[i], err = ids.ParseHolder(f.holders[i])
-			f.check(err)
-		}
-		all, err := f.watch.LivenessOfAll(rack)
-		f.check(err)
-		f.same(all[0], first)
-		f.same(all[1], second)
-	}
-	f.pass(interval, 0)
-	tryRack(api.Liveness_LIVENESS_UNSPECIFIED, api.Liveness_LIVENESS_UNSPECIFIED)
-	f.now.Add(int64(2 * time.Second))
-	f.send(&api.HeartbeatRequest{Holder: f.holders[1]})
-	tryRack(api.Liveness_LIVENESS_UNSPECIFIED, api.Liveness_LIVENESS_ALIVE)
-	f.pass(3*interval, 2)
-	tryRack(api.Liveness_LIVENESS_UNSPECIFIED, api.Liveness_LIVENESS_UNSPECIFIED)
-	f.pass(3*interval, 2)
-	tryRack(api.Liveness_LIVENESS_SILENT, api.Liveness_LIVENESS_SILENT)
-}
-
-func TestASilentHostThatWasNeverRefusedIsFencedAtTheFirstTry(t *testing.T) {
-	f := newFleet(t, 4)
-	f.pass(interval, 0)
-	f.pass(3*interval, 1)
-	f.same(f.try(), api.Liveness_LIVENESS_SILENT)
+	})
 }
 
 func TestARefusedFenceStaysRefusedAfterAFailover(t *testing.T) {
-	bug := knownbug.Open(t, "late-try-of-a-refused-fence")
-	f := newFleet(t, 4)
-	f.refuseFence()
-	f.failOver()
+	withAndWithoutToken(t, func(f *fleet, token string, refusal api.Reason) {
+		f.refuseFence(token, f.holders[0])
+		f.failOver()
+		f.pass(3*interval, 1)
+		f.same(f.try(token, f.holders[0]), refusal)
+	})
+}
+
+func TestAHostThatDiesAfterARefusalIsFencedAtTheFirstTryOfANewToken(t *testing.T) {
+	withAndWithoutToken(t, func(f *fleet, token string, _ api.Reason) {
+		f.refuseFence(token, f.holders[0])
+		f.pass(3*interval, 1)
+		f.same(f.try(f.newToken(), f.holders[0]), api.Reason(""))
+		f.same(f.try("", f.holders[0]), api.Reason("")) // a repeat
+	})
+}
+
+func TestARacksRefusalCoversTheHostsThatHadNotBeenHeardYet(t *testing.T) {
+	withAndWithoutToken(t, func(f *fleet, token string, refusal api.Reason) {
+		rack := f.holders[:2]
+		f.refuseFence(token, rack...)
+		f.pass(3*interval, 2)
+		f.same(f.try(f.newToken(), rack[1]), api.Reason(""))
+		f.same(f.try(token, rack...), refusal)
+	})
+}
+
+func TestASilentHostThatWasNeverRefusedIsFencedAtTheFirstTry(t *testing.T) {
+	withAndWithoutToken(t, func(f *fleet, token string, _ api.Reason) {
+		f.pass(interval, 0)
+		f.pass(3*interval, 1)
+		f.same(f.try(token, f.holders[0]), api.Reason(""))
+	})
+}
+
+func TestAFencesTokenIsForItsOwnHolders(t *testing.T) {
+	f := newFleet(t, 6)
+	f.pass(interval, 0)
 	f.pass(3*interval, 1)
-	if f.try() == api.Liveness_LIVENESS_SILENT {
-		bug.Fatalf("a late try fences the host")
-	}
+	token := f.newToken()
+	f.same(f.try(token, f.holders[0]), api.Reason(""))
+	f.same(f.try(token, f.holders[1]), api.TokenMismatch)
 }

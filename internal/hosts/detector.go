@@ -57,8 +57,6 @@ type Detector struct {
 	lastDeaf    time.Duration     // the last time at which this node may have been unable to hear heartbeats
 	lastStalled time.Duration     // the last time at which that was because this node had stood still
 	questions   map[uint32]question
-	// refused has the holders for which a request was refused, each with the time of the first try in its latest silence.
-	refused map[uint32]time.Duration
 
 	// problems has the kinds that each holder gave in its last heartbeat, if it gave any.
 	problems map[uint32][]string
@@ -78,7 +76,6 @@ func New(a arbiter.Arbiter, c clock.Clock, hosts config.Hosts, log *slog.Logger)
 		began: now, heard: map[uint32]time.Duration{}, lastChecked: now, lastDeaf: now,
 		waitAfterSalvage: cmp.Or(hosts.WaitAfterSalvage, config.DefaultWaitAfterSalvage), firstRollCall: sync.OnceValue(c.Monotonic),
 		problems: map[uint32][]string{}, questions: map[uint32]question{}, beats: map[uint32]uint64{}, beatsStored: now,
-		refused: map[uint32]time.Duration{},
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/late"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
 )
@@ -22,73 +24,55 @@ func (c calls) ReadLiveness(ctx context.Context, req *api.ReadLivenessRequest) (
 	return via((*Local).ReadLiveness, (*peer).ReadLiveness).on(ctx, c, 0, req)
 }
 
-// ReadLiveness says whether a holder still sends heartbeats. It runs on shard 0.
+// ReadLiveness succeeds if a release may end a hold of another holder. It runs on shard 0.
 func (l *Local) ReadLiveness(ctx context.Context, req *api.ReadLivenessRequest) (*api.ReadLivenessResponse, error) {
-	liveness, err := l.Detector.Liveness(req.Holder)
+	attestation, err := late.NewAttestation(req.Token, req.Holder)
 	if err != nil {
 		return nil, err
 	}
-	// To a leader that has been replaced, every holder is silent. The commit and the lease prove that this one has not (I2, G22).
+	heard := l.listen([]ids.Holder{{Number: req.Holder}})
+	// To a leader that has been replaced, every holder is silent. The commit and the bucket prove that this one has not (I2, G22).
 	return ownership.Answer(ctx, l.Arbiter, l.Owner, arbiter.Grant, func(tx *catalog.Tx) (*api.ReadLivenessResponse, error) {
-		tx.AllowEarly()
-		return &api.ReadLivenessResponse{Liveness: liveness}, nil
+		return &api.ReadLivenessResponse{}, attestation.Accept(tx, heard)
 	})
 }
 
 // FenceHost refuses to fence a holder that still sends heartbeats, unless the request overrides that.
 func (l *Local) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
-	if req.EvenIfAlive || req.Rebooted {
+	_, invalid := ids.ParseHolder(req.Holder) // The shard says what is wrong with it.
+	if req.EvenIfAlive || req.Rebooted || invalid != nil {
 		return l.Shard.FenceHost(ctx, req)
 	}
-	holder, _ := ids.ParseHolder(req.Holder) // The shard refuses an ID that is invalid or unknown.
-	view := l.Arbiter.Committed()
-	if view.KnowsAs([]byte(view.State().Secret), holder) {
-		liveness, err := l.Detector.Liveness(holder.Number)
-		if err != nil {
-			return nil, err
-		}
-		if err := requireSilent(liveness); err != nil {
-			return nil, err
-		}
-	}
-	if view.Err() != nil {
-		return nil, view.Err()
-	}
-	return l.Shard.FenceHost(ctx, req)
+	_, err := l.FenceHosts(ctx, &api.FenceHostsRequest{Token: req.Token, Holders: []string{req.Holder}, Reason: req.Reason, Caller: req.Caller})
+	return &api.FenceHostResponse{}, err
 }
 
 // FenceHosts is FenceHost for many holders.
 func (l *Local) FenceHosts(ctx context.Context, req *api.FenceHostsRequest) (*api.FenceHostsResponse, error) {
-	return l.Shard.FenceHosts(ctx, req, func(holders []ids.Holder) error {
-		if req.EvenIfAlive {
-			return nil
-		}
-		return l.requireAllSilent(holders)
-	})
+	return l.Shard.FenceHosts(ctx, req, l.listen)
 }
 
-func (l *Local) requireAllSilent(holders []ids.Holder) error {
+// listen returns nil if all the holders are silent. It asks about each, so that the waits for their heartbeats run side by side.
+func (l *Local) listen(holders []ids.Holder) error {
 	const mostNamed = 5
-	all, err := l.Detector.LivenessOfAll(holders)
-	if err != nil {
-		return err
-	}
 	var alive []string
 	var undecided error
 	view := l.Arbiter.Committed()
 	secret := []byte(view.State().Secret)
-	for i, holder := range holders {
-		liveness := all[i]
-		if liveness == api.Liveness_LIVENESS_ALIVE && len(alive) < mostNamed {
-			alive = append(alive, fmt.Sprintf("%v of %.60q", holder, view.SignedHolder(secret, holder.Number).Host))
-		}
-		if undecided == nil {
-			undecided = requireSilent(liveness)
+	for _, holder := range holders {
+		liveness, err := l.Detector.Liveness(holder.Number)
+		switch {
+		case err != nil:
+			return err
+		case liveness == api.Liveness_LIVENESS_UNSPECIFIED:
+			undecided = api.Errorf(api.Unavailable, "a holder was heard from just now, so the node listens for its heartbeats; retry, or pass --even-if-alive")
+		case liveness == api.Liveness_LIVENESS_ALIVE && len(alive) < mostNamed:
+			row := view.SignedHolder(secret, holder.Number)
+			alive = append(alive, fmt.Sprintf("%v of %.60q", row.ID, row.Host))
 		}
 	}
 	if len(alive) > 0 {
-		return api.Errorf(api.HolderAlive, "none was fenced, because some still send heartbeats, such as %s; "+
-			"stop those hosts first, or leave them out, or pass --even-if-alive", strings.Join(alive, ", "))
+		return fmt.Errorf("nothing was changed, because the node still hears %s: %w", strings.Join(alive, ", "), schema.HolderAlive)
 	}
 	return undecided
 }
@@ -106,27 +90,15 @@ func (l *Local) Release(ctx context.Context, req *api.ReleaseRequest) (*api.Rele
 	}
 	if inForce {
 		asking, cancel := context.WithTimeout(ctx, livenessTimeout)
-		reply, unanswered := l.Peers.ReadLiveness(asking, &api.ReadLivenessRequest{Holder: hold.Holder})
+		_, err := l.Peers.ReadLiveness(asking, &api.ReadLivenessRequest{Holder: hold.Holder, Token: req.ForAnotherToken})
 		cancel()
-		if unanswered != nil {
-			return nil, api.Errorf(api.Unavailable, "shard 0 does not say whether the holder still sends heartbeats; "+
-				"retry, or pass --even-if-alive: %v", unanswered)
-		}
-		if err := requireSilent(reply.GetLiveness()); err != nil {
+		if _, isAnswer := api.StatedReason(err); isAnswer {
 			return nil, err
+		}
+		if err != nil {
+			return nil, api.Errorf(api.Unavailable, "shard 0 does not say whether the holder still sends heartbeats; "+
+				"retry, or pass --even-if-alive: %v", err)
 		}
 	}
 	return l.Shard.Release(ctx, req)
-}
-
-func requireSilent(liveness api.Liveness) error {
-	switch liveness {
-	case api.Liveness_LIVENESS_SILENT:
-		return nil
-	case api.Liveness_LIVENESS_ALIVE:
-		return api.Errorf(api.HolderAlive, "the holder still sends heartbeats, so its VMs may need its holds; "+
-			"check its ID with tidemark holders, and stop its host first, or pass --even-if-alive")
-	}
-	return api.Errorf(api.Unavailable, "the holder was heard from just now, or an earlier request was refused, "+
-		"so the node listens for its heartbeats; retry, or pass --even-if-alive")
 }

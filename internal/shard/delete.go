@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/late"
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -103,11 +104,11 @@ func (c *deleteCall) Decide(tx *catalog.Tx) error {
 		return grants.ErrNothingToDelete
 	}
 	req, id := c.req, c.id
-	late := c.checkRefusals(tx)
+	uncited := c.checkRefusals(tx)
 	if err := sandbox.MayDelete(&tx.View, id, req.ReplacedBy != ""); err != nil {
 		return err
 	}
-	if err := tx.CheckUndeletions(id, req.GetUndeletions()); err != nil {
+	if err := late.CheckSnapshot(&tx.View, id, req.GetUndeletions()); err != nil {
 		return err
 	}
 	if err := c.checkSuccessors(tx); err != nil {
@@ -115,9 +116,9 @@ func (c *deleteCall) Decide(tx *catalog.Tx) error {
 	}
 	needsUnnaming := len(req.Names) > 0 && c.unnaming == 0 && c.wouldChange
 	// A late request may still ask shard 0, so that callers who are all refused do not keep stopping each other.
-	if late != nil && (needsUnnaming || !tx.MayBeNamed(id, c.cleared)) {
+	if uncited != nil && (needsUnnaming || !tx.MayBeNamed(id, c.cleared)) {
 		tx.AllowEarly()
-		return late
+		return uncited
 	}
 	if needsUnnaming {
 		return errNeedsUnnaming

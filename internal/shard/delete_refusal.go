@@ -7,9 +7,10 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/batch"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/late"
 )
 
-// This file takes the steps that catalog/refused_deletion.go describes.
+// This file takes the steps that package late describes.
 
 // mayBeLate stops a deletion that does not cite its snapshot's last refusal.
 type mayBeLate struct{ refusal *api.DeletionRefusal }
@@ -19,7 +20,7 @@ func (mayBeLate) Error() string { return api.RefusedMeanwhile().Error() }
 // checkRefusals notes what a decision sees of the snapshot, and returns mayBeLate unless this request may delete it.
 func (c *deleteCall) checkRefusals(tx *catalog.Tx) error {
 	_, c.wouldChange = tx.AtStake(c.id, c.purges)
-	last := tx.LastRefusal(c.id)
+	last := late.LastRefusal(&tx.View, c.id)
 	if c.afterRefusal == nil { // The call has come straight to this node, so it begins here.
 		c.afterRefusal = &last.Serial
 	}
@@ -42,7 +43,7 @@ func (c *deleteCall) conclude(ctx context.Context, reply *api.DeleteSnapshotResp
 		return nil, ctx.Err()
 	}
 	_, err := decide(ctx, c.s, withoutResult(func(tx *catalog.Tx) error {
-		if tx.RecordRefusal(c.id, c.purges) != nil {
+		if late.RecordRefusal(tx, c.id, c.purges) != nil {
 			return errFinishedElsewhere
 		}
 		return nil
@@ -55,6 +56,6 @@ func (c *deleteCall) conclude(ctx context.Context, reply *api.DeleteSnapshotResp
 
 // uncitedRefusal returns the refusal that has stopped a decision, if one has.
 func uncitedRefusal(decided error) *api.DeletionRefusal {
-	late, _ := errors.AsType[mayBeLate](decided)
-	return late.refusal
+	stopped, _ := errors.AsType[mayBeLate](decided)
+	return stopped.refusal
 }

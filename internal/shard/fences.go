@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/late"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -22,11 +23,12 @@ func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.
 	if f.err != nil {
 		return nil, f.err
 	}
-	return &api.FenceHostResponse{}, s.fence(ctx, []ids.Holder{holder}, reason, req.Caller)
+	return &api.FenceHostResponse{}, s.fence(ctx, []ids.Holder{holder}, reason, req.Caller, nil)
 }
 
-// FenceHosts is FenceHost for many holders. It fences none if one is unknown, or if mayFence refuses them.
-func (s *Shard) FenceHosts(ctx context.Context, req *api.FenceHostsRequest, mayFence func([]ids.Holder) error) (*api.FenceHostsResponse, error) {
+// FenceHosts is FenceHost for many holders. It fences none if one is unknown, or alive.
+// Listen says what their heartbeats show, as late.Attestation.Accept needs it.
+func (s *Shard) FenceHosts(ctx context.Context, req *api.FenceHostsRequest, listen func([]ids.Holder) error) (*api.FenceHostsResponse, error) {
 	f := newForm("fence")
 	if len(req.Holders) == 0 || len(req.Holders) > api.MaxFenced {
 		f.reject("holders", "give from 1 to %d", api.MaxFenced)
@@ -42,10 +44,19 @@ func (s *Shard) FenceHosts(ctx context.Context, req *api.FenceHostsRequest, mayF
 	if err := s.requireKnown(ctx, holders); err != nil {
 		return nil, err
 	}
-	if err := mayFence(holders); err != nil {
+	if req.EvenIfAlive {
+		return &api.FenceHostsResponse{}, s.fence(ctx, holders, reason, req.Caller, nil)
+	}
+	numbers := make([]uint32, len(holders))
+	for i, holder := range holders {
+		numbers[i] = holder.Number
+	}
+	attestation, err := late.NewAttestation(req.Token, numbers...)
+	if err != nil {
 		return nil, err
 	}
-	return &api.FenceHostsResponse{}, s.fence(ctx, holders, reason, req.Caller)
+	heard := listen(holders)
+	return &api.FenceHostsResponse{}, s.fence(ctx, holders, reason, req.Caller, func(tx *catalog.Tx) error { return attestation.Accept(tx, heard) })
 }
 
 // requireKnown waits for the bucket only before a refusal, so that fences are recorded even in an outage.
@@ -67,10 +78,16 @@ func (s *Shard) requireKnown(ctx context.Context, holders []ids.Holder) error {
 	return view.Err()
 }
 
-func (s *Shard) fence(ctx context.Context, holders []ids.Holder, reason string, caller *api.Caller) error {
+// fence runs check, if that is not nil, in the decision that fences the first holders.
+func (s *Shard) fence(ctx context.Context, holders []ids.Holder, reason string, caller *api.Caller, check func(*catalog.Tx) error) error {
 	var awaited uint64
 	for some := range slices.Chunk(holders, fencesPerDecision) {
 		last, err := decide(ctx, s, func(tx *catalog.Tx) (last uint64, _ error) {
+			if check != nil {
+				if err := check(tx); err != nil {
+					return 0, err
+				}
+			}
 			tx.Actor = actorOf(caller)
 			for _, holder := range some {
 				position, err := tx.Fence(holder, reason)
@@ -85,6 +102,7 @@ func (s *Shard) fence(ctx context.Context, holders []ids.Holder, reason string, 
 			return err
 		}
 		awaited = max(awaited, last)
+		check = nil
 	}
 	return s.awaitDelivery(ctx, awaited)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/late"
 	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
@@ -153,7 +154,7 @@ func TestARefusalIsKeptUntilItsSnapshotLeavesTheTrash(t *testing.T) {
 	snapshot := p.namedSnapshot()
 	id := must(ids.ParseSnapshot(snapshot))
 	isKept := func() (kept bool) {
-		p.do(1, func(tx *catalog.Tx) { kept = tx.LastRefusal(id).Serial != 0 })
+		p.do(1, func(tx *catalog.Tx) { kept = late.LastRefusal(&tx.View, id).Serial != 0 })
 		return kept
 	}
 	if _, err := p.sendDeletion(&api.DeleteSnapshotRequest{Snapshot: snapshot}); api.ReasonOf(err) != api.SnapshotNamed {

@@ -109,9 +109,12 @@ func (s *Shard) DeleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest
 	stay := f.stay(&api.DeleteSnapshotRequest{TrashForMs: req.TrashForMs, TrashMode: req.TrashMode})
 	f.number(uint64(req.TrashForMs))
 	f.number(uint64(req.TrashMode))
+	if req.Undeletions != 0 { // Stored fingerprints lack it.
+		f.number(req.Undeletions)
+	}
 	return s.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
 		tx.Stay = stay
-		return sandbox.Delete(tx, change, expected, req.TrashMode == api.TrashMode_TRASH_MODE_PURGE)
+		return sandbox.Delete(tx, change, expected, req.Undeletions, req.TrashMode == api.TrashMode_TRASH_MODE_PURGE)
 	})
 }
 
@@ -221,7 +224,7 @@ func sandboxReply(v *schema.View, box schema.Sandbox) *api.Sandbox {
 	}
 	reply := &api.Sandbox{
 		Id: box.ID.String(), Name: box.Name.String(), Namespace: box.Name.Namespace,
-		Generation: box.Generation, Sequence: box.Sequence,
+		Generation: box.Generation, Sequence: box.Sequence, Undeletions: box.Undeletions,
 		CreatedUnixMs: box.Created, ExpiresUnixMs: box.Expires, ExpiryVersion: box.ExpiryVersion,
 		Deleted: box.Stage != schema.SandboxLive, TrashedUntilUnixMs: box.TrashedUntil, DeletedUnixMs: box.TrashedSince,
 	}

@@ -87,8 +87,6 @@ type Shard struct {
 	Batches *Batches
 	// Suspects may be nil. No save then waits for a reported layer.
 	Suspects Suspects
-	// Monotonic reads the arbiter's monotonic clock. If it is nil, an age in a reply is as of its decision.
-	Monotonic func() time.Duration
 	// Sleep is clock.Sleep. If it is nil, no publish waits for its snapshot's date.
 	Sleep func(context.Context, time.Duration) bool
 	// Rest is that of the shard's tasks. It is nil if the shard never sleeps.
@@ -198,6 +196,7 @@ var reasons = map[schema.Refusal]api.Reason{
 	schema.SandboxTaken:     api.SandboxTaken,
 	schema.SandboxMoved:     api.SandboxMoved,
 	schema.SandboxEmpty:     api.SandboxEmpty,
+	schema.HolderAlive:      api.HolderAlive,
 	schema.SandboxHead:      api.SandboxHead,
 	schema.SandboxExists:    api.AlreadyExists,
 	schema.UnknownSandbox:   api.NotFound,

@@ -77,7 +77,6 @@ var errNotInTrash = fmt.Errorf("%w for good, and is not in the trash", schema.Sn
 func (s *Shard) getEvenIfTrashed(ctx context.Context, id ids.Snapshot) (*api.GetSnapshotResponse, error) {
 	s.replacements.beforeShowing(id, "", s.Admission.readersWait)
 	owesNames := false
-	var decidedAt time.Duration
 	reply, err := decide(ctx, s, func(tx *catalog.Tx) (*api.GetSnapshotResponse, error) {
 		snapshot, err := tx.Snapshot(id)
 		found := snapshotReply(snapshot)
@@ -90,8 +89,7 @@ func (s *Shard) getEvenIfTrashed(ctx context.Context, id ids.Snapshot) (*api.Get
 		}
 		_, found.Missing = s.findingIn(&tx.View, tx.State, snapshot.Head)
 		reply := &api.GetSnapshotResponse{Snapshot: found, Chain: s.layersReply(sealedLayers(tx.Chain(snapshot.Head)))}
-		found.UndeletedUnixMs, reply.UndeletedAgoMs = tx.LastUndeletion(snapshot)
-		decidedAt = s.monotonic()
+		found.UndeletedUnixMs = catalog.LifespanOf(&tx.View, snapshot).Undeleted
 		if snapshot.Undeletions > 0 {
 			owesNames = len(tx.OwedNames(id.Serial)) > 0
 		}
@@ -103,17 +101,7 @@ func (s *Shard) getEvenIfTrashed(ctx context.Context, id ids.Snapshot) (*api.Get
 	if err != nil {
 		return nil, err
 	}
-	if reply.Snapshot.UndeletedUnixMs != 0 { // The wait for the commit would make the undeletion seem later to the caller.
-		reply.UndeletedAgoMs += (s.monotonic() - decidedAt).Milliseconds()
-	}
 	return reply, nil
-}
-
-func (s *Shard) monotonic() time.Duration {
-	if s.Monotonic == nil {
-		return 0
-	}
-	return s.Monotonic()
 }
 
 // trashReply is a page of a listing of the trash.

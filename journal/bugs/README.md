@@ -22,23 +22,23 @@ Models found these. The counts above leave them out, except that a few were open
 
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
-| Lost data | 101 | 92 | 9 |
-| Wrong answer | 99 | 92 | 7 |
+| Lost data | 101 | 96 | 5 |
+| Wrong answer | 99 | 94 | 5 |
 | Hole | 19 | 13 | 6 |
 | Hang | 95 | 85 | 10 |
 | Leak | 33 | 25 | 8 |
-| Slight | 70 | 64 | 6 |
+| Slight | 70 | 65 | 5 |
 
 | Class | What goes wrong | State | Tests | Cost | |
 |---|---|---|---|---|---|
 | Lost data | The sweep at the end of the example's `drain` discarded a fenced host's synced writes. | Fixed | `TestADrainDiscardsNoWritesOfADeposedVolume` and `TestADrainKeepsTheSyncedWritesOfASandboxInTheTrash` in `internal/agent` | A drain fails until a deposed volume with unsaved writes is saved or swept. | [Journal](../../journal/bugs/the-example-scheduler-kept-and-discarded-the-wrong-volumes.md) |
 | Lost data | During an upgrade, `namespace delete` deleted checkpoints apart from their sandbox, whose undeletion then left them behind. | Fixed | `TestACheckpointStaysWithItsDeletedSandboxUnlessItWasUndeletedSince` in `internal/tenancy/removal` | None. | [Journal](../../journal/bugs/a-namespaces-deletion-took-checkpoints-from-their-sandbox.md) |
 | Lost data | A late try of a fence or release that had got `holder_alive` ended the holds of a host that was briefly cut off. | Fixed | `TestLateTriesOfARefusedFenceDoNotFenceAHostThatIsCutOff` in `internal/hosts` | After a refusal, a true fence waits 20 s from its first try. | [Journal](../../journal/bugs/a-refused-fence-took-effect-later.md) |
-| Lost data | A late try of a refused fence takes effect after a change of leader, or beside another that comes 20 s apart. | Open | `TestARefusedFenceStaysRefusedAfterAFailover` in `internal/hosts` |  | [Journal](../../journal/bugs/a-refused-fence-took-effect-later.md) |
+| Lost data | A late try of a refused fence takes effect after a change of leader, or beside another that comes 20 s apart. | Fixed | `TestARefusedFenceStaysRefusedAfterAFailover` in `internal/hosts` | After a refusal, a fence needs a token. | [Journal](../../journal/bugs/a-refused-fence-took-effect-later.md) |
 | Lost data | A report of damage holds up no save after a change of leader, while its shard is silent, or just after a false report of that layer. | Open | `TestAReportOfDamageOutlivesItsLeader` in `test` |  | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Lost data | A snapshot was confirmed on a damaged layer in the seconds after a reader had reported it. | Fixed | `TestNoSnapshotIsConfirmedJustAfterAReaderHasMetDamage` and `TestASaveOnAnotherShardWaitsForTheVerdictOnAReport` in `test`; `TestAHangingSuspectHoldsUpOnlyItsOwnSaves` in `internal/collector` | Saves on a reported layer wait until a node has read it whole. | [Journal](../../journal/bugs/nodes-never-heard-of-damage-that-a-reader-met.md) |
 | Slight | While a role's keys are not replaced, new URLs last for minutes, and `status` is well. | Open | `TestKeysThatAreReplacedLateAreReported` in `internal/store/s3` |  | [Journal](../../journal/bugs/keys-that-are-replaced-late.md) |
-| Slight | A checkpoint that was once named, and was just undeleted, outlives its sandbox's purge by up to an hour. | Open | `TestAnEarlierUndeletionSparesNoCheckpointOfAPurgedSandbox` in `internal/catalog/sandbox` |  | [Journal](../../journal/bugs/an-undeleted-checkpoint-outlives-a-purge.md) |
+| Slight | A checkpoint that was once named, and was just undeleted, outlives its sandbox's purge by up to an hour. | Fixed | `TestAnEarlierUndeletionSparesNoCheckpointOfAPurgedSandbox` in `internal/catalog/sandbox` | None. | [Journal](../../journal/bugs/an-undeleted-checkpoint-outlives-a-purge.md) |
 | Slight | A call that gave up could lose the cause of its failures, so that `prune` waited 80 s longer. | Fixed | `TestATryThatMeetsTheDeadlineHidesNoEarlierCause` in `client/route` | None. | [Journal](../../journal/bugs/a-deadline-hid-why-a-call-had-failed.md) |
 | Slight | A recovered sandbox volume that is refused its hold needs a fence by hand. | Open | `TestARecoveredSandboxThatWasRefusedItsHoldTakesItsGrant` in `internal/agent` |  | [Journal](../../journal/bugs/a-recovered-sandbox-waits-for-its-fence.md) |
 | Slight | A store that answered everything with `NoSuchKey` was taken for a copy. | Fixed | `TestAPeerWhoseStoreDeniesEveryKeyHasNoVote` in `internal/store` | None. | [Journal](../../journal/bugs/a-broken-store-was-taken-for-a-copy.md) |
@@ -47,10 +47,10 @@ Models found these. The counts above leave them out, except that a few were open
 | Lost data | After a reboot, the advised `--no-vm` dropped a data file called `state` beside one called `memory`, and zeroed that. | Fixed | `TestARescueKeepsADataFileCalledStateBesideAMemoryFile`, `TestARescueDropsNoStateThatMayBeData`, `TestARescueThatFailsKeepsTheStateForTheNext` in `internal/agent` | A `state` of no known format needs `--as-is`, and room for a copy. | [Journal](../../journal/bugs/a-rescue-guessed-from-names.md) |
 | Lost data | If a flush failed as a checkpoint ended, a reboot recovered files that were older than that checkpoint. | Fixed | `TestNoCheckpointIsAcknowledgedAheadOfAFlushThatFails`, `TestATokenKeepsItsSnapshotThoughTheFlushFails` in `internal/agent/volume` | A checkpoint fails, though it is published, if the disk takes neither the flush nor the record. One `stat` after a checkpoint with a token. | [Journal](../../journal/bugs/a-failed-flush-was-ignored-after-a-publish.md) |
 | Lost data | With grants, a rebooted host whose hold the catalog had lost fenced its last boot, and the layers under its synced writes were deleted. | Fixed | `TestSyncedWritesOutlastAPowerCutThatTakesTheirHold`, `TestTheLastBootIsNotFencedWhileARecoveredVolumeIsRefusedItsHold` in `internal/agent` | A volume's first `fsync` also syncs the journal of holds. The last boot keeps its holds and sandboxes while a recovered volume is refused a hold. | [Journal](../../journal/bugs/a-reboot-gave-up-a-lost-hold.md) |
-| Lost data | A purge that is held up on its way undoes an undeletion. | Fixed in part | `TestAPurgeWithASlowFirstTryUndoesNoUndeletion`, `TestAHeldUpCommandUndoesNoUndeletionOfASandbox` and `TestABrieflyHeldUpRmUndoesNoUndeletionOfASandboxWithNoCheckpoint` in `test` | A deletion just after another client's undeletion can be refused. | [Journal](../../journal/bugs/a-held-up-purge-undoes-an-undeletion.md) |
+| Lost data | A purge that is held up on its way undoes an undeletion. | Fixed | `TestAPurgeWithASlowFirstTryUndoesNoUndeletion`, `TestAHeldUpCommandUndoesNoUndeletionOfASandbox` and `TestABrieflyHeldUpRmUndoesNoUndeletionOfASandboxWithNoCheckpoint` in `test` | Its user must give the count. | [Journal](../../journal/bugs/a-held-up-purge-undoes-an-undeletion.md) |
 | Lost data | The example scheduler discarded live writers that it could not read, or had read too early. | Fixed | `TestASweepLeavesTheSandboxesThatItsKeyCannotRead` and `TestAnOvertakenRunDiscardsNoWriter` in `internal/agent` | None. | [Journal](../../journal/bugs/the-example-scheduler-discarded-live-writers.md) |
-| Lost data | A sandbox's deletion that is held up takes a checkpoint that was undeleted meanwhile. | Open | `TestAHeldUpPurgeOfASandboxUndoesNoUndeletionOfItsCheckpoint` in `test` |  | [Journal](../../journal/bugs/a-late-purge-takes-an-undeleted-checkpoint.md) |
-| Lost data | `namespace delete --now` destroys what is undeleted while it runs. | Fixed in part | `TestANamespacesDeletionSparesWhatComesBackFromTheTrashThatItHasFound` and `TestAHeldUpDeletionOfANamespaceUndoesNoUndeletion` in `test` | It fails if it meets an undeletion in the trash. | [Journal](../../journal/bugs/a-namespaces-deletion-undid-an-undeletion.md) |
+| Lost data | A sandbox's deletion that is held up takes a checkpoint that was undeleted meanwhile. | Fixed | `TestAHeldUpPurgeOfASandboxUndoesNoUndeletionOfItsCheckpoint` in `test` | Its user must give the count. | [Journal](../../journal/bugs/a-late-purge-takes-an-undeleted-checkpoint.md) |
+| Lost data | `namespace delete --now` destroys what is undeleted while it runs. | Fixed | `TestANamespacesDeletionSparesWhatComesBackFromTheTrashThatItHasFound` and `TestAHeldUpDeletionOfANamespaceUndoesNoUndeletion` in `test` | It leaves all that was ever undeleted. | [Journal](../../journal/bugs/a-namespaces-deletion-undid-an-undeletion.md) |
 | Lost data | `salvage --database` read an old primary that was first in the URL. | Fixed | `TestReadingTheShardsTakesNoOldPrimary` in `internal/engine/postgres` | It asks every host, and refuses beside two primaries. | [Journal](../../journal/bugs/a-salvage-read-an-old-primary.md) |
 | Lost data | The example scheduler discarded the volumes whose work a salvage had forgotten. | Fixed | `TestASweepKeepsWhatASalvageHasForgotten` in `internal/agent` | A volume whose sandbox was purged over an hour before the sweep must be closed by hand. | [Journal](../../journal/bugs/the-example-scheduler-discarded-what-a-salvage-forgot.md) |
 | Lost data | After a salvage and a reboot, it still discarded the synced writes of a sandbox with no checkpoint. Its `sweep` and `run` also failed for good beside harmless volumes, and `drain` left synced writes behind. | Fixed | `TestASweepKeepsTheSyncedWritesOfAForgottenSandboxAfterAReboot`, `TestASweepClosesAVolumeThatARebootEmptiedDuringACheckpoint`, `TestADeposedVolumeWhoseCheckpointWasPrunedHoldsUpNoSandbox` and `TestADrainLeavesNoSyncedWritesBehind` in `internal/agent` | The recovered volume of a purged sandbox with no checkpoint must be closed by hand. | [Journal](../../journal/bugs/the-example-scheduler-kept-and-discarded-the-wrong-volumes.md) |
@@ -145,13 +145,13 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | A checkpoint resumes a VM that its owner has paused meanwhile. | Fixed in part | `TestAQEMUThatItsOwnerStopsDuringACaptureStaysStopped`, `TestAFirecrackerThatItsOwnerPausesDuringACaptureStaysPaused`, `TestTheOwnersPauseDuringACaptureIsKept` in `internal/agent` | The owner's requests wait during a capture. Firecracker's API is traced during the pause. | [Journal](../../journal/bugs/a-checkpoint-undoes-the-owners-pause.md) |
 | Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  | [Journal](../../journal/bugs/one-token-serves-two-shards.md) |
 | Wrong answer | With PostgreSQL, a node that reaches no leader said that it was ready. | Fixed | `TestANodeThatReachesNoLeaderIsNotReady` in `internal/server` | None. | [Journal](../../journal/bugs/a-node-that-is-cut-off-says-it-is-ready.md) |
-| Wrong answer | A late `SetName` that was not begun, from a fast clock, replaces a name that came back. | Open | `TestALateSwapFromAFastClockLeavesANameThatCameBack` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/a-late-swap-replaces-a-name-that-came-back.md) |
+| Wrong answer | A late `SetName` that was not begun, from a fast clock, replaces a name that came back. | Fixed | `TestALateSwapFromAFastClockLeavesANameThatCameBack` in `internal/tenancy/retention` | For five minutes after a name has come back, a swap needs `BeginChange`. | [Journal](../../journal/bugs/a-late-swap-replaces-a-name-that-came-back.md) |
 | Wrong answer | A repeated checkpoint with no `id` saves a later volume of its name. | Open | `TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain` in `internal/agent` |  | [Journal](../../journal/bugs/a-checkpoints-token-reaches-a-later-volume.md) |
 | Wrong answer | A wrong socket saved and killed another volume's unattached VM, if its only drive was shared. | Fixed | `TestAnUnattachedVMThatOnlyReadsAnotherVolumeIsNotTakenForAVolumesOwn` in `internal/agent` | Such a VM cannot be saved. | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
 | Wrong answer | A wrong socket is accepted if its VM is unattached and has no drive. | Open | `TestAnUnattachedVMWithNoDriveIsNotTakenForAVolumesOwn` in `internal/agent` |  | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
 | Wrong answer | A close took a read-only drive from a running QEMU, or persistent memory from a Firecracker. | Fixed | `TestAVolumeIsNotClosedUnderAQEMUThatReadsItsDrive`, `TestAVolumeIsNotClosedUnderAVMThatOnlyMapsItsFile` in `internal/agent` | A close may look at every process. | [Journal](../../journal/bugs/readers-of-another-volume-were-misjudged.md) |
 | Wrong answer | After a reboot, the advised `--as-is` saved a VMM's `state` beside a newer disk if no file was called `memory`. | Fixed | `TestARescueLeavesNoOutdatedVMToResume` in `internal/agent` | The file is renamed even if the VM was saved after the last write. | [Journal](../../journal/bugs/a-rescue-guessed-from-names.md) |
-| Wrong answer | If the leader changes during a deletion that began just after an undeletion, the deletion can get `snapshot_undeleted`. | Open | `TestAnUndeletionKeepsItsAgeUnderANewLeader` in `internal/tenancy/retention` |  | [Journal](../../journal/bugs/a-new-leader-refused-a-deletion-after-an-undeletion.md) |
+| Wrong answer | If the leader changes during a deletion that began just after an undeletion, the deletion can get `snapshot_undeleted`. | Fixed | `TestADeletionAfterAnUndeletionSucceedsUnderANewLeader` in `internal/tenancy/retention` | Its user must give the count. | [Journal](../../journal/bugs/a-new-leader-refused-a-deletion-after-an-undeletion.md) |
 | Wrong answer | Replaced nodes gave stale answers to `ListSuspects`, `GetCollector` and `why`, and called holders silent. | Fixed | `TestNoReadPassesForCurrentWithoutTheLease` in `test` | No suspects are listed while the bucket is down. | [Journal](../../journal/bugs/replaced-nodes-answered-an-operators-reads.md) |
 | Wrong answer | With two fast clocks, the duplicate of a lost pin got another hold. | Fixed | `TestTwoFastClocksGetALostPinNoOtherAnswer` in `test` | Earlier agents' pins wait for the bucket if the store's clock is a second behind. | [Journal](../../journal/bugs/a-lost-pins-duplicate-got-another-answer.md) |
 | Wrong answer | A repeated prune that ran out of time called its deletions `spared`. | Fixed | `TestARepeatedPruneThatRunsOutOfTimeCallsNoDeletedSnapshotSpared` in `internal/tenancy/retention` | One more look-up after the 40 s. | [Journal](../../journal/bugs/a-prune-called-its-deletions-spared.md) |

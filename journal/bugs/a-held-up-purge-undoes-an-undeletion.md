@@ -1,7 +1,7 @@
 # A purge that is held up undoes an undeletion
 
 - **Bugs:** held-up-purge
-- **Status:** fixed, except for a sandbox with no checkpoint
+- **Status:** fixed in 0.4; see the last section
 - **Tests:** `TestAPurgeWithASlowFirstTryUndoesNoUndeletion`, `TestAnRmUndoesNoUndeletionOfItsFirstMoments` and `TestAHeldUpCommandUndoesNoUndeletionOfASandbox` in `test`,
   `TestAPurgeThatWasHeldUpUndoesNoUndeletion` and `TestAPurgeFollowsItsClientsOwnUndeletionAtOnce` in `test/sdk`, `TestAnUndeletionsAgeIncludesTheWaitForItsRead` in `internal/tenancy/retention`.
   `TestABrieflyHeldUpRmUndoesNoUndeletionOfASandboxWithNoCheckpoint` shows what is left.
@@ -49,3 +49,7 @@ With no allowance at all, such a sandbox could never be purged.
 
 Refusing a token that is older than the undeletion would need no new field. But it would refuse a caller with a slow clock and the right generation, and pass one with a fast clock.
 The fix is an age in `Sandbox`, which is a change of protocol.
+
+## In 0.4
+
+Ages are gone. A sandbox counts its undeletions too, and the user gives the count. See [late requests](../late-requests.md).

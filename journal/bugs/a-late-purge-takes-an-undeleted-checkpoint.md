@@ -1,7 +1,7 @@
 # A late purge of a sandbox takes an undeleted checkpoint
 
 - **Bugs:** late-purge-takes-an-undeleted-checkpoint
-- **Status:** open
+- **Status:** fixed in 0.4; see the last section
 - **Found by:** A model that tested the real programs.
 - **Tests:** `TestAHeldUpPurgeOfASandboxUndoesNoUndeletionOfItsCheckpoint` in `test` shows it.
 
@@ -25,3 +25,7 @@ A sandbox's deletion states its generation and sequence, and a checkpoint's unde
 ## What a fix needs
 
 The sandbox's row must count its checkpoints' undeletions, and `DeleteSandbox` must state that count. That changes a format and the protocol.
+
+## In 0.4
+
+A checkpoint's undeletion raises its sandbox's count, which a deletion must state. See [late requests](../late-requests.md).

@@ -1,7 +1,7 @@
 # A late swap replaces a name that came back
 
 - **Bugs:** late-swap-of-a-restored-name
-- **Status:** open
+- **Status:** fixed in 0.4; see the last section
 - **Tests:** `TestALateSwapFromAFastClockLeavesANameThatCameBack` in `internal/tenancy/retention`
 - **Found by:** The model that [unblocked such names](an-undeletion-blocked-its-names.md).
 
@@ -23,3 +23,7 @@ Only another request helps, and `BeginChange` is that. Requiring it of every swa
 
 The name's row cannot help either. It could say that the name has come back, but that is so in both histories. A node could estimate the caller's clock from its other tokens, but a bare `SetName` may be its only request.
 So every fix changes what a caller must send.
+
+## In 0.4
+
+Both are refused for five minutes, as after any other change that was begun. See [late requests](../late-requests.md).

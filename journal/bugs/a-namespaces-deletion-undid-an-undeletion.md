@@ -1,7 +1,7 @@
 # `namespace delete --now` undid an undeletion
 
 - **Bugs:** held-up-namespace-deletion
-- **Status:** fixed for what it has found in the trash, and otherwise open
+- **Status:** fixed in 0.4; see the last section
 - **Found by:** A model that followed a lead, and a tester (a model).
 - **Tests:** `TestANamespacesDeletionSparesWhatComesBackFromTheTrashThatItHasFound` in `test`. `TestAHeldUpDeletionOfANamespaceUndoesNoUndeletion` shows what is left.
 - **Cost:** Such a deletion fails with `snapshot_undeleted` or `sandbox_moved`, and must be run again.
@@ -26,3 +26,7 @@ An undeletion that comes before the trash is listed, as while the first call is 
 The calls of such a deletion are the same as those of one that began after the undeletion, which must delete it. So each request needs the deletion's age, to compare with [the undeletion's](a-held-up-purge-undoes-an-undeletion.md). That is a change of protocol.
 
 A check by the command line before its first call leaves the same gap after it. A client that opened the page tokens could check each entry, but would depend on their format, and make several reads for each sandbox.
+
+## In 0.4
+
+The deletion leaves whatever has been undeleted, and lists it with its count. See [late requests](../late-requests.md).

@@ -1,7 +1,7 @@
 # Under a new leader, a deletion was refused for an earlier undeletion
 
 - **Bugs:** new-leader-forgets-an-undeletions-age
-- **Status:** open
+- **Status:** fixed in 0.4; see the last section
 - **Tests:** `TestAnUndeletionKeepsItsAgeUnderANewLeader` in `internal/tenancy/retention`
 - **Found by:** The model that made [an undeletion age](an-undeletion-did-not-age.md).
 
@@ -32,3 +32,7 @@ Once that is older than the precision of the store's clock, a second or two, the
 No safe fix exists within that time. Take two histories. In one, the undeletion comes a millisecond before the deletion begins. In the other it comes a millisecond after, while the deletion is on its way.
 The leader then dies, and its monotonic clock with it. The caller has sent the same bytes, and the stored rows differ only in a wall-clock time. With that clock 2 ms off, they do not differ at all.
 The second history must be refused, or data is lost, so the first is too. Only a caller that knew the count before it began can tell them apart, and it can pass `undeletions`.
+
+## In 0.4
+
+Ages are gone, so no answer depends on who leads. The caller gives `undeletions`. See [late requests](../late-requests.md).

@@ -1,6 +1,6 @@
 # A refused fence took effect later
 
-- **Status:** fixed in part; the rest is `late-try-of-a-refused-fence`
+- **Status:** fixed in 0.4; see the last section
 - **Found by:** A tester (a model).
 - **Tests:** `TestLateTriesOfARefusedFenceDoNotFenceAHostThatIsCutOff`, `TestAHostThatDiesAfterARefusalIsFencedHoweverSeldomItsCallerRetries` and, for the rest, `TestARefusedFenceStaysRefusedAfterAFailover` in `internal/hosts`
 
@@ -36,3 +36,7 @@ The leader keeps the refusal in memory, so its successor does not know of it. Tw
 ## The cost
 
 After a refusal, that holder's fence takes 20 s from its first try, even if it has long been silent. Other holders' fences are as quick as before.
+
+## In 0.4
+
+A fence has a token, under which shard 0 records its refusal. The refusals in the leader's memory, and their wait of 20 s, are gone. See [late requests](../late-requests.md).

@@ -8,6 +8,8 @@ func TestTrashAndUnnaming(t *testing.T) {
 	trashModel := func() Result { return explore(trash{live: true}, trashNext, trashClean) }
 	unnamingModel := func() Result { return explore(unnaming{named: true}, unnamingNext, unnamingClean) }
 	refusalModel := func() Result { return explore(refusal{named: true}, refusalNext, refusalClean) }
+	commandModel := func() Result { return explore(command{}, commandNext, commandClean) }
+	attestModel := func() Result { return explore(attest{}, attestNext, attestClean) }
 	for _, c := range []struct {
 		check              func() Result
 		variant, violation string
@@ -29,6 +31,15 @@ func TestTrashAndUnnaming(t *testing.T) {
 		{refusalModel, "refusalForgotten", "refused and deleted", 0},
 		{refusalModel, "refusesTheDeleted", "refused and deleted", 0},
 		{refusalModel, "relayAlwaysRepeats", "refused and deleted", 0},
+		{commandModel, "", "", 196},
+		{commandModel, "commandReadsCount", "undeletion undone", 0},
+		{commandModel, "sandboxUncounted", "undeletion undone", 0},
+		{commandModel, "checkpointUncounted", "undeletion undone", 0},
+		{commandModel, "noCountPasses", "undeletion undone", 0},
+		{attestModel, "", "", 688},
+		{attestModel, "refusalInMemory", "refused and ended", 0},
+		{attestModel, "bareRefusalForgotten", "refused and ended", 0},
+		{attestModel, "acceptanceUnrecorded", "refused and ended", 0},
 	} {
 		variant = c.variant
 		got := c.check()

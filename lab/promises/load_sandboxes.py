@@ -171,7 +171,7 @@ def roll_back(box: Json) -> None:
 
 def delete(box: Json) -> None:
     run.note("MayBeDeleted", box=box["id"])
-    deleted = override("DeleteSandbox", box, trashForMs=random.choice([0, 5000]))
+    deleted = override("DeleteSandbox", box, undeletions=box.get("undeletions", 0), trashForMs=random.choice([0, 5000]))
     if "generation" in deleted:
         user.call("UndeleteSandbox", {"token": token(), "sandbox": box["id"], "expectedGeneration": deleted["generation"]})
 
@@ -194,7 +194,7 @@ def clear_up() -> None:
     for box in listed() + listed(deleted=True):
         run.note("MayBeDeleted", box=box["id"])
         with contextlib.suppress(Refused):  # it has just left the trash
-            override("DeleteSandbox", box, trashMode="TRASH_MODE_PURGE")
+            override("DeleteSandbox", box, undeletions=box.get("undeletions", 0), trashMode="TRASH_MODE_PURGE")
 
 
 def main() -> None:

@@ -156,6 +156,7 @@ func (w *world) deleteSandbox(seen *api.Sandbox, req *api.DeleteSandboxRequest, 
 	c.box(seen.Id).mayEnd[seen.Generation] = true
 	c.deletionAsked(c.box(seen.Id))
 	req.Sandbox, req.ExpectedGeneration, req.ExpectedSequence = seen.Id, seen.Generation, seen.Sequence
+	req.Undeletions = seen.Undeletions
 	return w.underToken(shardOf(seen.Id), &req.Token, "the deletion of "+seen.Id, func(n *node, arrived moment) (string, error) {
 		reply, err := n.DeleteSandbox(context.Background(), req)
 		if err == nil {

@@ -19,18 +19,19 @@ const timeout = time.Minute
 
 // A command is one thing for a driver to do. Each operation reads the fields that it needs.
 type command struct {
-	ID         int               `json:"id"`
-	Op         string            `json:"op"`
-	Name       string            `json:"name"`
-	Volume     string            `json:"volume"`
-	Snapshot   string            `json:"snapshot"`
-	Namespace  string            `json:"namespace"`
-	Grant      string            `json:"grant"`
-	Token      string            `json:"token"`
-	Number     int64             `json:"number"`
-	Expected   *string           `json:"expected"`
-	Labels     map[string]string `json:"labels"`
-	HostLabels []string          `json:"host_labels"`
+	ID          int               `json:"id"`
+	Op          string            `json:"op"`
+	Name        string            `json:"name"`
+	Volume      string            `json:"volume"`
+	Snapshot    string            `json:"snapshot"`
+	Namespace   string            `json:"namespace"`
+	Grant       string            `json:"grant"`
+	Token       string            `json:"token"`
+	Number      int64             `json:"number"`
+	Undeletions uint64            `json:"undeletions"`
+	Expected    *string           `json:"expected"`
+	Labels      map[string]string `json:"labels"`
+	HostLabels  []string          `json:"host_labels"`
 }
 
 type result struct {

@@ -116,10 +116,10 @@ func (d *goDriver) onCluster(ctx context.Context, c command) (r result, err erro
 	case "delete_snapshot":
 		return r, d.cluster.DeleteSnapshot(ctx, c.Snapshot)
 	case "trash_snapshot":
-		_, err := d.cluster.Delete(ctx, c.Snapshot, client.Deletion{TrashFor: time.Duration(c.Number) * time.Millisecond})
+		_, err := d.cluster.Delete(ctx, c.Snapshot, client.Deletion{TrashFor: time.Duration(c.Number) * time.Millisecond, Undeletions: &c.Undeletions})
 		return r, err
 	case "purge_snapshot":
-		_, err := d.cluster.Delete(ctx, c.Snapshot, client.Deletion{Mode: api.TrashMode_TRASH_MODE_PURGE})
+		_, err := d.cluster.Delete(ctx, c.Snapshot, client.Deletion{Mode: api.TrashMode_TRASH_MODE_PURGE, Undeletions: &c.Undeletions})
 		return r, err
 	case "undelete_snapshot":
 		return described(d.cluster.Undelete(ctx, c.Snapshot))

@@ -27,6 +27,9 @@ func TestTheLastReleaseIsServed(t *testing.T) {
 			run(t, source, env, append(programs["python"], f.hosts[0], f.template)...)
 			run(t, source, env, append(programs["typescript"], f.hosts[0], f.template)...)
 			run(t, source, env, append(programs["go"], "plain", credential)...)
+			for _, left := range []string{"acme/python", "acme/typed", "acme/go"} {
+				run(t, "", env, localtest.Binary(t), "sandbox", "delete", "--now", left+"@3")
+			}
 			f.wantEmptyBucket()
 			f.useTheCommandLine(previous)
 		})
@@ -95,8 +98,8 @@ func (f *sandboxFleet) useTheCommandLine(program string) {
 	pushed := tidemark("push", "--namespace", "acme", "--parent", first, "notes="+filepath.Join(restored, "disk"))
 	tidemark("rm", pushed, "--now", "--yes")
 
-	tidemark("sandbox", "delete", "acme/shell")
-	tidemark("undelete", "acme/shell")
+	tidemark("sandbox", "delete", "acme/shell-named")
+	tidemark("undelete", "acme/shell-named")
 	for box, want := range map[string]string{"acme/shell": "one", "acme/shell-fork": "two", "acme/shell-named": "one"} {
 		open(box, want)
 		tidemark("volume", "close", "vm")

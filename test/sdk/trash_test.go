@@ -1,7 +1,6 @@
 package sdk
 
 import (
-	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -19,7 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
-// Each SDK deletes a snapshot that was undeleted before the call, but its own retry undoes no undeletion.
+// Each SDK deletes a snapshot whose undeletion its caller knows of, but its own retry undoes no undeletion.
 func TestSDKsUseTheTrash(t *testing.T) {
 	for _, language := range []string{"go", "python", "typescript"} {
 		t.Run(language, func(t *testing.T) {
@@ -30,9 +29,10 @@ func TestSDKsUseTheTrash(t *testing.T) {
 			defer c.Close(t.Context())
 			sdk := install(t, language).start(t, settings{nodes: cluster.File().URLs()})
 			snapshot := publishBeyondFirstShard(t, c)
+			var undeletions uint64
 			do := func(op string, number int64, wantTrash ...string) {
 				t.Helper()
-				_, err := sdk.try(command{Op: op, Snapshot: snapshot, Namespace: "default", Number: number})
+				_, err := sdk.try(command{Op: op, Snapshot: snapshot, Namespace: "default", Number: number, Undeletions: undeletions})
 				check(t, err)
 				trash, err := sdk.try(command{Op: "list_trash", Namespace: "default"})
 				check(t, err)
@@ -49,10 +49,15 @@ func TestSDKsUseTheTrash(t *testing.T) {
 			_, err = sdk.try(command{Op: "trash_snapshot", Snapshot: snapshot, Number: hour})
 			wantError(t, err, "snapshot_undeleted")
 
+			undeletions++
 			do("trash_snapshot", hour, snapshot)
 			do("undelete_snapshot", 0)
+			_, err = sdk.try(command{Op: "delete_snapshot", Snapshot: snapshot})
+			wantError(t, err, "snapshot_undeleted")
+
+			undeletions++
 			do("set_trash", hour)
-			do("delete_snapshot", 0, snapshot)
+			do("trash_snapshot", 1, snapshot)
 			do("set_trash", 0, snapshot)
 			do("purge_snapshot", 0)
 			_, err = sdk.try(command{Op: "undelete_snapshot", Snapshot: snapshot})
@@ -90,7 +95,7 @@ func undeleteDuringPurges(t *testing.T, serve func(http.ResponseWriter, *http.Re
 						t.Error(err)
 					}
 				}))
-				_, err = try(command{Op: "purge_snapshot", Snapshot: snapshot})
+				_, err = try(command{Op: "purge_snapshot", Snapshot: snapshot, Undeletions: undeletions})
 				wantError(t, err, "snapshot_undeleted")
 				_, _, err = c.Snapshot(t.Context(), snapshot)
 				check(t, err)
@@ -106,28 +111,6 @@ func startWithFront(t *testing.T, language string, front func(name, listen strin
 	check(t, err)
 	t.Cleanup(func() { c.Close(t.Context()) })
 	return install(t, language).start(t, settings{nodes: cluster.File().URLs()}).try, c, publishBeyondFirstShard(t, c)
-}
-
-// The reads are slow here, so an undeletion's age cannot show that it came just before the purge.
-func TestAPurgeFollowsItsClientsOwnUndeletionAtOnce(t *testing.T) {
-	for _, language := range []string{"go", "python", "typescript"} {
-		t.Run(language, func(t *testing.T) {
-			try, _, snapshot := startWithFront(t, language, frontOf(t, []string{"GetSnapshot"}, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
-				reply := httptest.NewRecorder()
-				node.ServeHTTP(reply, r)
-				time.Sleep(200 * time.Millisecond)
-				maps.Copy(w.Header(), reply.Header())
-				w.WriteHeader(reply.Code)
-				_, _ = reply.Body.WriteTo(w) // A caller that has left tries again.
-			}))
-			for _, op := range []string{"trash_snapshot", "undelete_snapshot", "purge_snapshot"} {
-				_, err := try(command{Op: op, Snapshot: snapshot, Number: time.Hour.Milliseconds()})
-				check(t, err)
-			}
-			_, err := try(command{Op: "undelete_snapshot", Snapshot: snapshot})
-			wantError(t, err, "snapshot_deleted")
-		})
-	}
 }
 
 // losingDeletions returns a front for the nodes. While a function is set, it runs that after the next deletion, whose reply it then loses.

@@ -117,7 +117,7 @@ func TestACreationThatTheAnchorHasRunIsNeverRunElsewhere(t *testing.T) {
 	want(t, "the creation", err, nil)
 	registry.LearnShards(tx, 2)
 	tx.Stay = catalog.DefaultStay
-	box, err = Delete(tx, Change{Request: request(now + 1), Sandbox: box.ID}, Expected{Generation: box.Generation}, false)
+	box, err = Delete(tx, Change{Request: request(now + 1), Sandbox: box.ID}, Expected{Generation: box.Generation}, 0, false)
 	want(t, "the deletion", err, nil)
 	if IsVacant(&tx.View, name) {
 		t.Fatal("the trash: its name is vacant")

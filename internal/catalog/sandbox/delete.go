@@ -6,6 +6,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
+	"github.com/tidemark/tidemark/internal/catalog/late"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -31,13 +32,16 @@ func MayDelete(v *schema.View, id ids.Snapshot, forCopy bool) error {
 
 // Delete frees a sandbox's name and deposes its writer. The sandbox stays in the trash as a snapshot would, by tx.Stay
 // and its namespace's least time. For one that is there already, purging ends its stay as soon as that least time allows.
-func Delete(tx *catalog.Tx, req Change, expected Expected, purging bool) (schema.Sandbox, error) {
+func Delete(tx *catalog.Tx, req Change, expected Expected, undeletions uint64, purging bool) (schema.Sandbox, error) {
 	return decideOnce(tx, req.Request, func() (ids.Sandbox, error) {
 		box, err := Get(&tx.View, req.Sandbox, req.Access)
 		if err != nil {
 			return box.ID, err
 		}
 		if err := expected.check(box); err != nil {
+			return box.ID, err
+		}
+		if err := late.CheckSandbox(box, undeletions); err != nil {
 			return box.ID, err
 		}
 		if box.Stage == schema.SandboxLive {
@@ -103,6 +107,7 @@ func purgeCheckpoint(tx *catalog.Tx, s schema.Snapshot) {
 		return
 	}
 	if intent := tx.DeleteSnapshotRow(s, 0); intent != 0 {
+		s.Undeleted = 0                         // The sandbox's deletion came after it, so retention has nothing to spare.
 		detach(tx, s, expiry.RetentionTime(tx)) // Retention asks shard 0, and deletes it once it has no name (I11).
 	}
 	tx.DropTrashed(s.ID.Serial) // It has had its stay with the sandbox.
@@ -132,13 +137,14 @@ func Undelete(tx *catalog.Tx, req Change, generation uint64) (schema.Sandbox, er
 		if _, inUse := named(&tx.View, box.Name); inUse {
 			return box.ID, schema.SandboxExists
 		}
-		tx.State.Cache.Undeleted(box.ID.Serial, tx.Env.Uptime)
 		update(tx, &box, func() {
 			depose(tx, &box)
 			box.Stage = schema.SandboxLive
 			box.TrashedSince, box.TrashedFirm, box.TrashedUntil = 0, 0, 0
 			box.Undeleted = max(tx.LatestTime(), tx.Env.StoreTime)
 			box.UndeletedSequence = box.Sequence
+			box.Undeletions++
+			box.NeedsCount = box.NeedsCount || box.Sequence == 0
 			if hasExpired(tx, box) {
 				box.Expires = 0
 			}

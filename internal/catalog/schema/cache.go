@@ -19,8 +19,6 @@ type Cache struct {
 	// began has it at the start of the epoch.
 	deletedAt [1 << 15]uint64
 	began     uint64
-	// undeletedAt has the uptime at the last undeletion of a snapshot.
-	undeletedAt [1 << 10]int64
 	// ConfirmedStart is the time at uptime 0, as of the last request whose
 	// caller's clock agreed with the node's. It is 0 until there has been one.
 	ConfirmedStart int64
@@ -60,12 +58,6 @@ func (m *Cache) Deleted(snapshot, nextSerial uint64) {
 func (m *Cache) Outlived(snapshot, hold uint64) bool {
 	return hold >= max(m.began, *Slot(m.deletedAt[:], snapshot))
 }
-
-// Undeleted notes the uptime at which a snapshot or a sandbox was undeleted.
-func (m *Cache) Undeleted(serial uint64, uptime int64) { *Slot(m.undeletedAt[:], serial) = uptime }
-
-// UndeletedBy returns an uptime after which a snapshot or a sandbox has not been undeleted.
-func (m *Cache) UndeletedBy(serial uint64) int64 { return *Slot(m.undeletedAt[:], serial) }
 
 // A ShardLoad is how a shard is doing. It affects only placement, so it may be wrong.
 type ShardLoad struct {

@@ -32,8 +32,14 @@ const (
 	NotBegun
 )
 
+// HolderAlive is the refusal of a fence, or of a release for another holder.
+const HolderAlive Refusal = 70
+
 func (r Refusal) Error() string {
 	switch r {
+	case HolderAlive:
+		return "a holder that sends heartbeats may have VMs that need its holds; " +
+			"check its ID with tidemark holders, and stop its host and use a new token, or pass --even-if-alive"
 	case TokenMismatch:
 		return "this token was used for a different request; make a new token for each request"
 	case TokenExpired:
@@ -87,7 +93,7 @@ func (r Refusal) Error() string {
 
 // ErrUndeleted is final too. It is never stored, since the requests that get it have no token.
 var ErrUndeleted = errors.New("the snapshot has come back from the trash, and this request may be from before that; " +
-	"if you still mean it, read the snapshot again, and state its count of undeletions")
+	"if you still mean it, read the snapshot, and give its count as undeletions, or as in tidemark rm ID@COUNT")
 
 // These errors are not final answers, and the request may be sent again.
 var (

@@ -55,6 +55,10 @@ type Sandbox struct {
 	// Undeleted is when it last came back from the trash, or 0. It had UndeletedSequence then.
 	Undeleted         int64
 	UndeletedSequence uint64
+	// Undeletions is how often it, or a checkpoint of it, has come back from the trash since format 13.
+	Undeletions uint64
+	// NeedsCount says that a deletion must state that count, because nothing else shows one of those undeletions.
+	NeedsCount bool
 
 	// Stamp is the shard's counter at the row's last change, but for opens and closes.
 	// Reads and opens wait for it, so none shows a sequence that could be lost (S3).
@@ -106,17 +110,21 @@ func (s *Sandbox) fields(c *codec) {
 	number(c, &s.TrashedUntil)
 	newer(c, s.ID.Serial, &s.Stamp)
 	hasProvenance := s.Base.From != Provenance{}
-	if c.optional(s.Undeleted != 0 || hasProvenance || s.Lost) {
+	hasLastFields := s.Lost || s.Undeletions != 0
+	if c.optional(s.Undeleted != 0 || hasProvenance || hasLastFields) {
 		number(c, &s.Undeleted)
 		number(c, &s.UndeletedSequence)
 	}
-	if c.optional(hasProvenance || s.Lost) {
+	if c.optional(hasProvenance || hasLastFields) {
 		number(c, &s.Base.From.Sandbox.Shard)
 		number(c, &s.Base.From.Sandbox.Serial)
 		c.text(&s.Base.From.Name)
 	}
-	if c.optional(s.Lost) {
-		c.flags(&s.Lost)
+	if c.optional(hasLastFields) {
+		c.flags(&s.Lost, &s.NeedsCount)
+	}
+	if c.optional(s.Undeletions != 0) {
+		number(c, &s.Undeletions)
 	}
 }
 

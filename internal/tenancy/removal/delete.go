@@ -71,7 +71,7 @@ func Delete(ctx context.Context, cluster Cluster, req *api.DeleteNamespaceReques
 		cluster: cluster, req: req, emptiesTrash: page.Stage <= liveSandboxes,
 		reply: &api.DeleteNamespaceResponse{}, uncited: map[string]uint64{}, fewerNames: map[string]uint64{},
 	}
-	if err := forEach(page.Sandboxes, func(box *api.DeleteSandboxRequest) error { return d.deleteSandbox(ctx, page, box) }); err != nil {
+	if err := forEach(page.Sandboxes, func(box *api.DeleteSandboxRequest) error { return d.deleteSandbox(ctx, box) }); err != nil {
 		return nil, err
 	}
 	if err := forEach(page.Snapshots, func(s *api.Snapshot) error { return d.deleteSnapshot(ctx, page, s) }); err != nil {
@@ -166,6 +166,10 @@ func (d *deletion) findSandboxes(ctx context.Context, page *api.NamespaceDeletio
 			d.leave(box.Name, api.LeftRunning)
 			continue
 		}
+		if box.Undeletions > 0 {
+			d.leaveUndeleted(box.Id, box.Undeletions)
+			continue
+		}
 		page.Sandboxes = append(page.Sandboxes, &api.DeleteSandboxRequest{
 			Token: ids.NewToken().String(), Sandbox: box.Id, ExpectedGeneration: box.Generation, ExpectedSequence: box.Sequence,
 		})
@@ -226,9 +230,13 @@ func (d *deletion) sortLive(ctx context.Context, page *api.NamespaceDeletionPage
 
 // add notes a snapshot with the names that it has now. The page may be sent at any later time, and takes no others.
 func (d *deletion) add(page *api.NamespaceDeletionPage, s *api.Snapshot, names []string) {
+	if s.Undeletions > 0 {
+		d.leaveUndeleted(s.Id, s.Undeletions)
+		return
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	page.Snapshots = append(page.Snapshots, &api.Snapshot{Id: s.Id, Undeletions: s.Undeletions})
+	page.Snapshots = append(page.Snapshots, &api.Snapshot{Id: s.Id})
 	if len(names) > 0 {
 		page.NameSums[s.Id] = sumOf(names)
 	}
@@ -241,21 +249,17 @@ func (d *deletion) stay() (milliseconds int64, _ api.TrashMode) {
 	return api.DefaultTrash.Milliseconds(), api.TrashMode_TRASH_MODE_UNSPECIFIED
 }
 
-func (d *deletion) deleteSandbox(ctx context.Context, page *api.NamespaceDeletionPage, req *api.DeleteSandboxRequest) error {
+func (d *deletion) deleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest) error {
 	req.Caller = d.req.Caller
 	req.TrashForMs, req.TrashMode = d.stay()
 	_, err := d.cluster.DeleteSandbox(ctx, req)
-	hasChanged := api.ReasonOf(err) == api.SandboxTaken || api.ReasonOf(err) == api.SandboxMoved
-	if wasInTrash := page.Stage <= trashedSnapshots; wasInTrash && hasChanged {
-		return stopFor(api.SandboxMoved, req.Sandbox)
-	}
 	return d.note(req.Sandbox, &d.reply.Sandboxes, err)
 }
 
 // deleteSnapshot deletes a snapshot of a page, with the names that it had when it was found. If it has
 // others now, its shard is left to refuse, since only a refusal that the shard has recorded stops a late try.
 func (d *deletion) deleteSnapshot(ctx context.Context, page *api.NamespaceDeletionPage, s *api.Snapshot) error {
-	req := &api.DeleteSnapshotRequest{Snapshot: s.Id, Undeletions: &s.Undeletions, AfterRefusal: new(page.AfterRefusals[s.Id]), Caller: d.req.Caller}
+	req := &api.DeleteSnapshotRequest{Snapshot: s.Id, AfterRefusal: new(page.AfterRefusals[s.Id]), Caller: d.req.Caller}
 	req.TrashForMs, req.TrashMode = d.stay()
 	if nameSum := page.NameSums[s.Id]; nameSum != 0 {
 		names, err := d.namesOf(ctx, s.Id)
@@ -276,19 +280,10 @@ func (d *deletion) deleteSnapshot(ctx context.Context, page *api.NamespaceDeleti
 		d.uncited[s.Id] = refusal.Serial
 		return nil
 	}
-	if d.emptiesTrash && api.ReasonOf(err) == api.SnapshotUndeleted {
-		return stopFor(api.SnapshotUndeleted, s.Id)
-	}
 	if wasLive := !d.emptiesTrash; wasLive && reply.GetReplacedBy() != "" { // The listing may have missed a squash's copy.
 		d.leave(reply.ReplacedBy, api.LeftChanged)
 	}
 	return d.note(s.Id, &d.reply.Snapshots, err)
-}
-
-// stopFor ends a deletion because something has come back from the trash. Listing it as left would not spare it,
-// since a later stage would find it among the live ones, and destroy it.
-func stopFor(reason api.Reason, id string) error {
-	return api.Errorf(reason, "%s was undeleted while its namespace was being deleted, so the deletion has stopped; run it again if you still mean it", id)
 }
 
 func (d *deletion) ownsAll(names []string) bool {
@@ -325,4 +320,11 @@ func (d *deletion) leave(what, why string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.reply.Left = append(d.reply.Left, &api.Leftover{What: what, Why: why})
+}
+
+// leaveUndeleted leaves what has come back from the trash. The request may be from before that, however long ago it was (I17).
+func (d *deletion) leaveUndeleted(id string, undeletions uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.reply.Left = append(d.reply.Left, &api.Leftover{What: id, Why: api.LeftUndeleted, Undeletions: undeletions})
 }

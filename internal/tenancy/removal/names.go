@@ -36,7 +36,7 @@ func (d *deletion) removeFurtherNames(ctx context.Context, s *api.Snapshot, name
 	} else if err != nil {
 		return err
 	}
-	if found.Snapshot.Undeletions != s.Undeletions { // This request is late (I17).
+	if found.Snapshot.Undeletions != 0 { // This request is late (I17).
 		d.leave(s.Id, api.LeftChanged)
 		return nil
 	}

@@ -1,86 +1,27 @@
 package retention
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/arbiter"
-	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/shard"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
-// An age that is too long would let the repeat of a deletion undo the undeletion.
-func TestAnUndeletionsAgeIsNeverTooLong(t *testing.T) {
-	c, ctx := newTestCluster(t, 1), t.Context()
-	n := c.nodes[0]
-	id := must(c.publish(n, "", 0, &api.PublishRequest{})).Id
-	c.now += time.Minute.Milliseconds() // with no leader
-	n.begin()
-	c.pass(time.Minute)
-	must(n.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id, TrashForMs: time.Hour.Milliseconds()}))
-	must(n.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: id}))
-	undeleted := c.now
-	wantAtLeast := func(least int64) {
-		t.Helper()
-		age := must(n.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id, OrTrashed: true})).UndeletedAgoMs
-		if age < least || age > c.now-undeleted {
-			t.Errorf("%d ms after the undeletion, its age is %d", c.now-undeleted, age)
-		}
-	}
-	wantAtLeast(0)
-	c.pass(50 * time.Millisecond)
-	wantAtLeast(49)
-	n.skew = time.Hour.Milliseconds()
-	wantAtLeast(49)
-	n.begin()
-	c.pass(time.Second)
-	wantAtLeast(999)
-}
-
-// slowCommits takes a second over each commit.
-type slowCommits struct{ *testNode }
-
-func (n slowCommits) Do(ctx context.Context, priority arbiter.Priority, decide func(*catalog.Tx)) error {
-	defer func() { n.cluster.now += 1000 }()
-	return n.testNode.Do(ctx, priority, decide)
-}
-
-// A caller compares the age with the time at which the reply arrives.
-func TestAnUndeletionsAgeIncludesTheWaitForItsRead(t *testing.T) {
+func TestADeletionAfterAnUndeletionSucceedsUnderANewLeader(t *testing.T) {
 	c, ctx := newTestCluster(t, 1), t.Context()
 	n := c.nodes[0]
 	id := must(c.publish(n, "", 0, &api.PublishRequest{})).Id
 	must(n.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id, TrashForMs: time.Hour.Milliseconds()}))
-	must(n.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: id}))
-	n.Arbiter, n.Shard.Monotonic = slowCommits{n}, n.Monotonic
-	if age := must(n.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id, OrTrashed: true})).UndeletedAgoMs; age != 1000 {
-		t.Errorf("1000 ms after the undeletion, its age is %d", age)
+	back := must(n.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: id})).Snapshot
+	n.begin()
+	if _, err := n.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id}); api.ReasonOf(shard.Explain(err)) != api.SnapshotUndeleted {
+		t.Errorf("a deletion from before the undeletion got %v", err)
 	}
+	must(n.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id, Undeletions: &back.Undeletions}))
 }
 
-// The store's clock says nothing here, as if it were behind the nodes'.
-func TestAnUndeletionKeepsItsAgeUnderANewLeader(t *testing.T) {
-	bug := knownbug.Open(t, "new-leader-forgets-an-undeletions-age")
-	c, ctx := newTestCluster(t, 1), t.Context()
-	n := c.nodes[0]
-	id := must(c.publish(n, "", 0, &api.PublishRequest{})).Id
-	c.now += time.Minute.Milliseconds() // with no leader
-	n.begin()
-	must(n.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id, TrashForMs: time.Hour.Milliseconds()}))
-	must(n.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: id}))
-	c.pass(time.Second)
-	n.begin()
-	if must(n.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id, OrTrashed: true})).UndeletedAgoMs == 0 {
-		bug.Errorf("a second after an undeletion, its age is 0")
-	}
-}
-
-// At the moment of its arrival, this request has the same bytes as the fresh one that TestANameThatCameBackCanBeSwappedAtOnce sends.
 func TestALateSwapFromAFastClockLeavesANameThatCameBack(t *testing.T) {
-	bug := knownbug.Open(t, "late-swap-of-a-restored-name")
 	const ahead = 30 * time.Second
 	c, ctx := newTestCluster(t, 1), t.Context()
 	n, names := c.nodes[0], []string{"base:1"}
@@ -92,7 +33,7 @@ func TestALateSwapFromAFastClockLeavesANameThatCameBack(t *testing.T) {
 	c.pass(ahead)
 	_, err := n.SetName(ctx, late)
 	if err == nil {
-		bug.Fatalf("a request from before the deletion has replaced the name")
+		t.Fatalf("a request from before the deletion has replaced the name")
 	}
 	if !api.Overtaken.In(shard.Explain(err)) {
 		t.Errorf("the late request got %v", err)
@@ -114,6 +55,7 @@ func TestALateRemovalLeavesANameThatCameBack(t *testing.T) {
 		t.Errorf("a removal from before the undeletion got %v", err)
 	}
 	removal.Token = c.token(0)
+	must(c.nodes[0].BeginChange(ctx, &api.BeginChangeRequest{Token: removal.Token}))
 	if _, err := c.nodes[0].SetName(ctx, removal); err != nil {
 		t.Errorf("a removal from after the undeletion got %v", err)
 	}

@@ -40,6 +40,7 @@ func (c *testCluster) deleteSandbox(id string, stay time.Duration) {
 	box := c.sandbox(id)
 	must(c.nodeOf(id).DeleteSandbox(c.t.Context(), &api.DeleteSandboxRequest{
 		Token: c.token(0), Sandbox: id, ExpectedGeneration: box.Generation, ExpectedSequence: box.Sequence, TrashForMs: stay.Milliseconds(),
+		Undeletions: box.Undeletions,
 	}))
 }
 

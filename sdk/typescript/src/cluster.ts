@@ -50,8 +50,8 @@ export interface DeleteOptions extends CallOptions {
   /** Names that are removed with it. */
   names?: readonly string[];
   /**
-   * The snapshot's count. Give it if you may repeat the call after a crash. The call then
-   * fails with "snapshot_undeleted" if somebody has brought the snapshot back meanwhile.
+   * The snapshot's count, which is 0 unless it has been undeleted. With any other the call fails
+   * with "snapshot_undeleted". So a call that is late or repeated cannot undo an undeletion.
    */
   undeletions?: bigint;
 }
@@ -79,8 +79,6 @@ export interface NameOptions extends TokenOptions {
 const promptRefusalMs = 1000;
 const settingPatienceMs = 5000;
 const eventPollIntervalMs = 1000;
-const ageReads = 5; // A slow reply makes an undeletion seem later than it was, and never earlier.
-const mostOwnUndeletions = 4096;
 
 /**
  * A client of a cluster's nodes. Each call is repeated, on one node after another and
@@ -94,7 +92,6 @@ export class Cluster {
   readonly hosts: Hosts;
   readonly #transport: Transport;
   readonly #apiKey: string | undefined;
-  readonly #ownUndeletions = new Map<string, bigint>();
 
   /** It does not wait for the cluster. */
   constructor(options: ClusterOptions = {}) {
@@ -151,39 +148,14 @@ export class Cluster {
 
   /** It is refused while the snapshot has a name other than `names`. Volumes that were opened from it run on. */
   async deleteSnapshot(id: string, options: DeleteOptions = {}): Promise<messages.DeleteSnapshotResponse> {
-    const began = performance.now();
     const request: Init<messages.DeleteSnapshotRequest> = {
       snapshot: id,
       trashForMs: milliseconds(options.trashForMs) || undefined,
       trashMode: options.purge ? "TRASH_MODE_PURGE" : undefined,
       names: options.names?.slice(),
-      undeletions: options.undeletions ?? this.#ownUndeletions.get(id) ?? 0n,
+      undeletions: options.undeletions ?? 0n,
     };
-    try {
-      return await this.#deleteCiting(request, options);
-    } catch (refusal) {
-      if (options.undeletions !== undefined || !hasReason(refusal, "snapshot_undeleted")) throw refusal;
-      const undeletions = await this.#undeletionsBefore(id, began, options);
-      if (undeletions === undefined) throw refusal;
-      return this.#deleteCiting({ ...request, undeletions }, options);
-    }
-  }
-
-  /** Returns a snapshot's count, or nothing if its last undeletion may have come since its deletion began. */
-  async #undeletionsBefore(id: string, began: number, options: CallOptions): Promise<bigint | undefined> {
-    for (let reads = 0; reads < ageReads; reads++) {
-      const found = await this.repository.getSnapshot({ snapshot: id, orTrashed: true }, options).catch((error: unknown): undefined => {
-        if (!hasReason(error, "snapshot_deleted")) throw error;
-      });
-      if (!found) return 0n;
-      const count = present(found.snapshot).undeletions;
-      if (count === 0n || found.undeletedAgoMs > performance.now() - began) return count;
-    }
-    return undefined;
-  }
-
-  /** Sends a deletion so that no late try can take effect once the call has been refused. */
-  async #deleteCiting(request: Init<messages.DeleteSnapshotRequest>, options: CallOptions): Promise<messages.DeleteSnapshotResponse> {
+    // Citing refusals keeps a late try from taking effect once the call has been refused.
     let reply = await this.repository.deleteSnapshot({ ...request, afterRefusal: 0n }, options);
     while (reply.uncitedRefusal) reply = await this.repository.deleteSnapshot({ ...request, afterRefusal: reply.uncitedRefusal.serial }, options);
     return reply;
@@ -196,9 +168,6 @@ export class Cluster {
       const reply = await this.repository.undeleteSnapshot({ snapshot: id, undeletions: found.undeletions, names: found.formerNames }, options);
       found = { ...present(reply.snapshot), formerNames: found.formerNames };
     }
-    // An age is too coarse to show that this undeletion came before a deletion that follows it at once.
-    if (this.#ownUndeletions.size >= mostOwnUndeletions) this.#ownUndeletions.clear();
-    this.#ownUndeletions.set(id, found.undeletions);
     return found;
   }
 

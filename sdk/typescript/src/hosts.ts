@@ -3,6 +3,7 @@
 import { pageSize, pages } from "./listing.js";
 import type { Holder, Sandbox } from "./messages.js";
 import type { RepositoryService, SandboxService } from "./services.js";
+import { newToken } from "./tokens.js";
 import type { CallOptions } from "./transport.js";
 
 const maxFenced = 4000;
@@ -37,7 +38,7 @@ export class Hosts {
     if (found.length === 0) throw new RangeError(`no host is called ${JSON.stringify(host)}`);
     const holders = found.sort((a, b) => Number(a.fenced) - Number(b.fenced)).map(({ id }) => id);
     for (let start = 0; start < holders.length; start += maxFenced) {
-      await this.#repository.fenceHosts({ holders: holders.slice(start, start + maxFenced), reason }, options);
+      await this.#repository.fenceHosts({ token: newToken(), holders: holders.slice(start, start + maxFenced), reason }, options);
     }
   }
 

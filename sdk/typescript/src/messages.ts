@@ -390,7 +390,7 @@ export interface CreateVolumeResponse {
 }
 
 /** Deletes a namespace's sandboxes, and its snapshots with their names, a page at a time. It leaves the sandboxes that have
- * a writer. The namespace's settings and keys stay, so whoever may write to it can fill it again.
+ * a writer, and all that has ever been undeleted. The namespace's settings and keys stay, so whoever may write to it can fill it again.
  * 
  * The first call deletes nothing. Each later one deletes just what the call before it has found, unless that has been
  * opened or undeleted since. So a late or repeated request does no harm. Go on while there is a `next_page_token`. */
@@ -423,6 +423,9 @@ export interface DeleteSandboxRequest {
   /** as in DeleteSnapshotRequest */
   trashForMs: number;
   trashMode: TrashMode;
+  /** The sandbox's `undeletions` when you decided to delete it. With any other count the request gets `sandbox_moved`.
+   * It may be left out unless a checkpoint has been undeleted, or the sandbox came back with none. */
+  undeletions: bigint;
   /** set by nodes */
   caller?: Caller;
 }
@@ -539,6 +542,9 @@ export interface FenceHostRequest {
    * `unavailable` until it has missed two. This skips that check, and so does `rebooted`. Set it for a stolen host.
    * Only an admin may set either for another machine. */
   evenIfAlive: boolean;
+  /** Send the same one with every try. None of them can then fence the holder once another has got `holder_alive`.
+   * After a request with no token has got that, every further one for the holder needs a token. */
+  token: string;
 }
 
 export interface FenceHostResponse {
@@ -552,6 +558,8 @@ export interface FenceHostsRequest {
   holders: string[];
   reason: string;
   evenIfAlive: boolean;
+  /** as in FenceHostRequest */
+  token: string;
   /** set by nodes */
   caller?: Caller;
 }
@@ -723,8 +731,6 @@ export interface GetSnapshotResponse {
   chain: Layer[];
   /** `only_if_intact` was set, and the node has made that check */
   intact: boolean;
-  /** with `or_trashed`: at least this much time has passed since its last undeletion, alone or with its sandbox, if any */
-  undeletedAgoMs: number;
 }
 
 /** Where to send a call to save a hop. It is only a hint. A reply that took the extra hop has
@@ -921,8 +927,11 @@ export interface Leftover {
   /** a sandbox's name, an ID, or a snapshot's name */
   what: string;
   /** "running": the sandbox has a writer. "changed": it was opened, named or undeleted meanwhile.
-   * "named": the snapshot has a name of another namespace. "name": the name's snapshot is still there. */
+   * "named": the snapshot has a name of another namespace. "name": the name's snapshot is still there.
+   * "undeleted": it has come back from the trash, so only a deletion that states its count can take it. */
   why: string;
+  /** with "undeleted": that count */
+  undeletions: bigint;
 }
 
 export interface ListApiKeysRequest {
@@ -1554,6 +1563,8 @@ export interface ReleaseRequest {
   durable: boolean;
   /** Set this if the hold is not your own. The request is then checked as FenceHost is, and so needs shard 0. */
   forAnother: boolean;
+  /** with `for_another`: as `token` in FenceHostRequest */
+  forAnotherToken: string;
   /** as in PinRequest */
   ticket: Uint8Array;
   /** of the hold, unless it is settled; if the hold was lost, this ends whatever its token has made since */
@@ -1659,6 +1670,8 @@ export interface Sandbox {
   trashedUntilUnixMs: number;
   /** if it is in the trash: when it was deleted */
   deletedUnixMs: number;
+  /** how often it, or one of its checkpoints, has come back from the trash */
+  undeletions: bigint;
 }
 
 /** The condition on which a publish moves a sandbox's head. */

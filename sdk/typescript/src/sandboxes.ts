@@ -98,7 +98,7 @@ export class Sandboxes {
   /** Deletes it with its checkpoints, and deposes the writer. */
   async delete(seen: Sandbox, { token = newToken(), trashForMs, purge, ...options }: DeleteSandboxOptions = {}): Promise<Sandbox> {
     const trashMode = purge ? ("TRASH_MODE_PURGE" as const) : undefined;
-    const request = { ...expecting(seen), token, trashForMs: milliseconds(trashForMs), trashMode };
+    const request = { ...expecting(seen), undeletions: seen.undeletions, token, trashForMs: milliseconds(trashForMs), trashMode };
     return present((await this.service.deleteSandbox(request, options)).sandbox);
   }
 

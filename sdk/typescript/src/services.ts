@@ -503,6 +503,7 @@ const schema: Schema = {
     expectedSequence: { type: "bigint" },
     trashForMs: { type: "number" },
     trashMode: { type: "string", zero: "TRASH_MODE_UNSPECIFIED" },
+    undeletions: { type: "bigint" },
     caller: { type: "Caller", shape: "optional" },
   },
   DeleteSnapshotRequest: {
@@ -560,6 +561,7 @@ const schema: Schema = {
     rebooted: { type: "boolean" },
     caller: { type: "Caller", shape: "optional" },
     evenIfAlive: { type: "boolean" },
+    token: { type: "string" },
   },
   FenceHostResponse: {
   },
@@ -567,6 +569,7 @@ const schema: Schema = {
     holders: { type: "string", shape: "list" },
     reason: { type: "string" },
     evenIfAlive: { type: "boolean" },
+    token: { type: "string" },
     caller: { type: "Caller", shape: "optional" },
   },
   FenceHostsResponse: {
@@ -663,7 +666,6 @@ const schema: Schema = {
     snapshot: { type: "Snapshot", shape: "optional" },
     chain: { type: "Layer", shape: "list" },
     intact: { type: "boolean" },
-    undeletedAgoMs: { type: "number" },
   },
   GetTopologyRequest: {
     brief: { type: "boolean" },
@@ -774,6 +776,7 @@ const schema: Schema = {
   Leftover: {
     what: { type: "string" },
     why: { type: "string" },
+    undeletions: { type: "bigint" },
   },
   ListApiKeysRequest: {
     pageToken: { type: "string" },
@@ -1120,6 +1123,7 @@ const schema: Schema = {
     byOperator: { type: "boolean" },
     durable: { type: "boolean" },
     forAnother: { type: "boolean" },
+    forAnotherToken: { type: "string" },
     ticket: { type: "Uint8Array" },
     receipt: { type: "Uint8Array" },
   },
@@ -1174,6 +1178,7 @@ const schema: Schema = {
     deleted: { type: "boolean" },
     trashedUntilUnixMs: { type: "number" },
     deletedUnixMs: { type: "number" },
+    undeletions: { type: "bigint" },
   },
   SandboxCheckpoint: {
     sandbox: { type: "string" },

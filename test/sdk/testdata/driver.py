@@ -59,9 +59,9 @@ def carry_out(c: Json) -> Json:
         case "delete_snapshot":
             cluster().delete_snapshot(c["snapshot"])
         case "trash_snapshot":
-            cluster().delete_snapshot(c["snapshot"], trash_for=timedelta(milliseconds=c["number"]))
+            cluster().delete_snapshot(c["snapshot"], trash_for=timedelta(milliseconds=c["number"]), undeletions=c["undeletions"])
         case "purge_snapshot":
-            cluster().delete_snapshot(c["snapshot"], purge=True)
+            cluster().delete_snapshot(c["snapshot"], purge=True, undeletions=c["undeletions"])
         case "undelete_snapshot":
             return described(cluster().undelete_snapshot(c["snapshot"]))
         case "list_trash":

@@ -13,6 +13,7 @@ interface Command {
   grant: string;
   token: string;
   number: number;
+  undeletions: number;
   expected: string | null;
   labels: Record<string, string> | null;
   host_labels: string[] | null;
@@ -64,9 +65,9 @@ async function carryOut(c: Command): Promise<object | void> {
     case "delete_snapshot":
       return cluster().deleteSnapshot(c.snapshot);
     case "trash_snapshot":
-      return cluster().deleteSnapshot(c.snapshot, { trashForMs: c.number });
+      return cluster().deleteSnapshot(c.snapshot, { trashForMs: c.number, undeletions: BigInt(c.undeletions) });
     case "purge_snapshot":
-      return cluster().deleteSnapshot(c.snapshot, { purge: true });
+      return cluster().deleteSnapshot(c.snapshot, { purge: true, undeletions: BigInt(c.undeletions) });
     case "undelete_snapshot":
       return described(await cluster().undeleteSnapshot(c.snapshot));
     case "list_trash":

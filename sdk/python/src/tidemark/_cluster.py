@@ -22,15 +22,13 @@ from ._listing import PAGE_SIZE, named, pages
 from ._sandboxes import Sandboxes
 from ._tokens import new_token, time_of_token
 from ._transport import Transport
-from .errors import NotFoundError, SnapshotDeletedError, SnapshotUndeletedError, TokenExpiredError
+from .errors import NotFoundError, SnapshotDeletedError, TokenExpiredError
 
 _TRY_TIMEOUT = 2.0
 _MAX_IN_FLIGHT = 64
 _PROMPT_REFUSAL = 1.0
 _SETTING_PATIENCE = 5.0
 _EVENT_POLL_INTERVAL = 1.0
-_AGE_READS = 5  # A slow reply makes an undeletion seem later than it was, and never earlier.
-_MOST_OWN_UNDELETIONS = 4096
 _BYTE_ORDER_MARK = "\ufeff"  # A text from a file that was saved on Windows may begin with it.
 
 
@@ -74,7 +72,6 @@ class Cluster:
             _grants.split_key(api_key)
         tls = _tls_context(authority or os.environ.get("TIDEMARK_AUTHORITY"), credential)
         self._api_key = api_key
-        self._own_undeletions: dict[str, int] = {}
         endpoints = [NodeEndpoint(url, tls, api_key) for url in urls]
         self._transport = Transport(endpoints, timeout, try_timeout=_TRY_TIMEOUT, max_in_flight=_MAX_IN_FLIGHT, early_answers=early_answers)
         self.repository = services.RepositoryService(self._transport)
@@ -132,43 +129,19 @@ class Cluster:
         """It is refused while the snapshot has a name other than `names`, which go with it. Volumes that were opened from it run on.
 
         The deletion can be undone for `trash_for`, or for its namespace's least time. With `purge`, a snapshot goes
-        even if it is in the trash. If you may repeat the call after a crash, give the snapshot's `undeletions`.
-        It then raises SnapshotUndeletedError if somebody has brought the snapshot back meanwhile.
+        even if it is in the trash. One that has been undeleted raises SnapshotUndeletedError, unless you give its
+        `undeletions`. So a call that is late or repeated cannot undo an undeletion.
         """
         if isinstance(names, str):
             raise TypeError("names is a list")
-        began = time.monotonic()
         request = messages.DeleteSnapshotRequest(
             snapshot=snapshot_id,
             trash_for_ms=milliseconds(trash_for),
             trash_mode="TRASH_MODE_PURGE" if purge else "TRASH_MODE_UNSPECIFIED",
             names=list(names),
-            undeletions=self._own_undeletions.get(snapshot_id, 0) if undeletions is None else undeletions,
+            undeletions=undeletions or 0,
         )
-        try:
-            return self._delete_citing(request)
-        except SnapshotUndeletedError:
-            if undeletions is not None:
-                raise
-            undeletions = self._undeletions_before(snapshot_id, began)
-            if undeletions is None:
-                raise
-        return self._delete_citing(replace(request, undeletions=undeletions))
-
-    def _undeletions_before(self, snapshot_id: str, began: float) -> int | None:
-        """Returns a snapshot's count, or None if its last undeletion may have come since its deletion began."""
-        for _ in range(_AGE_READS):
-            try:
-                found = self.repository.get_snapshot(messages.GetSnapshotRequest(snapshot=snapshot_id, or_trashed=True))
-            except SnapshotDeletedError:
-                return 0
-            count = present(found.snapshot).undeletions
-            if count == 0 or found.undeleted_ago_ms > (time.monotonic() - began) * 1000:
-                return count
-        return None
-
-    def _delete_citing(self, request: messages.DeleteSnapshotRequest) -> messages.DeleteSnapshotResponse:
-        """Sends a deletion so that no late try can take effect once the call has been refused."""
+        # Citing refusals keeps a late try from taking effect once the call has been refused.
         reply = self.repository.delete_snapshot(replace(request, after_refusal=0))
         while reply.uncited_refusal is not None:
             reply = self.repository.delete_snapshot(replace(request, after_refusal=reply.uncited_refusal.serial))
@@ -180,10 +153,6 @@ class Cluster:
         if found.deleted:
             request = messages.UndeleteSnapshotRequest(snapshot=snapshot_id, undeletions=found.undeletions, names=found.former_names)
             found = replace(present(self.repository.undelete_snapshot(request).snapshot), former_names=found.former_names)
-        # An age is too coarse to show that this undeletion came before a deletion that follows it at once.
-        if len(self._own_undeletions) >= _MOST_OWN_UNDELETIONS:
-            self._own_undeletions.clear()
-        self._own_undeletions[snapshot_id] = found.undeletions
         return found
 
     def set_trash(self, namespace: str, least: timedelta | None, *, token: str | None = None) -> None:

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 from . import messages, services
 from ._listing import PAGE_SIZE, pages
+from ._tokens import new_token
 
 _MAX_FENCED = 4000
 
@@ -38,7 +39,8 @@ class Hosts:
         if not holders:
             raise ValueError(f"no host is called {host!r}")
         for start in range(0, len(holders), _MAX_FENCED):
-            self._repository.fence_hosts(messages.FenceHostsRequest(holders=holders[start : start + _MAX_FENCED], reason=reason))
+            request = messages.FenceHostsRequest(token=new_token(), holders=holders[start : start + _MAX_FENCED], reason=reason)
+            self._repository.fence_hosts(request)
 
     def sandboxes(self, host: str) -> Iterator[messages.Sandbox]:
         """Lists those that a host has open, in all namespaces that the caller may read.

@@ -103,6 +103,7 @@ class Sandboxes:
             sandbox=seen.id,
             expected_generation=seen.generation,
             expected_sequence=seen.sequence,
+            undeletions=seen.undeletions,
             trash_for_ms=milliseconds(trash_for),
             trash_mode="TRASH_MODE_PURGE" if purge else "TRASH_MODE_UNSPECIFIED",
         )

@@ -396,7 +396,7 @@ class CreateVolumeResponse:
 @dataclass(frozen=True, kw_only=True)
 class DeleteNamespaceRequest:
     """Deletes a namespace's sandboxes, and its snapshots with their names, a page at a time. It leaves the sandboxes that have
-    a writer. The namespace's settings and keys stay, so whoever may write to it can fill it again.
+    a writer, and all that has ever been undeleted. The namespace's settings and keys stay, so whoever may write to it can fill it again.
     
     The first call deletes nothing. Each later one deletes just what the call before it has found, unless that has been
     opened or undeleted since. So a late or repeated request does no harm. Go on while there is a `next_page_token`."""
@@ -430,6 +430,9 @@ class DeleteSandboxRequest:
     trash_for_ms: int = 0
     """as in DeleteSnapshotRequest"""
     trash_mode: TrashMode = "TRASH_MODE_UNSPECIFIED"
+    undeletions: int = 0
+    """The sandbox's `undeletions` when you decided to delete it. With any other count the request gets `sandbox_moved`.
+    It may be left out unless a checkpoint has been undeleted, or the sandbox came back with none."""
     caller: Caller | None = None
     """set by nodes"""
 
@@ -554,6 +557,9 @@ class FenceHostRequest:
     """A holder that still sends heartbeats is refused with `holder_alive`, and one that has just stopped is answered with
     `unavailable` until it has missed two. This skips that check, and so does `rebooted`. Set it for a stolen host.
     Only an admin may set either for another machine."""
+    token: str = ""
+    """Send the same one with every try. None of them can then fence the holder once another has got `holder_alive`.
+    After a request with no token has got that, every further one for the holder needs a token."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -570,6 +576,8 @@ class FenceHostsRequest:
     """at most 4,000"""
     reason: str = ""
     even_if_alive: bool = False
+    token: str = ""
+    """as in FenceHostRequest"""
     caller: Caller | None = None
     """set by nodes"""
 
@@ -762,8 +770,6 @@ class GetSnapshotResponse:
     """the whole chain, from one consistent view; reading it takes no hold"""
     intact: bool = False
     """`only_if_intact` was set, and the node has made that check"""
-    undeleted_ago_ms: int = 0
-    """with `or_trashed`: at least this much time has passed since its last undeletion, alone or with its sandbox, if any"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -976,7 +982,10 @@ class Leftover:
     """a sandbox's name, an ID, or a snapshot's name"""
     why: str = ""
     """"running": the sandbox has a writer. "changed": it was opened, named or undeleted meanwhile.
-    "named": the snapshot has a name of another namespace. "name": the name's snapshot is still there."""
+    "named": the snapshot has a name of another namespace. "name": the name's snapshot is still there.
+    "undeleted": it has come back from the trash, so only a deletion that states its count can take it."""
+    undeletions: int = 0
+    """with "undeleted": that count"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1661,6 +1670,8 @@ class ReleaseRequest:
     """as in PinRequest"""
     for_another: bool = False
     """Set this if the hold is not your own. The request is then checked as FenceHost is, and so needs shard 0."""
+    for_another_token: str = ""
+    """with `for_another`: as `token` in FenceHostRequest"""
     ticket: builtins.bytes = b""
     """as in PinRequest"""
     receipt: builtins.bytes = b""
@@ -1777,6 +1788,8 @@ class Sandbox:
     """if it is in the trash: the time until which its deletion can be undone"""
     deleted_unix_ms: int = 0
     """if it is in the trash: when it was deleted"""
+    undeletions: int = 0
+    """how often it, or one of its checkpoints, has come back from the trash"""
 
 
 @dataclass(frozen=True, kw_only=True)

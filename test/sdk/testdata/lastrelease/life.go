@@ -68,6 +68,11 @@ func main() {
 	check(errors.Join(root.Release(ctx), scheduler.DeleteSnapshot(ctx, template.Id)))
 	first, second := save(created, "one"), save(created, "two")
 
+	for range 2 {
+		deleted := must(scheduler.DeleteSandbox(ctx, must(scheduler.Sandbox(ctx, created.Name)), client.SandboxDeletion{TrashFor: time.Hour}))
+		must(scheduler.UndeleteSandbox(ctx, deleted))
+	}
+
 	const name = "acme/go:latest"
 	check(scheduler.MoveName(ctx, name, "", second.Id))
 	want(must(scheduler.SetName(ctx, name, first.Id)), second.Id)
@@ -80,13 +85,16 @@ func main() {
 	check(scheduler.DeleteSnapshot(ctx, first.Id))
 
 	fork := must(scheduler.CreateSandbox(ctx, "acme/go-fork", client.SandboxOptions{Source: created.Name}))
-	deleted := must(scheduler.DeleteSandbox(ctx, must(scheduler.Sandbox(ctx, created.Name)), client.SandboxDeletion{TrashFor: time.Hour}))
-	must(scheduler.UndeleteSandbox(ctx, deleted))
 	for box, text := range map[*api.Sandbox]string{created: "two", fork: "two", named: "one"} {
 		hold := must(open(box))
 		want(string(must(hold.Read(ctx, len(hold.Chain())-1))), text)
 		end(hold)
-		must(scheduler.DeleteSandbox(ctx, must(scheduler.Sandbox(ctx, box.Name)), client.SandboxDeletion{}))
+		_, err := scheduler.DeleteSandbox(ctx, must(scheduler.Sandbox(ctx, box.Name)), client.SandboxDeletion{})
+		if box == created { // This could be from before the checkpoint's undeletion.
+			want(errors.Is(err, api.SandboxMoved), true)
+		} else {
+			check(err)
+		}
 	}
 	check(errors.Join(scheduler.Close(ctx), machine.Close(ctx)))
 }

@@ -21,6 +21,9 @@ with TestCase().assertRaises(errors.SandboxTakenError):
     Agent().open_volume("other", grant=cluster.sign_grant(host, sandbox=created))
 volume.close()
 
+for _ in range(2):
+    sandboxes.undelete(sandboxes.delete(sandboxes.get(created.name), trash_for=hour))
+
 name = "acme/python:latest"
 cluster.set_name(name, second.id, expected="")
 assert cluster.set_name(name, first.id) == second.id
@@ -36,10 +39,12 @@ assert cluster.remove_name(name) == first.id
 cluster.delete_snapshot(first.id, undeletions=back.undeletions)
 
 fork = sandboxes.fork(sandboxes.get(created.name), "acme/python-fork")
-sandboxes.undelete(sandboxes.delete(sandboxes.get(created.name), trash_for=hour))
 for box, text in ((created, "two"), (fork, "two"), (named, "one")):
     volume = Agent().open_volume("vm", grant=cluster.sign_grant(host, sandbox=box))
     assert (volume.path / "disk").read_text() == text
     volume.close()
+for box in (fork, named):
     sandboxes.delete(sandboxes.get(box.name))
-assert not list(sandboxes.list("acme"))
+with TestCase().assertRaises(errors.SandboxMovedError):  # It could be from before the checkpoint's undeletion.
+    sandboxes.delete(sandboxes.get(created.name))
+assert [box.name for box in sandboxes.list("acme")] == [created.name]

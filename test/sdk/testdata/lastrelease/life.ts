@@ -21,6 +21,10 @@ const grant = await cluster.signGrant({ host, sandbox: created });
 await assert.rejects(agent.openVolume("other", { grant }), (error) => hasReason(error, "sandbox_taken"));
 await volume.close();
 
+for (let round = 0; round < 2; round++) {
+  await sandboxes.undelete(await sandboxes.delete(await sandboxes.get(created.name), { trashForMs: hour }));
+}
+
 const name = "acme/typed:latest";
 await cluster.setName(name, second.id, { expected: "" });
 assert.equal(await cluster.setName(name, first.id), second.id);
@@ -34,10 +38,11 @@ assert.equal(await cluster.removeName(name), first.id);
 await cluster.deleteSnapshot(first.id, { undeletions: back.undeletions });
 
 const fork = await sandboxes.fork(await sandboxes.get(created.name), "acme/typed-fork");
-await sandboxes.undelete(await sandboxes.delete(await sandboxes.get(created.name), { trashForMs: hour }));
 for (const [sandbox, text] of [[created, "two"], [fork, "two"], [named, "one"]] as const) {
   const opened = await agent.openVolume("vm", { grant: await cluster.signGrant({ host, sandbox }) });
   assert.equal(readFileSync(opened.path("disk"), "utf8"), text);
   await opened.close();
-  await sandboxes.delete(await sandboxes.get(sandbox.name));
 }
+for (const sandbox of [fork, named]) await sandboxes.delete(await sandboxes.get(sandbox.name));
+// This could be from before the checkpoint's undeletion.
+await assert.rejects(sandboxes.delete(await sandboxes.get(created.name)), (error) => hasReason(error, "sandbox_moved"));
