@@ -106,6 +106,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		return err
 	}
 	n.question = newQuestionPoll(n.layers.PollQuestion, n.layers.Buckets(), cmp.Or(c.Testing.RecordEvery, pollEvery), &n.clock)
+	n.question.timeLimit = n.layers.TimeLimit
 	mux := http.NewServeMux()
 	rejoined, err := n.openEngine(ctx, mux)
 	if err != nil {

@@ -24,6 +24,8 @@ const recheckTimeout = 3 * time.Second
 type respondent interface {
 	// Ask has the shard commit and ship an entry soon.
 	Ask()
+	// AskForHead is Ask for a node that has no reason to think that the head has changed.
+	AskForHead()
 	// Recheck tries that at once. If another history has the head, the shard answers nothing afterwards.
 	Recheck(ctx context.Context)
 	// Superseded reports whether the shard has found its head taken by a later leader or group.
@@ -37,6 +39,8 @@ type questionPoll struct {
 	read  func(ctx context.Context, bucket int) (string, error)
 	every time.Duration
 	clock clock.Clock
+	// timeLimit is store.Layers.TimeLimit. It may be nil.
+	timeLimit func(least time.Duration, requests int) time.Duration
 
 	awakeAt atomic.Int64                     // by the monotonic clock; since then the node has missed no poll
 	polls   []atomic.Pointer[ownership.Poll] // for each bucket, the last that found a question
@@ -131,9 +135,17 @@ func (q *questionPoll) lastPoll(id ids.Shard) ownership.Poll {
 
 // readInTime reads the question. If that takes a whole period, the leaders respond without waiting for it.
 func (q *questionPoll) readInTime(ctx context.Context, bucket int) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+	limit := recheckTimeout
+	if q.timeLimit != nil {
+		limit = q.timeLimit(limit, 1)
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	late := time.AfterFunc(q.every, q.respond)
+	late := time.AfterFunc(q.every, func() {
+		for _, r := range q.leaders() {
+			r.AskForHead()
+		}
+	})
 	defer late.Stop()
 	return q.read(ctx, bucket)
 }

@@ -14,6 +14,7 @@ import (
 type fakeRespondent struct{ asked, rechecked atomic.Int32 }
 
 func (r *fakeRespondent) Ask()           { r.asked.Add(1) }
+func (r *fakeRespondent) AskForHead()    { r.Ask() }
 func (*fakeRespondent) Superseded() bool { return false }
 
 func (r *fakeRespondent) Recheck(context.Context) {

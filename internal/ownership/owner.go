@@ -99,6 +99,8 @@ type Options struct {
 	ReadHead func(ctx context.Context, shard ids.Shard) ([]store.Record, error)
 	// TakesWrites is store.Layers.TakesWrites. It may be nil.
 	TakesWrites func() bool
+	// StoreIsSlow is store.Layers.IsSlow. It may be nil.
+	StoreIsSlow func() bool
 	// HasLog reports whether the bucket has a head from which this cluster could load the shard. It may be nil.
 	HasLog func(ctx context.Context, shard ids.Shard) (bool, error)
 	// AskQuestion has every running leader write its head, after a cold start that began with no claim. It may be nil.
@@ -126,6 +128,7 @@ type Owner struct {
 	furtherOutage atomic.Pointer[error]                // further.failure, once that has lasted
 	hasBlock      bool                                 // this epoch has claimed a block; only claim uses this field
 	lateClaims    int                                  // how many claims in a row have run out of time; only claim uses this field
+	headWanted    atomic.Bool                          // see AskForHead
 	superseded    atomic.Bool                          // see Superseded
 	rightBuckets  atomic.Bool                          // the records have been read in this epoch, and were not stale
 	outage        atomic.Pointer[error]                // why the last attempt failed, if several have in a row
@@ -229,6 +232,9 @@ func (o *Owner) keepRecord(ctx context.Context) (time.Duration, error) {
 	}
 	untilTurn, err := o.tend(ctx)
 	if err != nil {
+		return 0, err
+	}
+	if err := o.prepareWantedHead(ctx); err != nil {
 		return 0, err
 	}
 	return o.writeForAnswers(ctx, min(remaining, untilTurn))

@@ -16,6 +16,34 @@ func (o *Owner) Recheck(ctx context.Context) {
 	_ = o.round(ctx) // The shard's state and Superseded show all that matters of a failure.
 }
 
+// AskForHead is Ask for a poll that is only late. On a slow store every poll is, and answers would always
+// queue behind a round's read and write. So the head is then written with no read, as it is for an answer.
+// Further buckets need a round, because a copy of the cluster may share only those.
+func (o *Owner) AskForHead() {
+	if o.StoreIsSlow == nil || !o.StoreIsSlow() || o.Store.Buckets() > 1 {
+		o.Ask()
+		return
+	}
+	o.headWanted.Store(true)
+	o.asked.Notify()
+}
+
+// prepareWantedHead serves AskForHead, unless rounds are following each other anyway.
+func (o *Owner) prepareWantedHead(ctx context.Context) error {
+	wanted := o.headWanted.Swap(false)
+	if !wanted {
+		return nil
+	}
+	o.mu.Lock()
+	knowsHead := o.failure == nil && o.inBucket != nil
+	o.mu.Unlock()
+	if !knowsHead {
+		o.Ask()
+		return nil
+	}
+	return o.prepareHead(ctx)
+}
+
 // Superseded reports whether the shard has found its head taken by a later leader or group.
 func (o *Owner) Superseded() bool { return o.superseded.Load() }
 

@@ -161,7 +161,7 @@ func (w *witnesses) Majority() int { return (len(w.peers.Others()) + 1) / 2 }
 
 // FindBeacon implements beacon.Cluster.
 func (w *witnesses) FindBeacon(key string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), witnessTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), w.timeout())
 	defer cancel()
 	found, err := w.layers.Witness(ctx, Sought{Keys: []string{key}})
 	if err == nil && !found {
@@ -177,7 +177,7 @@ func (w *witnesses) WriteBeacon() (key string, err error) {
 		key string
 		err error
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), beaconTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), w.layers.TimeLimit(beaconTimeout, 1))
 	defer cancel()
 	first := hedge.Do(ctx, &w.beaconWrites, func(ctx context.Context) attempt {
 		key := probe.Prefix + rand.Text()

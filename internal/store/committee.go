@@ -45,7 +45,7 @@ type witnesses struct {
 
 func newWitnesses(layers *Layers, peers Peers, doubt func()) *witnesses {
 	w := &witnesses{
-		layers: layers, peers: peers, doubt: doubt, passedOver: map[string]time.Time{}, beaconWrites: hedge.Hedger{Rationed: true},
+		layers: layers, peers: peers, doubt: doubt, passedOver: map[string]time.Time{}, beaconWrites: hedge.Hedger{Rationed: true, Latency: layers.latency},
 		troubled: map[string]time.Time{}, denied: map[string]time.Time{}, blind: map[string]time.Time{}, speeds: map[string]*hedge.Hedger{},
 	}
 	w.beacons = beacon.New(w)
@@ -146,6 +146,9 @@ func (w *witnesses) sortByTrouble(urls []string) (again, well, troubled []string
 	return again, well, troubled
 }
 
+// timeout is witnessTimeout, or more on a slow store. A witness would otherwise lose its vote while it is still looking.
+func (w *witnesses) timeout() time.Duration { return w.layers.TimeLimit(witnessTimeout, 2) }
+
 // quickest returns the least delay of any of some peers. An average over all would let a slow peer hide its own lateness.
 func (w *witnesses) quickest(urls []string) time.Duration {
 	w.mu.Lock()
@@ -156,7 +159,7 @@ func (w *witnesses) quickest(urls []string) time.Duration {
 			delay = min(delay, speed.Delay())
 		}
 	}
-	return delay
+	return max(delay, w.layers.latency()*3/2)
 }
 
 // note remembers how a peer has answered.
@@ -166,7 +169,7 @@ func (w *witnesses) note(answer testimony, took, lateAfter time.Duration) {
 	switch {
 	case answer.err == nil:
 		delete(w.blind, answer.url)
-	case took < witnessTimeout && !errors.Is(answer.err, ErrBusy): // A late error may be from a store that stalls.
+	case took < w.timeout() && !errors.Is(answer.err, ErrBusy): // A late error may be from a store that stalls.
 		w.blind[answer.url] = time.Now()
 	}
 	if answer.agrees() {

@@ -310,7 +310,7 @@ func (c *Comparison) collectVotes(ctx context.Context, guards []*guard) (votes, 
 type vote struct{ silent, cast, same, inUse bool }
 
 func (c *Comparison) exchange(ctx context.Context, url string, guards []*guard) (vote, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.layers.TimeLimit(probeTimeout, 5))
 	defer cancel()
 	name := c.layers.newProbeName(guards)
 	key := probe.Prefix + name
@@ -321,7 +321,7 @@ func (c *Comparison) exchange(ctx context.Context, url string, guards []*guard) 
 			return vote{}, err
 		}
 	}
-	ask, cancelAsk := context.WithTimeout(ctx, compareTimeout)
+	ask, cancelAsk := context.WithTimeout(ctx, c.layers.TimeLimit(compareTimeout, 2))
 	defer cancelAsk()
 	answer, err := c.peers.AnswerProbe(ask, url, name)
 	if err != nil || answer.Stale {

@@ -113,6 +113,7 @@ func (l *Layers) guard(buckets []s3.Bucket) {
 			g.budget = client.Budget()
 		}
 		g.heads.Rationed = true
+		g.followLatency()
 		g.ballast.bucket = bucket
 		g.unchecked.set(errUnchecked)
 		l.buckets = append(l.buckets, g)

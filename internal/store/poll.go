@@ -116,7 +116,7 @@ func (p *poll) run(ctx context.Context) error {
 	if len(p.awaited) == 0 || err != nil && p.early.Load() {
 		stopListening()
 	} else {
-		time.AfterFunc(lateAnswers, stopListening)
+		time.AfterFunc(max(lateAnswers, p.witnesses.timeout()), stopListening)
 	}
 	if err != nil {
 		return err
@@ -149,7 +149,7 @@ func (p *poll) collect(ctx context.Context) error {
 	defer ticker.Stop()
 	var waited, waitedForAll time.Duration
 	p.ask(p.first)
-	for !p.hasEnough() && len(p.awaited)+len(p.unasked) > 0 && waitedForAll <= witnessTimeout {
+	for !p.hasEnough() && len(p.awaited)+len(p.unasked) > 0 && waitedForAll <= p.witnesses.timeout() {
 		select {
 		case answer := <-p.answers:
 			if answer.denies() && p.early.Load() {

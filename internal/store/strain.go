@@ -41,6 +41,26 @@ func (l *Layers) Budgets() (budgets []*pace.Budget) {
 	return budgets
 }
 
+// IsSlow reports whether some bucket takes long enough for a request that it pays to leave one out.
+func (l *Layers) IsSlow() bool { return l.latency() >= 500*time.Millisecond }
+
+// latency returns that of the slowest bucket.
+func (l *Layers) latency() (slowest time.Duration) {
+	for _, g := range l.guards {
+		slowest = max(slowest, g.budget.Latency())
+	}
+	return slowest
+}
+
+// followLatency keeps the guard's hedgers from repeating requests that only take as long as all others.
+func (g *guard) followLatency() {
+	g.heads.Latency = g.budget.Latency
+	g.records.Follow(g.budget.Latency)
+	for i := range g.deletes {
+		g.deletes[i].Latency = g.budget.Latency
+	}
+}
+
 // timeFor limits one of the monitor's questions, which takes so many requests in a row.
 func (g *guard) timeFor(ctx context.Context, requests int) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, g.budget.Limit(pollTimeout, requests))

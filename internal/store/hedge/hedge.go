@@ -16,6 +16,9 @@ type Hedger struct {
 	// Rationed lets repeats add only a tenth to the requests, beyond a small burst. It is for frequent
 	// requests, whose repeats would otherwise swamp a store that has become slow for all of them.
 	Rationed bool
+	// Latency, if it is set, returns what the store takes for any request. No reply is late before then, so a
+	// Hedger that has few requests of its own does not have to learn from repeats that the store has become slow.
+	Latency func() time.Duration
 
 	usual     atomic.Int64 // a moving average of how long replies have taken
 	deviation atomic.Int64 // a moving average of how far they were from usual
@@ -37,10 +40,14 @@ const (
 // Delay returns how long a reply may take before it is late.
 func (h *Hedger) Delay() time.Duration {
 	usual := time.Duration(h.usual.Load())
-	if usual == 0 {
-		return firstTimeout
+	least := leastTimeout
+	if h.Latency != nil {
+		least = max(least, h.Latency()*3/2)
 	}
-	return max(lateFactor*usual, usual+lateDeviations*time.Duration(h.deviation.Load()), leastTimeout)
+	if usual == 0 {
+		return max(firstTimeout, least)
+	}
+	return max(lateFactor*usual, usual+lateDeviations*time.Duration(h.deviation.Load()), least)
 }
 
 // Note records how long a reply has taken.

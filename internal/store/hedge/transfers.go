@@ -19,6 +19,13 @@ type Transfers struct {
 	running, repeats atomic.Int64
 }
 
+// Follow sets Hedger.Latency for all sizes. Call it before the first transfer.
+func (t *Transfers) Follow(latency func() time.Duration) {
+	for i := range t.bySize {
+		t.bySize[i].Latency = latency
+	}
+}
+
 // For returns the Hedger for transfers of about a size. The classes end at 256 KiB, 1 MiB, 4 MiB and so on.
 func (t *Transfers) For(size int64) *Hedger {
 	class := (bits.Len64(uint64(max(size-1, 0))>>18) + 1) / 2
