@@ -42,12 +42,22 @@ func StateNodeProtocol(header http.Header, from string) {
 // states no protocol passes, since it may come from curl or from a generated client.
 func RequireProtocol(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if err := checkProtocol(req.Header.Get(ProtocolHeader), req.Header.Get(FromHeader) != ""); err != nil {
+		fromNode := req.Header.Get(FromHeader) != ""
+		if fromNode {
+			StateProtocol(w.Header()) // see IsRefusalByOlderNode
+		}
+		if err := checkProtocol(req.Header.Get(ProtocolHeader), fromNode); err != nil {
 			_ = connect.NewErrorWriter().Write(w, req, err) // the client has gone
 			return
 		}
 		next.ServeHTTP(w, req)
 	})
+}
+
+// IsRefusalByOlderNode reports whether the reply to a call between nodes is from one that cannot share the cluster.
+// That reply says "invalid argument", and must not pass for the answer to a call that is relayed.
+func IsRefusalByOlderNode(reply *http.Response) bool {
+	return reply.StatusCode == http.StatusBadRequest && reply.Header.Get(ProtocolHeader) == ""
 }
 
 func checkProtocol(stated string, fromNode bool) error {
@@ -57,7 +67,8 @@ func checkProtocol(stated string, fromNode bool) error {
 	var advice string
 	switch number, err := strconv.Atoi(strings.TrimSuffix(stated, nodeSuffix)); {
 	case fromNode && number < OldestNodeProtocol:
-		advice = "nodes of these two releases cannot share a cluster, so upgrade the caller"
+		// The call may be relayed, and its caller can then try another node.
+		return Errorf(Unavailable, "a node of protocol %.20q cannot share a cluster with one of %d; upgrade it", stated, Protocol)
 	case err != nil:
 		advice = "send a number, or leave the header out"
 	case number < OldestProtocol:

@@ -20,6 +20,9 @@ a node of 0.3 accepts protocol 4, since it expected a rolling upgrade, and would
 `4; node`, which 0.2 and 0.3 refuse as no number, and refuses nodes that state less than 4. Release 0.1 checks no header, so it would still answer a new node,
 which refuses all its calls, and so its votes.
 
+The first form of the refusal was `invalid_argument`. `TestUpgrade` then failed with PostgreSQL, where an old node that is started by mistake still takes leases:
+relays passed the refusal on, and callers took it for final. Both directions now end in `unavailable`.
+
 That keeps a mixed cluster safe, but an operator who goes node by node out of habit would cause an outage at the second node. So a node whose
 directory an earlier release has last used asks its `founders` and `join` for their protocol, and exits unchanged if one is old. Silence
 lets it start: this check is a courtesy, and safety does not rest on it.

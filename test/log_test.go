@@ -317,7 +317,7 @@ func TestAnUpgradedShardConfirmsNothingBeforeItsFirstBase(t *testing.T) {
 			archives := u.archives()
 			kept := u.publishOnEveryShard()
 			draft := u.add("", randomLayers(1)...)
-			u.upgradeAll()
+			u.switchTo(localtest.Binary(u), u.cluster.Nodes()...)
 			for shard := range archives {
 				eventually(u, "status says what the shard waits for", func() bool {
 					reply, _ := u.sdk.Raw().GetCollector(u.within(time.Second), &api.GetCollectorRequest{Shard: uint32(shard)})

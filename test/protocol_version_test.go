@@ -51,7 +51,7 @@ func TestANodeRefusesOtherProtocolsWithOneError(t *testing.T) {
 		resp, err := http.DefaultClient.Do(req)
 		w.check(err)
 		resp.Body.Close()
-		w.expect(resp.StatusCode == http.StatusBadRequest, "a node of protocol "+stated+" to be served")
+		w.expect(resp.StatusCode == http.StatusServiceUnavailable, "a node of protocol "+stated+" to be served")
 	}
 
 	// This proxy makes the SDK look two releases newer. The SDK must pass the refusal on, and not retry.

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -80,10 +81,15 @@ func (p *peerClient) Do(req *http.Request) (*http.Response, error) {
 		return p.upgrade.Do(req)
 	}
 	reply, err := p.calls.Do(req)
-	if err == nil {
-		noteGroups(req.Context(), reply.Header.Get(api.GroupHeader))
+	if err != nil {
+		return nil, err
 	}
-	return reply, err
+	if api.IsRefusalByOlderNode(reply) {
+		reply.Body.Close()
+		return nil, fmt.Errorf("%s runs a release that cannot share a cluster with this one; upgrade it", req.URL.Host)
+	}
+	noteGroups(req.Context(), reply.Header.Get(api.GroupHeader))
+	return reply, nil
 }
 
 // Ping returns an error unless another node answers.
