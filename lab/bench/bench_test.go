@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/bench/forest"
+	"github.com/tidemark/tidemark/lab/bench/memstore"
 	"github.com/tidemark/tidemark/lab/bench/worker"
 )
 
@@ -78,6 +79,31 @@ func TestARunOnItsOwnClusterDoesEveryPartOfTheWorkload(t *testing.T) {
 	}
 }
 
+func TestTheProductionShapeForksOpensSavesAndDeletesUnderGrants(t *testing.T) {
+	t.Parallel()
+	o := small(t)
+	o.Local.Shards = 2
+	o.StoreLike = memstore.S3
+	o.Workload.Grants = true
+	o.Workload.Clients = o.Workload.Holders
+	o.Workload.Sandboxes = 8
+	o.Workload.EndShare = 0.7
+	o.Workload.PinShare = 0.5
+	r := mustRun(t, o).Result
+	if r.Violations > 0 || r.NeverReclaimed > 0 || !r.Encrypted {
+		t.Fatalf("got %+v", r)
+	}
+	where := r.Where[0]
+	for name, figure := range map[string]float64{
+		"forks": r.StartP50, "opens": r.Opens, "checkpoints": r.Checkpoints, "reclamations": float64(r.ReclaimSamples),
+		"echoes": where.EchoP99, "deletions": where.Calls["DeleteSandbox"], "uploads": where.StoreRequests["PUT layer"],
+	} {
+		if figure <= 0 {
+			t.Errorf("it saw no %s", name)
+		}
+	}
+}
+
 func TestKeepLastReclaimsTheFormerChainOfASandbox(t *testing.T) {
 	t.Parallel()
 	o := small(t)
@@ -90,6 +116,7 @@ func TestKeepLastReclaimsTheFormerChainOfASandbox(t *testing.T) {
 	o.Duration = time.Second
 	o.Workload.Heartbeats = true
 	o.Workload.Sandboxes = 1
+	o.Workload.EndShare = 0
 	o.Scenario = func(_ context.Context, t *target) (event, error) {
 		return func(ctx context.Context) (any, error) {
 			const afterMerge = 45 // By this sequence, the rule keeps no checkpoint of the first chain.

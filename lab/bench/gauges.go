@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/lab/bench/meter"
 )
 
 // gauges are readings at one moment. Those that the system does not give are 0.
@@ -25,7 +26,7 @@ type gauges struct {
 func (r *run) gauges() gauges {
 	g := gauges{at: time.Now()}
 	g.workers, _ = usage(r.fleet.pids)
-	g.machine = busy()
+	g.machine = meter.BusySeconds()
 	if r.own != nil {
 		g.nodes, g.peakMemory = usage(pids(r.own.Nodes()))
 		g.stores, _ = usage(pids(r.own.Stores()))
@@ -35,22 +36,6 @@ func (r *run) gauges() gauges {
 	}
 	g.catalogCounts = r.catalogCounts(r.fleet.ctx)
 	return g
-}
-
-// busy returns anyone's seconds of CPU on the cores that this process may use.
-func busy() (seconds float64) {
-	system, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0
-	}
-	self, _ := system.Self()
-	status, _ := self.NewStatus()
-	stat, _ := system.Stat()
-	for _, core := range status.CpusAllowedList {
-		cpu := stat.CPU[int64(core)]
-		seconds += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
-	}
-	return seconds
 }
 
 func pids(processes []*local.Process) (list []int) {

@@ -73,6 +73,7 @@ func (t *target) catalog(ctx context.Context) (f *forest.Forest, frontier int, e
 func (t *target) loadCatalog(ctx context.Context) (*forest.Forest, error) {
 	layers := cmp.Or(t.Layers, DefaultLayers)
 	f := forest.Plan(rand.Uint64(), layers, min(layers, t.WorkingSet))
+	f.Encrypted = t.Workload.Grants
 	t.say("loading %d real layers and %d of filler, with the seed %d", f.RealLayers(), f.FillerLayers(), f.Seed)
 	if err := t.load(ctx, f); err != nil {
 		return nil, err
@@ -133,7 +134,7 @@ func (t *target) loadTree(ctx context.Context, f *forest.Forest, i int) error {
 		} else if f.UnderRoot(i) {
 			parent = f.Root.ID.String()
 		}
-		layers, snapshot, err := publish(ctx, host, parent, worker.FreshLayers(c.Layers), worker.Namespace, nil)
+		layers, snapshot, err := publish(ctx, host, parent, worker.LayersFor(f, c.Layers), worker.Namespace, nil)
 		if err != nil {
 			return err
 		}

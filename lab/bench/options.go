@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/store/s3"
+	"github.com/tidemark/tidemark/lab/bench/memstore"
 	"github.com/tidemark/tidemark/lab/bench/worker"
 )
 
@@ -38,6 +39,8 @@ type Options struct {
 	DiskStore bool
 	// StoreDelay is how long a memory store delays each request.
 	StoreDelay time.Duration
+	// StoreLike, if set, gives it the latencies and the limits of a cloud's store too.
+	StoreLike memstore.Model
 	// LargeBucket gives each synthetic row an object, and has one bucket scan follow another.
 	LargeBucket bool
 	// Authority is the directory of a given cluster's authority, which Workload.Grants needs.
@@ -107,13 +110,15 @@ func (o Options) validate() error {
 		return errors.New("profiles: they are taken at one rate")
 	case o.Workload.Sandboxes < 0 || o.StoreDelay < 0:
 		return errors.New("sandboxes and store-delay: use 0 or more")
-	case o.Workload.Sandboxes > 0 && o.Workload.Grants:
-		return errors.New("sandboxes: the benchmark signs no grants for them")
+	case !(o.Workload.EndShare >= 0 && o.Workload.EndShare <= 1):
+		return errors.New("end-share: use 0 to 1")
+	case o.storeSettings().Validate() != nil:
+		return o.storeSettings().Validate()
 	case o.NodeBinary != "" && o.ClusterFile != "":
 		return errors.New("node-binary: a given cluster's nodes are running already")
 	case o.hasMemoryStores():
-	case o.LargeBucket || o.StoreDelay > 0:
-		return errors.New("large-bucket and store-delay: they need memory stores, so leave out --cluster and --disk-store")
+	case o.LargeBucket || o.StoreDelay > 0 || o.StoreLike != "":
+		return errors.New("large-bucket, store-delay and store-like: they need memory stores, so leave out --cluster and --disk-store")
 	}
 	return nil
 }

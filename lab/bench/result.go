@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/lab/bench/forest"
+	"github.com/tidemark/tidemark/lab/bench/meter"
 	"github.com/tidemark/tidemark/lab/bench/score"
 )
 
@@ -26,6 +27,8 @@ type Result struct {
 	Catalog
 	Cost
 	Setting
+	// Where says where the time went: at the first rate, and then at each further one.
+	Where []meter.Table `json:"where,omitempty"`
 	// Notes describe the first few misses and violations.
 	Notes []string `json:"notes,omitempty"`
 }
@@ -95,6 +98,8 @@ type Setting struct {
 	MemoryStore bool    `json:"memory_store,omitempty"`
 	Lean        bool    `json:"lean_client,omitempty"`
 	StoreDelay  int64   `json:"store_delay_ms,omitempty"`
+	StoreLike   string  `json:"store_like,omitempty"`
+	Encrypted   bool    `json:"encrypted,omitempty"`
 	NodeBinary  string  `json:"node_binary,omitempty"`
 	Holds       int     `json:"lasting_holds"`
 	Collector   bool    `json:"collector"`
@@ -116,7 +121,7 @@ func (t *target) setting(f *forest.Forest, setup time.Duration) Setting {
 		Nodes: len(t.nodes), Shards: t.shards, Stores: len(t.stores), Workers: t.Workers, Cores: runtime.NumCPU(),
 		Heartbeats: w.Heartbeats, Sandboxes: w.Sandboxes, LargeBucket: t.LargeBucket,
 		Lean: t.isLean(), MemoryStore: t.hasMemoryStores(), StoreDelay: t.StoreDelay.Milliseconds(), NodeBinary: t.NodeBinary,
-		Setup: int(setup.Seconds()),
+		StoreLike: string(t.StoreLike), Encrypted: f.Encrypted, Setup: int(setup.Seconds()),
 	}
 }
 
@@ -131,6 +136,11 @@ func (r Result) Print(w io.Writer) {
 	fmt.Fprintf(w, "  slowest pin %.0f ms, by shard\n", r.PinMaxes)
 	fmt.Fprintf(w, "  add         p50 %.1f ms, p99 %.1f ms, and %.1f ms in the worst 10 s\n", r.AddP50, r.AddP99, r.AddP99Worst)
 	fmt.Fprintf(w, "  publish     p50 %.1f ms, p99 %.1f ms\n", r.PublishP50, r.PublishP99)
+	if r.Sandboxes > 0 {
+		fmt.Fprintf(w, "  fork        p50 %.1f ms, p99 %.1f ms; with its open %.1f and %.1f ms; %.0f/s\n", r.ForkP50, r.ForkP99, r.StartP50, r.StartP99, r.Forks)
+		fmt.Fprintf(w, "  open        p50 %.1f ms, p99 %.1f ms; %.0f/s\n", r.OpenP50, r.OpenP99, r.Opens)
+		fmt.Fprintf(w, "  checkpoint  p50 %.1f ms, p99 %.1f ms; %.0f/s\n", r.CheckpointP50, r.CheckpointP99, r.Checkpoints)
+	}
 	fmt.Fprintf(w, "  reclaim     p50 %.1f s, p99 %.1f s; %d of %d never went\n", r.ReclaimP50, r.ReclaimP99, r.NeverReclaimed, r.ReclaimSamples)
 	fmt.Fprintf(w, "  catalog     %d to %d rows (%d filler), mean depth %.1f to %.1f\n", r.RowsStart, r.RowsEnd, r.Filler, r.DepthStart, r.DepthEnd)
 	fmt.Fprintf(w, "  generator   %.1f ms late at p99\n", r.LateP99)

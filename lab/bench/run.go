@@ -72,7 +72,7 @@ func Run(ctx context.Context, o Options) (_ *Record, err error) {
 	r.fleet, err = startFleet(ctx, o, worker.Setup{
 		Nodes: t.nodes, Stores: t.stores, Forest: f, Workload: o.Workload, Frontier: frontier,
 		Tidy: t.scratch == "", KeepHolders: o.KeepHolders,
-		Credential: t.credential, Authority: t.Authority, Lean: o.isLean(), DistantStores: o.StoreDelay > 0,
+		Credential: t.credential, Authority: t.Authority, Lean: o.isLean(), DistantStores: o.StoreTrip() > 0,
 	})
 	if err != nil {
 		return nil, err
@@ -89,6 +89,11 @@ func (r *run) measure(record *Record, event event) (err error) {
 		}
 		r.fleet.epoch = r.fleet.epoch.Add(time.Until(r.StartAt))
 	}
+	stopMeters, err := r.startMeters(r.fleet.ctx)
+	if err != nil {
+		return r.fleet.abort(err)
+	}
+	defer stopMeters()
 	var steps []step
 	if r.FindCapacity {
 		steps = r.search()
@@ -112,6 +117,7 @@ func (r *run) measure(record *Record, event event) (err error) {
 	record.Result.Notes = append(crashes, r.fleet.notes...)
 	r.conclude(record, steps)
 	record.judgeFurtherRates()
+	record.AddSamples(stopMeters())
 	return nil
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/store/s3"
@@ -12,6 +13,13 @@ import (
 
 // hasMemoryStores reports whether the run starts memory stores.
 func (o Options) hasMemoryStores() bool { return o.ClusterFile == "" && !o.DiskStore }
+
+func (o Options) storeSettings() memstore.Settings {
+	return memstore.Settings{Delay: o.StoreDelay, Like: o.StoreLike}
+}
+
+// StoreTrip returns the typical time that the stores add to a write.
+func (o Options) StoreTrip() time.Duration { return o.storeSettings().WriteTime() }
 
 // chooseStores decides which sort of store the cluster in Local.Dir will start.
 func (t *target) chooseStores() error {
@@ -24,7 +32,7 @@ func (t *target) chooseStores() error {
 	if t.DiskStore {
 		return nil
 	}
-	return memstore.Choose(dir, memstore.Settings{Delay: t.StoreDelay})
+	return memstore.Choose(dir, t.storeSettings())
 }
 
 // enlargeBucket gives the stores an object for each synthetic row.

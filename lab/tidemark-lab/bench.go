@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,10 +21,11 @@ import (
 // benchFlags are the flags of bench and of its subcommands.
 type benchFlags struct {
 	bench.Options
-	part, startAt string
-	json, fleet   bool
-	out, series   string
-	tap           storetap.Tap
+	part, startAt     string
+	json, fleet       bool
+	production, where bool
+	out, series       string
+	tap               storetap.Tap
 }
 
 func benchCommand() *cobra.Command {
@@ -59,19 +61,7 @@ A rate that was not held is only a result.`,
 				return bench.Load(cmd.Context(), f.Options)
 			},
 		},
-		&cobra.Command{
-			Use: "merge FILE...", Short: "Judge together the --out files of a run's parts", Args: cobra.MinimumNArgs(1),
-			RunE: func(cmd *cobra.Command, paths []string) error {
-				record, err := bench.Merge(paths)
-				if err != nil {
-					return err
-				}
-				record.PrintWindows(cmd.ErrOrStderr())
-				return f.report(cmd, record)
-			},
-		},
-		f.layOut(),
-		lifeCommand(),
+		f.merge(), f.layOut(), sampleCommand(), lifeCommand(),
 		&cobra.Command{
 			Use: "worker", Hidden: true, Args: cobra.NoArgs,
 			RunE: func(cmd *cobra.Command, _ []string) error {
@@ -99,11 +89,13 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.IntVar(&w.Holders, "holders", w.Holders, "how many holders")
 	flags.IntVar(&w.Clients, "clients", 0, "how many clients, each with its own connections, the holders share (default one for each worker, or 200 with --grants)")
 	flags.BoolVar(&f.fleet, "fleet", false, "send what a real fleet does: a client for each holder, --heartbeats, --large-bucket, and a --token-window as short as the warm-up")
+	flags.BoolVar(&f.production, "production", false, "run what users do: --fleet, --grants, as many --sandboxes as holders, and a --store-delay of 20ms")
 	flags.BoolVar(&w.Heartbeats, "heartbeats", false, "have each holder send heartbeats")
 	flags.BoolVar(&f.LargeBucket, "large-bucket", false, "give every row an object, and scan the bucket without a rest")
 	flags.IntVar(&w.Sandboxes, "sandboxes", 0, "make the publishes checkpoints of this many sandboxes, under a rule that keeps the last 3")
+	flags.Float64Var(&w.EndShare, "end-share", w.EndShare, "the share of a sandbox's closes after which it is deleted, and another is forked")
 	flags.BoolVar(&w.Tickets, "tickets", w.Tickets, "with --tickets=false the holders take none, like callers of the bare API")
-	flags.BoolVar(&w.Grants, "grants", false, "run with TLS and quotas, and with each client as a host that needs grants")
+	flags.BoolVar(&w.Grants, "grants", false, "run with TLS, quotas and encrypted layers, and with each client as a host that needs grants")
 	flags.StringVar(&f.Authority, "authority-dir", "", "with --grants and --cluster, the `directory` from which to issue the hosts' certificates")
 	flags.Float64Var(&w.HotShare, "hot-share", 0, "the share of pins that go to one snapshot")
 	flags.BoolVar(&w.HotByName, "hot-by-name", false, "pin that snapshot by its name")
@@ -121,6 +113,7 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.IntVar(&f.Local.Stores, "stores", 0, "how many object stores (default 1)")
 	flags.Float64Var(&f.tap.LostDeletes, "lost-deletes", 0, "the share of DELETE replies that a proxy before our own stores loses in silence")
 	flags.DurationVar(&f.StoreDelay, "store-delay", 0, "how long our own stores delay each request")
+	flags.StringVar((*string)(&f.StoreLike), "store-like", "", "give our own stores the latencies and the limits of s3, or of s3-unsplit")
 	flags.BoolVar(&f.DiskStore, "disk-store", false, "start the stores of tidemark up, which sync, in place of cheap ones in memory")
 	flags.StringVar(&f.NodeBinary, "node-binary", "", "the `path` of the tidemark-lab that runs the nodes, such as an earlier version's (default this one)")
 	flags.StringVar(&f.Local.Engine, "engine", "", cli.EngineUsage)
@@ -131,6 +124,7 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.StringVar(&f.part, "part", "1/1", "which of several load machines this is")
 	flags.StringVar(&f.startAt, "start-at", "", "when all parts begin, as in 2027-01-04T12:00:00Z")
 	flags.BoolVar(&f.json, "json", false, "end with one line of JSON")
+	flags.BoolVar(&f.where, "where", false, "also print where the time went, as Markdown")
 	flags.StringVar(&f.out, "out", "", "save the result with its histograms to this file, for merge")
 	flags.StringVar(&f.Profiles, "profiles", "", "save CPU profiles of the nodes and the workers to this `directory`")
 	flags.StringVar(&f.series, "series", "", "save a line of JSON for each second to this file, for plots")
@@ -156,11 +150,17 @@ func (f *benchFlags) layOut() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "lay-out --dir DIR", Short: "Write the files of a cluster on several machines", Args: cobra.NoArgs,
 		Long: `Lay-out writes a file for each node and store, and a cluster.json. Copy DIR to every
-machine, and run the programs in it. The cluster has no TLS, so keep it on a private network.`,
+machine, and run the programs in it. Without --grants the cluster has no TLS, and its
+stores never have, so keep it on a private network.`,
 		Example: `  tidemark-lab bench lay-out --dir c --shards 6 --node-at a:7401,b:7401,c:7401 --store-at d:7400
   tidemark-lab store --config store1.toml
   tidemark-lab serve --config node1.toml --insecure`,
-		RunE: func(*cobra.Command, []string) error { return bench.LayOut(f.Options, nodes, stores) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if f.production {
+				f.actAsProduction(cmd)
+			}
+			return bench.LayOut(f.Options, nodes, stores)
+		},
 	}
 	cmd.Flags().StringSliceVar(&nodes, "node-at", nil, "the nodes' `addresses`, as HOST:PORT")
 	cmd.Flags().StringSliceVar(&stores, "store-at", nil, "the stores' `addresses`")
@@ -177,6 +177,9 @@ func (f *benchFlags) complete(cmd *cobra.Command, duration time.Duration) (err e
 	}
 	if !cmd.Flags().Changed("warmup") {
 		f.Warmup = min(max(f.Duration/2, f.Workload.HoldFor.Max), f.Workload.LiveFor.Max)
+	}
+	if f.production {
+		f.actAsProduction(cmd)
 	}
 	if f.fleet {
 		f.actAsFleet(cmd)
@@ -195,6 +198,22 @@ func (f *benchFlags) complete(cmd *cobra.Command, duration time.Duration) (err e
 		}
 	}
 	return nil
+}
+
+// actAsProduction sets the flags for which --production stands, apart from those that were given.
+func (f *benchFlags) actAsProduction(cmd *cobra.Command) {
+	given := cmd.Flags().Changed
+	f.fleet = true
+	if !given("grants") {
+		f.Workload.Grants = true
+	}
+	if !given("sandboxes") {
+		f.Workload.Sandboxes = f.Workload.Holders
+	}
+	choosesStore := slices.ContainsFunc([]string{"store-delay", "store-like", "disk-store", "cluster"}, given)
+	if !choosesStore {
+		f.StoreDelay = 20 * time.Millisecond
+	}
 }
 
 // actAsFleet sets the flags for which --fleet stands, apart from those that were given.
@@ -233,11 +252,16 @@ func (f *benchFlags) run(cmd *cobra.Command, duration time.Duration) error {
 }
 
 func (f *benchFlags) report(cmd *cobra.Command, record *bench.Record) (err error) {
+	text := cmd.OutOrStdout()
 	if f.json {
-		record.Result.Print(cmd.ErrOrStderr())
+		text = cmd.ErrOrStderr()
+	}
+	record.Result.Print(text)
+	if f.where {
+		record.Result.PrintWhere(text, f.StoreTrip())
+	}
+	if f.json {
 		err = json.NewEncoder(cmd.OutOrStdout()).Encode(record.Result)
-	} else {
-		record.Result.Print(cmd.OutOrStdout())
 	}
 	if err == nil && f.out != "" {
 		err = record.Save(f.out)

@@ -30,6 +30,8 @@ type Layer struct {
 	Size   int64
 	Sum    [32]byte
 	Filler bool
+	// Check is that of the layer's key, or empty if it is not encrypted.
+	Check ids.KeyCheck
 }
 
 // Kind returns the kind that an answer must give the layer.
@@ -37,7 +39,7 @@ func (l Layer) Kind() string {
 	if l.Filler {
 		return FillerKind
 	}
-	return RealKind
+	return RealKind + string(l.Check)
 }
 
 // A Tree is a part of the working set. Its layers have objects.
@@ -55,6 +57,8 @@ type Forest struct {
 	Real []Tree
 	// Batches has the first layer of each batch of filler.
 	Batches []ids.Layer
+	// Encrypted says that the real trees' layers have keys, and so must all new ones.
+	Encrypted bool
 }
 
 // Plan returns a forest of about that many layers, of which at least

@@ -58,7 +58,7 @@ func TestChainsAreWhatTheBatchesLoad(t *testing.T) {
 				above = []Layer{f.Root}
 			}
 			id := ids.Layer{Shard: ids.Shard(request.Shard), Serial: first.Serial + uint64(i)}
-			rows[i] = append(slices.Clone(above), Layer{id, entry.Size, [32]byte(entry.Sha256), true})
+			rows[i] = append(slices.Clone(above), Layer{ID: id, Size: entry.Size, Sum: [32]byte(entry.Sha256), Filler: true})
 			if entry.Publish {
 				chains[ids.Snapshot(id)] = rows[i]
 				referenced[i] = true

@@ -26,10 +26,31 @@ const settingsName = "memory-store.json"
 type Settings struct {
 	// Delay is how long each request waits before anything is done with it.
 	Delay time.Duration
+	// Like, if set, adds the latencies and the limits of a cloud's store.
+	Like Model
+}
+
+// Validate returns an error if the settings name no known model.
+func (s Settings) Validate() error {
+	if s.Like != "" && s.Like != S3 && s.Like != UnsplitS3 {
+		return fmt.Errorf("store-like: use %s or %s", S3, UnsplitS3)
+	}
+	return nil
+}
+
+// WriteTime returns the median delay of a PUT.
+func (s Settings) WriteTime() time.Duration {
+	if s.Like == "" {
+		return s.Delay
+	}
+	return s.Delay + writeTime
 }
 
 // Choose has tidemark-lab run memory stores for the local cluster in a directory.
 func Choose(clusterDir string, s Settings) error {
+	if err := s.Validate(); err != nil {
+		return err
+	}
 	text, err := json.Marshal(s)
 	if err != nil {
 		return err

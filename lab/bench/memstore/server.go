@@ -37,27 +37,31 @@ var (
 	unmetCondition = &refusal{http.StatusPreconditionFailed, "PreconditionFailed"}
 	invalidRange   = &refusal{http.StatusRequestedRangeNotSatisfiable, "InvalidRange"}
 	diskFailed     = &refusal{http.StatusInternalServerError, "InternalError"}
+	slowDown       = &refusal{http.StatusServiceUnavailable, "SlowDown"}
 	notImplemented = &refusal{http.StatusNotImplemented, "NotImplemented"}
 )
 
 // A handler serves one request at a time, and keeps its buffers for the next.
 type handler struct {
 	verifier
-	bucket *bucket
-	name   string
-	buffer []byte
+	bucket   *bucket
+	throttle *throttle
+	counts   *counts
+	name     string
+	buffer   []byte
 }
 
 func newServer(b *bucket, c config.LocalStore, settings Settings) *fasthttp.Server {
+	limits, seen := &throttle{model: settings.Like}, &counts{}
 	handlers := sync.Pool{New: func() any {
-		return &handler{verifier: verifier{accessKey: c.AccessKey, secretKey: c.SecretKey}, bucket: b, name: c.Bucket}
+		return &handler{verifier: verifier{accessKey: c.AccessKey, secretKey: c.SecretKey}, bucket: b, throttle: limits, counts: seen, name: c.Bucket}
 	}}
 	return &fasthttp.Server{
 		MaxRequestBodySize: 1 << 30, NoDefaultServerHeader: true, NoDefaultContentType: true, DisablePreParseMultipartForm: true,
 		// With smaller buffers, one layer would take several system calls.
 		ReadBufferSize: 64 << 10, WriteBufferSize: 64 << 10,
 		Handler: func(r *fasthttp.RequestCtx) {
-			time.Sleep(settings.Delay)
+			time.Sleep(settings.delayOf(r))
 			h := handlers.Get().(*handler)
 			defer handlers.Put(h)
 			if refused := h.serve(r); refused != nil {
@@ -70,18 +74,25 @@ func newServer(b *bucket, c config.LocalStore, settings Settings) *fasthttp.Serv
 
 func (h *handler) serve(r *fasthttp.RequestCtx) *refusal {
 	path := string(r.Path())
-	if path == "/healthz" {
+	switch path {
+	case "/healthz":
+		return nil
+	case CountsPath:
+		h.counts.serve(r)
 		return nil
 	}
 	if refused := h.verify(r); refused != nil {
 		return refused
 	}
 	name, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	h.counts.count(r, key)
 	switch {
 	case name != h.name:
 		return noSuchBucket
 	case key == "":
 		return h.serveBucket(r)
+	case !h.allows(key, isRead(r)):
+		return slowDown
 	case r.IsPut():
 		return h.put(r, key)
 	case r.IsGet(), r.IsHead():
@@ -94,6 +105,14 @@ func (h *handler) serve(r *fasthttp.RequestCtx) *refusal {
 	return notImplemented
 }
 
+func (h *handler) allows(key string, reading bool) bool {
+	allowed := h.throttle.allows(key, reading)
+	if !allowed {
+		h.counts.refused.Add(1)
+	}
+	return allowed
+}
+
 func (h *handler) serveBucket(r *fasthttp.RequestCtx) *refusal {
 	query := r.QueryArgs()
 	switch {
@@ -101,6 +120,9 @@ func (h *handler) serveBucket(r *fasthttp.RequestCtx) *refusal {
 	case r.IsPost() && query.Has("delete"):
 		return h.deleteBatch(r)
 	case r.IsGet() && query.Has("list-type"):
+		if !h.allows(string(query.Peek("prefix")), true) {
+			return slowDown
+		}
 		h.list(r)
 	case r.IsGet() && query.Has("versioning"):
 		r.SetBodyString("<VersioningConfiguration/>")
@@ -198,6 +220,10 @@ func (h *handler) deleteBatch(r *fasthttp.RequestCtx) *refusal {
 	for _, entry := range entries {
 		key, _, _ := strings.Cut(entry, "</Key>")
 		key = html.UnescapeString(key)
+		if !h.allows(key, false) {
+			reply = appendAll(reply, "<Error><Key>", html.EscapeString(key), "</Key><Code>", slowDown.code, "</Code></Error>")
+			continue
+		}
 		h.bucket.delete(key)
 		reply = appendAll(reply, "<Deleted><Key>", html.EscapeString(key), "</Key></Deleted>")
 	}

@@ -38,6 +38,8 @@ const (
 	// NeverGone counts watched objects that were still there when the run ended.
 	NeverGone
 	Checkpoints // publishes that moved the head of a sandbox, in the second of the answer
+	Forks       // likewise
+	Opens       // likewise
 
 	counters
 )
@@ -52,6 +54,14 @@ const (
 	Publish        // until the layers are added, uploaded and published
 	Reclaim        // from dropping the last reference until the store has no object
 	Lateness       // until the generator really began the request
+
+	// These are for sandboxes. An open's hold counts under Pin too, and a checkpoint under Add and Publish.
+	Fork
+	Open       // from its intended time, or the end of its fork, until its place is promised
+	Start      // a fork and its open
+	Checkpoint // as Publish
+	Upload     // a checkpoint's
+	Seal       // a checkpoint's last call, which seals and publishes it
 
 	timers
 )

@@ -41,6 +41,7 @@ type Verdict struct {
 	PublishP50  float64   `json:"publish_p50_ms"`
 	PublishP99  float64   `json:"publish_p99_ms"`
 	LateP99     float64   `json:"generator_late_p99_ms"`
+	SandboxTimes
 
 	ReclaimP50     float64 `json:"reclaim_p50_s"`
 	ReclaimP99     float64 `json:"reclaim_p99_s"`
@@ -61,6 +62,37 @@ type Verdict struct {
 	ReadShare        float64 `json:"holds_verified_share"`
 	DepthStart       float64 `json:"mean_depth_start"`
 	DepthEnd         float64 `json:"mean_depth_end"`
+}
+
+// SandboxTimes are the figures of a run that has sandboxes.
+type SandboxTimes struct {
+	Forks         float64 `json:"sandbox_forks_per_s,omitempty"`
+	Opens         float64 `json:"sandbox_opens_per_s,omitempty"`
+	ForkP50       float64 `json:"fork_p50_ms,omitempty"`
+	ForkP99       float64 `json:"fork_p99_ms,omitempty"`
+	OpenP50       float64 `json:"open_p50_ms,omitempty"`
+	OpenP99       float64 `json:"open_p99_ms,omitempty"`
+	StartP50      float64 `json:"fork_and_open_p50_ms,omitempty"`
+	StartP99      float64 `json:"fork_and_open_p99_ms,omitempty"`
+	CheckpointP50 float64 `json:"checkpoint_p50_ms,omitempty"`
+	CheckpointP99 float64 `json:"checkpoint_p99_ms,omitempty"`
+	UploadP50     float64 `json:"checkpoint_upload_p50_ms,omitempty"`
+	UploadP99     float64 `json:"checkpoint_upload_p99_ms,omitempty"`
+	SealP50       float64 `json:"checkpoint_seal_p50_ms,omitempty"`
+	SealP99       float64 `json:"checkpoint_seal_p99_ms,omitempty"`
+}
+
+func (t *Tally) sandboxTimes(seconds float64) SandboxTimes {
+	times := &t.Times
+	return SandboxTimes{
+		Forks: round(float64(t.Counts[Forks]) / seconds), Opens: round(float64(t.Counts[Opens]) / seconds),
+		ForkP50: times[Fork].Millis(0.5), ForkP99: times[Fork].Millis(0.99),
+		OpenP50: times[Open].Millis(0.5), OpenP99: times[Open].Millis(0.99),
+		StartP50: times[Start].Millis(0.5), StartP99: times[Start].Millis(0.99),
+		CheckpointP50: times[Checkpoint].Millis(0.5), CheckpointP99: times[Checkpoint].Millis(0.99),
+		UploadP50: times[Upload].Millis(0.5), UploadP99: times[Upload].Millis(0.99),
+		SealP50: times[Seal].Millis(0.5), SealP99: times[Seal].Millis(0.99),
+	}
 }
 
 // Judge says whether a rate was held during a span. A promise that was broken
@@ -111,7 +143,7 @@ func (l Timeline) measure(rate float64, s Span) Verdict {
 		PinMaxes: t.slowestMillis(),
 		AddP50:   times[Add].Millis(0.5), AddP99: times[Add].Millis(0.99),
 		PublishP50: times[Publish].Millis(0.5), PublishP99: times[Publish].Millis(0.99),
-		LateP99: times[Lateness].Millis(0.99),
+		LateP99: times[Lateness].Millis(0.99), SandboxTimes: t.sandboxTimes(s.Seconds()),
 
 		ReclaimP50: round(times[Reclaim].Quantile(0.5).Seconds()), ReclaimP99: round(times[Reclaim].Quantile(0.99).Seconds()),
 		ReclaimSamples: times[Reclaim].Count(), NeverReclaimed: n[NeverGone], BacklogGrowth: round(l.backlogGrowth(s)),

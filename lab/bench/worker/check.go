@@ -28,7 +28,7 @@ func CheckDraft(d Draft) ([]forest.Layer, error) {
 		if err != nil {
 			return nil, err
 		}
-		layers[i] = forest.Layer{ID: id, Size: spec.Size}
+		layers[i] = forest.Layer{ID: id, Size: spec.Size, Check: ids.CheckInKind(spec.Kind)}
 		if _, err := hex.Decode(layers[i].Sum[:], []byte(spec.Sha256)); err != nil {
 			return nil, err
 		}

@@ -14,8 +14,8 @@ import (
 )
 
 // With grants, each of a worker's clients is a machine with a host's certificate of its
-// own, and the worker is also their scheduler. It signs a grant for each pin and for each
-// new chain, and resolves names and deletes with its API key.
+// own, and the worker is also their scheduler. It signs a grant for each pin, open and
+// new chain, and resolves names, forks and deletes with its API key.
 
 // grantLife outlasts any run.
 const grantLife = 24 * time.Hour
@@ -84,15 +84,24 @@ func (s *scheduler) hostName(c *client.Client, name string) string {
 	return s.machines[c] + "/" + name
 }
 
-// schedule returns a host with a grant for a snapshot, or for a new chain. Without a scheduler it needs none.
-func (s *scheduler) schedule(host *client.Host, snapshot string) (*client.Host, error) {
+// schedule returns a host with a grant, to which it adds the host's name and a deadline. Without a scheduler it needs none.
+func (s *scheduler) schedule(host *client.Host, g client.Grant) (*client.Host, error) {
 	if s == nil {
 		return host, nil
 	}
-	grant, err := s.signer.Sign(client.Grant{
-		Host: s.machines[host.Client()], Snapshot: snapshot, Namespace: Namespace, Deadline: time.Now().Add(grantLife),
-	})
+	g.Host = s.machines[host.Client()]
+	g.Deadline = time.Now().Add(grantLife)
+	grant, err := s.signer.Sign(g)
 	return host.WithGrant(grant), err
+}
+
+// open has a host open the sandbox with an ID.
+func (s *scheduler) open(ctx context.Context, host *client.Host, sandbox string) (*client.Hold, error) {
+	host, err := s.schedule(host, client.Grant{Sandbox: sandbox, Namespace: SandboxNamespace})
+	if err != nil {
+		return nil, err
+	}
+	return host.OpenSandbox(ctx, sandbox, 0)
 }
 
 // pin has a host pin a snapshot, which is given by its ID or its name.
@@ -104,7 +113,7 @@ func (s *scheduler) pin(ctx context.Context, host *client.Host, snapshot string)
 	if err != nil {
 		return nil, err
 	}
-	host, err = s.schedule(host, id)
+	host, err = s.schedule(host, client.Grant{Snapshot: id, Namespace: Namespace})
 	if err != nil {
 		return nil, err
 	}
@@ -116,15 +125,15 @@ func (s *scheduler) addLayers(ctx context.Context, host *client.Host, on held, s
 	if on != nil {
 		return host.Citing(on.ID()).AddLayersIn(ctx, Namespace, on.Head(), sources...)
 	}
-	host, err := s.schedule(host, "")
+	host, err := s.schedule(host, client.Grant{Namespace: Namespace})
 	if err != nil {
 		return nil, err
 	}
 	return host.AddLayersIn(ctx, Namespace, "", sources...)
 }
 
-// deleter returns the client that deletes snapshots, which no host with a certificate may.
-func (w *worker) deleter() *client.Client {
+// manager returns the client that forks sandboxes and deletes things, which no host with a certificate may.
+func (w *worker) manager() *client.Client {
 	if w.scheduler == nil {
 		return w.anyClient()
 	}

@@ -2,11 +2,13 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/lab/bench/forest"
 	"github.com/tidemark/tidemark/lab/bench/lean"
 )
@@ -46,7 +48,12 @@ type Draft interface {
 
 type sdkHold struct{ *client.Hold }
 
-func (h sdkHold) Check(want []forest.Layer) error { return CheckChain(h.Chain(), h.Head(), want) }
+func (h sdkHold) Check(want []forest.Layer) error {
+	if check := want[len(want)-1].Check; check != "" && ids.CheckOfKey(h.EncryptionKey()) != check {
+		return errors.New("the hold has not come with its layer's key")
+	}
+	return CheckChain(h.Chain(), h.Head(), want)
+}
 
 // Read has the SDK verify the bytes against the checksum, which Check has seen to be the right one.
 func (h sdkHold) Read(ctx context.Context, chain []forest.Layer) error {
@@ -114,5 +121,5 @@ func (w *worker) deleteSnapshot(ctx context.Context, id string) error {
 	if w.Lean {
 		return w.lean[rand.IntN(len(w.lean))].DeleteSnapshot(ctx, id)
 	}
-	return w.deleter().DeleteSnapshot(ctx, id)
+	return w.manager().DeleteSnapshot(ctx, id)
 }

@@ -121,6 +121,13 @@ func (p *population) pick() (s *snapshot, why choice) {
 	return s, why
 }
 
+// template chooses one of the templates, by its popularity.
+func (p *population) template() *snapshot {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.templates[p.zipf.Uint64()]
+}
+
 // unpin undoes pick, and returns the watched objects that became garbage.
 func (p *population) unpin(s *snapshot) []*object {
 	if s.old >= 0 {

@@ -36,7 +36,7 @@ type pin struct {
 
 // restore is an arrival that pins a snapshot.
 func (w *worker) restore(ctx context.Context, intended time.Time) {
-	if used := w.useSandbox(w.sandboxes.closed, func(s *sandbox) bool { return w.openSandbox(ctx, intended, s) }); used {
+	if used := w.useSandbox(w.sandboxes.closed, func(s *sandbox) bool { return w.startSandbox(ctx, intended, s) }); used {
 		return
 	}
 	if chance(w.Workload.HotShare) {
@@ -152,7 +152,7 @@ func (w *worker) checkpoint(ctx context.Context, intended time.Time) {
 	if used := w.useSandbox(w.sandboxes.open, func(s *sandbox) bool { return w.saveSandbox(ctx, intended, s) }); used {
 		return
 	}
-	sources := FreshLayers(1 + rand.IntN(2))
+	sources := LayersFor(w.Forest, 1+rand.IntN(2))
 	s := &snapshot{old: -1}
 	host := w.hosts[rand.IntN(len(w.hosts))]
 	parent := ""
@@ -294,15 +294,20 @@ func (w *worker) insist(what string, send func(context.Context) error) bool {
 	return err == nil
 }
 
-// answered records the latency of a call. One that failed counts as slow as a
-// timeout, so that a quick refusal cannot flatter a percentile.
+// answered records the latency of a call.
 func (w *worker) answered(intended time.Time, timer score.Timer, what string, err error) {
-	took := time.Since(intended)
+	w.log.time(intended, timer, tookSince(intended, err == nil))
 	if err != nil {
-		took = max(took, Timeout)
 		w.failed(intended, what, err)
 	}
-	w.log.time(intended, timer, took)
+}
+
+// tookSince counts a call that failed as slow as a timeout, so that a quick refusal cannot flatter a percentile.
+func tookSince(due time.Time, succeeded bool) time.Duration {
+	if succeeded {
+		return time.Since(due)
+	}
+	return max(time.Since(due), Timeout)
 }
 
 // failed records a request that should have succeeded. Some errors also say

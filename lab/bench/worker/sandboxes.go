@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
@@ -13,8 +15,8 @@ import (
 	"github.com/tidemark/tidemark/lab/bench/score"
 )
 
-// With sandboxes, the arrivals keep their mix. A publish is a checkpoint of an open sandbox, and a pin
-// opens a closed one, whenever such a sandbox is waiting. A retention rule deletes the checkpoints.
+// With sandboxes, the arrivals keep their mix. A publish is a checkpoint of an open sandbox, and a pin opens a
+// closed one, or forks one in place of a deleted one, whenever such a sandbox is waiting. A rule deletes old checkpoints.
 const (
 	// SandboxNamespace has the sandboxes, and a rule that keeps the last KeepLast checkpoints of each.
 	SandboxNamespace = "bench-sandboxes"
@@ -22,18 +24,20 @@ const (
 
 	closeShare = 1.0 / 3 // of checkpoints: the sandbox is closed afterwards
 	// mergeDepth is the depth from which a checkpoint starts a new chain, as a merge of all layers would.
-	mergeDepth          = 40
-	checkpointsPerChain = mergeDepth / 1.5
+	mergeDepth = 40
+	// mergeShare is about the share of checkpoints that do so.
+	mergeShare = 1.5 / mergeDepth
 )
 
 // A sandbox is used by one arrival at a time. After a failure its state is unknown, so a new one takes its place.
 type sandbox struct {
-	id     string
+	id     string         // empty until it is forked
 	chain  []forest.Layer // of its head
 	writer client.SandboxWriter
 	host   *host
 	hold   *client.Hold   // that of the open
 	opened []forest.Layer // the chain of that hold
+	saved  *client.Draft  // the hold of the last checkpoint since the open, or nil
 	// first is the first layer that the sandbox has added to its chain, and former is that of the chain
 	// before. The latter is garbage from the checkpoint with the sequence formerUntil. Either is nil unless it is watched.
 	first, former *object
@@ -42,28 +46,36 @@ type sandbox struct {
 
 // sandboxes are the IDs of a worker's sandboxes, and the queues of those that no arrival is using.
 type sandboxes struct {
-	ids          []string // guarded by the worker's lock
+	ids          map[string]bool // guarded by the worker's lock
 	open, closed chan *sandbox
 }
 
 func (w *worker) createSandboxes() error {
 	n := w.share(w.Workload.Sandboxes)
-	w.sandboxes = sandboxes{open: make(chan *sandbox, n), closed: make(chan *sandbox, n)}
-	return Each(w.ctx, n, setupCalls, func(ctx context.Context, _ int) error { return w.createSandbox(ctx) })
+	w.sandboxes = sandboxes{ids: map[string]bool{}, open: make(chan *sandbox, n), closed: make(chan *sandbox, n)}
+	return Each(w.ctx, n, setupCalls, func(ctx context.Context, _ int) error {
+		s := &sandbox{}
+		if err := w.fork(ctx, s); err != nil {
+			return fmt.Errorf("creating a sandbox: %w", err)
+		}
+		w.sandboxes.closed <- s
+		return nil
+	})
 }
 
-// createSandbox forks a sandbox from a template.
-func (w *worker) createSandbox(ctx context.Context) error {
-	template := w.snapshots.templates[rand.IntN(len(w.snapshots.templates))]
+// fork creates a sandbox from a popular template.
+func (w *worker) fork(ctx context.Context, s *sandbox) error {
+	template := w.snapshots.template()
 	name := fmt.Sprintf("%s/%016x", SandboxNamespace, rand.Uint64())
-	created, err := w.anyClient().CreateSandbox(ctx, name, client.SandboxOptions{Source: template.id})
+	created, err := w.manager().CreateSandbox(ctx, name, client.SandboxOptions{Source: template.id})
 	if err != nil {
-		return fmt.Errorf("creating a sandbox: %w", err)
+		return err
 	}
+	s.id = created.Id
+	s.chain = w.snapshots.chain(template)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.sandboxes.ids = append(w.sandboxes.ids, created.Id)
-	w.sandboxes.closed <- &sandbox{id: created.Id, chain: w.snapshots.chain(template)}
+	w.sandboxes.ids[s.id] = true
 	return nil
 }
 
@@ -72,7 +84,7 @@ func (w *worker) useSandbox(queue chan *sandbox, use func(*sandbox) (succeeded b
 	select {
 	case s := <-queue:
 		if succeeded := use(s); !succeeded {
-			go w.insist("a new sandbox", w.createSandbox)
+			w.sandboxes.closed <- &sandbox{}
 		}
 		return true
 	default:
@@ -82,31 +94,59 @@ func (w *worker) useSandbox(queue chan *sandbox, use func(*sandbox) (succeeded b
 
 func (w *worker) deleteSandboxes(ctx context.Context) error {
 	w.mu.Lock()
-	created := w.sandboxes.ids
+	left := slices.Collect(maps.Keys(w.sandboxes.ids))
 	w.mu.Unlock()
-	return Each(ctx, len(created), setupCalls, func(ctx context.Context, i int) error {
-		seen, err := w.anyClient().Sandbox(ctx, created[i])
-		if err == nil {
-			_, err = w.anyClient().DeleteSandbox(ctx, seen, client.SandboxDeletion{})
-		}
-		return err
-	})
+	return Each(ctx, len(left), setupCalls, func(ctx context.Context, i int) error { return w.deleteSandbox(ctx, left[i]) })
 }
 
-// openSandbox is an arrival that resumes a sandbox on any host.
-func (w *worker) openSandbox(ctx context.Context, intended time.Time, s *sandbox) (succeeded bool) {
+// deleteSandbox reads a sandbox, and deletes it with no time in the trash.
+func (w *worker) deleteSandbox(ctx context.Context, id string) error {
+	w.mu.Lock()
+	delete(w.sandboxes.ids, id)
+	w.mu.Unlock()
+	seen, err := w.manager().Sandbox(ctx, id)
+	if err == nil {
+		_, err = w.manager().DeleteSandbox(ctx, seen, client.SandboxDeletion{})
+	}
+	return err
+}
+
+// startSandbox is an arrival that resumes a sandbox on any host, after forking it if need be.
+func (w *worker) startSandbox(ctx context.Context, intended time.Time, s *sandbox) (succeeded bool) {
+	if s.id != "" {
+		return w.openSandbox(ctx, intended, intended, s)
+	}
+	w.log.count(intended, score.Requests)
+	err := w.fork(ctx, s)
+	w.answered(intended, score.Fork, "a fork", err)
+	if err != nil {
+		w.log.time(intended, score.Pin, Timeout)
+	} else {
+		w.log.count(time.Now(), score.Forks)
+		succeeded = w.openSandbox(ctx, intended, time.Now(), s)
+	}
+	w.log.time(intended, score.Start, tookSince(intended, succeeded))
+	return succeeded
+}
+
+// openSandbox makes an open that became due at some time during an arrival.
+func (w *worker) openSandbox(ctx context.Context, intended, due time.Time, s *sandbox) (succeeded bool) {
 	s.host = w.hosts[rand.IntN(len(w.hosts))]
 	w.log.count(intended, score.Requests)
-	hold, err := s.host.OpenSandbox(ctx, s.id, 0)
+	hold, err := w.scheduler.open(ctx, s.host.Host, s.id)
+	// The hold comes in the answer that promises the place.
+	took := tookSince(due, err == nil)
+	w.log.time(intended, score.Pin, took)
+	w.log.time(intended, score.Open, took)
 	if shard, ok := ids.ShardOf(s.id); ok {
-		w.log.pinned(intended, shard, time.Since(intended))
+		w.log.pinned(intended, shard, took)
 	}
-	w.answered(intended, score.Pin, "open of "+s.id, err)
 	if err != nil {
+		w.failed(intended, "open of "+s.id, err)
 		return false
 	}
-	w.log.count(time.Now(), score.References, score.Holds)
-	if err := errors.Join(CheckChain(hold.Chain(), hold.Head(), s.chain), checkWriter(hold.Writer(), s.writer)); err != nil {
+	w.log.count(time.Now(), score.References, score.Holds, score.Opens)
+	if err := errors.Join(sdkHold{hold}.Check(s.chain), checkWriter(hold.Writer(), s.writer)); err != nil {
 		w.violation("open of "+s.id, err)
 		return false
 	}
@@ -130,47 +170,6 @@ func checkWriter(got *client.SandboxWriter, last client.SandboxWriter) error {
 	return nil
 }
 
-// saveSandbox is an arrival that adds a checkpoint to an open sandbox.
-func (w *worker) saveSandbox(ctx context.Context, intended time.Time, s *sandbox) (succeeded bool) {
-	merges := len(s.chain) >= mergeDepth
-	parent := ""
-	if !merges {
-		parent = s.chain[len(s.chain)-1].ID.String()
-	}
-	w.log.count(intended, score.Requests)
-	draft, err := s.host.Beside(s.id).AddLayersIn(ctx, SandboxNamespace, parent, FreshLayers(1+rand.IntN(2))...)
-	layers := w.added(intended, parent, draft, err)
-	if layers == nil {
-		return false
-	}
-	sent := time.Now()
-	saved, err := draft.PublishWith(ctx, client.PublishOptions{Namespace: SandboxNamespace, Checkpoint: s.writer.NextCheckpoint()})
-	w.answered(intended, score.Publish, "checkpoint of "+s.id, err)
-	host := s.host
-	w.crew.do(func() { w.release(host, draft.ID(), draft.Release, new(sharedProgress)) })
-	if err != nil {
-		return false
-	}
-	w.log.count(time.Now(), score.References, score.Checkpoints)
-	s.writer.Sequence++
-	if saved.GetHead() != draft.Head() || saved.GetSequence() != s.writer.Sequence {
-		w.violation("checkpoint of "+s.id, fmt.Errorf("the answer for the sequence %d is {%v}", s.writer.Sequence, saved))
-		return false
-	}
-	if merges {
-		s.chain = nil
-		s.former = s.first
-		s.formerUntil = s.writer.Sequence + KeepLast - 1
-	}
-	if merges || s.writer.Sequence == 1 {
-		s.first = w.sample(draft.Layers()[0].Key, layers[0], 1/checkpointsPerChain)
-	}
-	s.chain = append(s.chain, layers...)
-	// After a merge, the hold of the open would keep the former chain.
-	w.crew.do(func() { w.putBack(s, sent, merges || chance(closeShare)) })
-	return true
-}
-
 // putBack makes a sandbox ready for its next arrival, after a checkpoint that was sent at some time.
 func (w *worker) putBack(s *sandbox, sent time.Time, closes bool) {
 	switch {
@@ -185,12 +184,39 @@ func (w *worker) putBack(s *sandbox, sent time.Time, closes bool) {
 		w.sandboxes.open <- s
 		return
 	}
+	if closed := w.closeSandbox(s); !closed {
+		s = &sandbox{}
+	} else if chance(w.Workload.EndShare) {
+		w.endLife(s)
+		s = &sandbox{}
+	}
+	w.sandboxes.closed <- s
+}
+
+func (w *worker) closeSandbox(s *sandbox) (closed bool) {
 	if chance(w.Workload.ReadShare) {
 		w.read(sdkHold{s.hold}, s.opened)
 	}
-	closed := w.insist("close of "+s.id, func(ctx context.Context) error { return s.host.CloseSandbox(ctx, s.writer) })
+	closed = w.insist("close of "+s.id, func(ctx context.Context) error { return s.host.CloseSandbox(ctx, s.writer) })
+	released := make(chan struct{})
+	w.crew.do(func() {
+		defer close(released)
+		w.release(s.host, s.saved.ID(), s.saved.Release, new(sharedProgress))
+	})
 	w.release(s.host, s.hold.ID(), s.hold.Release, new(sharedProgress))
-	if closed {
-		w.sandboxes.closed <- s
+	<-released
+	s.saved = nil
+	return closed
+}
+
+// endLife deletes a closed sandbox, whose own layers must then go.
+func (w *worker) endLife(s *sandbox) {
+	garbage := slices.DeleteFunc([]*object{s.first, s.former}, func(o *object) bool { return o == nil })
+	for _, o := range garbage {
+		w.expectPresent(o)
+	}
+	dropped := time.Now()
+	if w.insist("delete of "+s.id, func(ctx context.Context) error { return w.deleteSandbox(ctx, s.id) }) {
+		w.watch(garbage, dropped)
 	}
 }

@@ -408,7 +408,7 @@ func (w *worker) tidy(ctx context.Context) error {
 	return errors.Join(
 		w.deleteSandboxes(ctx),
 		Each(ctx, len(doomed), setupCalls, func(ctx context.Context, i int) error {
-			return w.deleter().DeleteSnapshot(ctx, doomed[i])
+			return w.manager().DeleteSnapshot(ctx, doomed[i])
 		}),
 		Each(ctx, len(hosts), setupCalls, func(ctx context.Context, i int) error {
 			if w.Workload.Heartbeats && w.scheduler == nil { // a plain fence would wait to see that they have stopped

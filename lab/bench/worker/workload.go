@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/lab/bench/forest"
+	"github.com/tidemark/tidemark/layer"
 )
 
 // The fixed parts of the workload. lab/bench/README.md explains them.
@@ -56,6 +58,8 @@ type Workload struct {
 	Heartbeats bool
 	// Sandboxes is how many sandboxes take the publishes.
 	Sandboxes int
+	// EndShare is the share of their closes after which the sandbox is deleted, and another is forked.
+	EndShare float64
 
 	HoldFor     Range
 	LiveFor     Range // of a doomed snapshot
@@ -70,7 +74,7 @@ type Workload struct {
 // Standard returns the standard workload.
 func Standard() Workload {
 	return Workload{
-		PinShare: 0.75, Holders: 2000, Holds: 40_000, ReadShare: 0.021,
+		PinShare: 0.75, Holders: 2000, Holds: 40_000, ReadShare: 0.021, EndShare: 1.0 / 3,
 		HoldFor: Range{time.Second, 10 * time.Second}, LiveFor: Range{5 * time.Second, time.Minute},
 		ReplayAfter: 90 * time.Second, GiveUpAfter: 65 * time.Second,
 		TokenWindow: 3 * time.Minute, Collector: true, Tickets: true,
@@ -89,6 +93,23 @@ func FreshLayers(n int) []client.Source {
 		forest.Fill(buffer[:content.Size], content.Seed)
 		sources[i] = client.Bytes(forest.RealKind, buffer[:content.Size])
 		sources[i].Data = content
+	}
+	return sources
+}
+
+// LayersFor is FreshLayers for a forest. If that is encrypted, the layers get a key, which the nodes must wrap,
+// store and hand out. Nodes never decrypt a layer, so its bytes stay as they are.
+func LayersFor(f *forest.Forest, n int) []client.Source {
+	sources := FreshLayers(n)
+	if !f.Encrypted {
+		return sources
+	}
+	key := make([]byte, len(layer.Key{}))
+	forest.Fill(key, rand.Uint64())
+	check := ids.CheckOfKey(key)
+	for i := range sources {
+		sources[i].Key = key
+		sources[i].Spec.Kind += string(check)
 	}
 	return sources
 }
