@@ -923,10 +923,11 @@ type CheckpointVolumeRequest struct {
 	// namespace, other labels or another lifetime, or differs in `as_is` or in the kind of `vmm`. A repeat may
 	// leave out the namespace and the labels, but leaving out `ttl_ms` asks for a snapshot that never expires.
 	// A volume remembers a token for at least a day and at least 1,024 checkpoints. Without a token, each
-	// call makes a snapshot.
-	Token     string            `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	Namespace string            `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Labels    map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// call makes a snapshot. A token that has saved an earlier volume of this name gets `token_mismatch`, unless you give `id`.
+	Token        string            `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	IdIsLookedUp bool              `protobuf:"varint,70,opt,name=id_is_looked_up,json=idIsLookedUp,proto3" json:"id_is_looked_up,omitempty"` // the Go SDK has found `id` by the name, so it does not show which volume the caller's token is for
+	Namespace    string            `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Labels       map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The volume is about to leave this host, so merge first if its chain needs it. A VM that is to be
 	// captured must have been paused.
 	Last bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
@@ -1012,6 +1013,13 @@ func (x *CheckpointVolumeRequest) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *CheckpointVolumeRequest) GetIdIsLookedUp() bool {
+	if x != nil {
+		return x.IdIsLookedUp
+	}
+	return false
 }
 
 func (x *CheckpointVolumeRequest) GetNamespace() string {
@@ -2220,11 +2228,12 @@ const file_agent_proto_rawDesc = "" +
 	"\x05force\x18\x06 \x01(\bR\x05force\"Q\n" +
 	"\x19AttachFirecrackerResponse\x12\x16\n" +
 	"\x06loaded\x18\x01 \x01(\bR\x06loaded\x12\x1c\n" +
-	"\tuntracked\x18\x02 \x01(\tR\tuntracked\"\xcd\x04\n" +
+	"\tuntracked\x18\x02 \x01(\tR\tuntracked\"\xf4\x04\n" +
 	"\x17CheckpointVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18* \x01(\x04R\x02id\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1c\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12%\n" +
+	"\x0fid_is_looked_up\x18F \x01(\bR\fidIsLookedUp\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12H\n" +
 	"\x06labels\x18\x04 \x03(\v20.tidemark.v1.CheckpointVolumeRequest.LabelsEntryR\x06labels\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12\x1b\n" +

@@ -93,6 +93,7 @@ func (c *Client) CreateVolume(ctx context.Context, req *api.CreateVolumeRequest)
 // It also looks the volume's ID up if the request has none.
 func (c *Client) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeRequest) (*api.CheckpointVolumeResponse, error) {
 	req = proto.CloneOf(req)
+	req.IdIsLookedUp = req.Id == 0 && req.Token != "" // A token that is made here is no earlier volume's.
 	req.StartedUnixMs = cmp.Or(req.StartedUnixMs, time.Now().UnixMilli())
 	req.Token = cmp.Or(req.Token, rand.Text())
 	err := c.identify(ctx, req.Name, &req.Id)

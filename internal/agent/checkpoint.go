@@ -56,6 +56,11 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		a.resumeAfterNoSpace(ctx, v, req)
 		return &api.CheckpointVolumeResponse{Snapshot: earlier}, nil
 	}
+	if req.Id == 0 || req.IdIsLookedUp {
+		if err := a.manager.CheckTokenIsNoEarlierVolumes(v, req.Token); err != nil {
+			return nil, err
+		}
+	}
 	if err := a.checkLife(); err != nil {
 		return nil, err
 	}

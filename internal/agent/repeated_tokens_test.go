@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -8,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 )
 
@@ -53,7 +53,6 @@ func TestACloseOnAFullDiskStillSpendsTheOpensToken(t *testing.T) {
 
 // The second call has the same bytes as the first checkpoint of a caller that numbers each volume's turns from 1.
 func TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain(t *testing.T) {
-	bug := knownbug.Open(t, "checkpoint-token-on-a-later-volume")
 	w := newWorld(t, 1)
 	h := w.startHost()
 	h.createWithWork("vm")
@@ -62,8 +61,13 @@ func TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain(t *testing.
 	w.check(err)
 	h.volume("close", "vm")
 	h.createWithWork("vm")
-	second, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: req.Name, Token: req.Token})
-	if err == nil && second.Snapshot.Id != first.Snapshot.Id {
-		bug.Errorf("one token has made %s and %s", first.Snapshot.Id, second.Snapshot.Id)
+	_, err = h.CheckpointVolume(w.ctx, req)
+	w.wantError("the repeat", err, api.TokenMismatch)
+	_, err = h.AgentServiceClient.CheckpointVolume(w.ctx, req)
+	w.wantError("a repeat on the bare API", err, api.TokenMismatch)
+
+	second := h.volume("checkpoint", "vm", "--token", "turn-1", "--id", fmt.Sprint(h.listed("vm").Id))
+	if repeat := h.volume("checkpoint", "vm", "--token", "turn-1"); second == first.Snapshot.Id || repeat != second {
+		t.Errorf("the first volume has made %s, the second %s, and its repeat %s", first.Snapshot.Id, second, repeat)
 	}
 }

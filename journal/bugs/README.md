@@ -23,7 +23,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Class | Bugs | Fixed | Open or fixed in part |
 |---|--:|--:|--:|
 | Lost data | 101 | 96 | 5 |
-| Wrong answer | 99 | 94 | 5 |
+| Wrong answer | 99 | 95 | 4 |
 | Hole | 19 | 13 | 6 |
 | Hang | 95 | 85 | 10 |
 | Leak | 33 | 25 | 8 |
@@ -146,7 +146,7 @@ Models found these. The counts above leave them out, except that a few were open
 | Wrong answer | One token can pin two snapshots on two shards, with no `token_mismatch`. | Open | `TestATokenThatHasPinnedOnOneShardIsRefusedOnAnother` in `test` |  | [Journal](../../journal/bugs/one-token-serves-two-shards.md) |
 | Wrong answer | With PostgreSQL, a node that reaches no leader said that it was ready. | Fixed | `TestANodeThatReachesNoLeaderIsNotReady` in `internal/server` | None. | [Journal](../../journal/bugs/a-node-that-is-cut-off-says-it-is-ready.md) |
 | Wrong answer | A late `SetName` that was not begun, from a fast clock, replaces a name that came back. | Fixed | `TestALateSwapFromAFastClockLeavesANameThatCameBack` in `internal/tenancy/retention` | For five minutes after a name has come back, a swap needs `BeginChange`. | [Journal](../../journal/bugs/a-late-swap-replaces-a-name-that-came-back.md) |
-| Wrong answer | A repeated checkpoint with no `id` saves a later volume of its name. | Open | `TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain` in `internal/agent` |  | [Journal](../../journal/bugs/a-checkpoints-token-reaches-a-later-volume.md) |
+| Wrong answer | A repeated checkpoint with no `id` saves a later volume of its name. | Fixed | `TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain` in `internal/agent` | A token that is used again for a name needs the `id`. | [Journal](../../journal/bugs/a-checkpoints-token-reaches-a-later-volume.md) |
 | Wrong answer | A wrong socket saved and killed another volume's unattached VM, if its only drive was shared. | Fixed | `TestAnUnattachedVMThatOnlyReadsAnotherVolumeIsNotTakenForAVolumesOwn` in `internal/agent` | Such a VM cannot be saved. | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
 | Wrong answer | A wrong socket is accepted if its VM is unattached and has no drive. | Open | `TestAnUnattachedVMWithNoDriveIsNotTakenForAVolumesOwn` in `internal/agent` |  | [Journal](../../journal/bugs/a-wrong-socket-killed-an-unattached-vm.md) |
 | Wrong answer | A close took a read-only drive from a running QEMU, or persistent memory from a Firecracker. | Fixed | `TestAVolumeIsNotClosedUnderAQEMUThatReadsItsDrive`, `TestAVolumeIsNotClosedUnderAVMThatOnlyMapsItsFile` in `internal/agent` | A close may look at every process. | [Journal](../../journal/bugs/readers-of-another-volume-were-misjudged.md) |

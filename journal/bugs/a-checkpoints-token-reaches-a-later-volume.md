@@ -1,7 +1,7 @@
 # A checkpoint's token makes a second snapshot on a later volume
 
 - **Bugs:** checkpoint-token-on-a-later-volume
-- **Status:** open
+- **Status:** fixed in 0.4; see the last section
 - **Tests:** `TestACheckpointsTokenMakesOneSnapshotThoughItsNameIsOpenedAgain` in `internal/agent`
 - **Found by:** A model that followed a tester's lead.
 
@@ -25,3 +25,10 @@ Only another request helps. One that has the volume's `id` never reaches a later
 | Refuse it whatever the `id` (`lab/alternatives/refuse-used-tokens.patch`) | The test passes. But `volume checkpoint vm --token turn-1` cannot save a new volume for a day, though that follows the released documents. A script that then closes with `--discard` loses its work. |
 
 Neither has landed. A fix has to change the protocol: a token that is unique on its host, or a repeat that must name its volume's ID.
+
+## In 0.4
+
+The request now says whether its `id` is the caller's own, or was looked up by the name. Without its own, a token that a closed volume of the name has used is refused, and `volume checkpoint` has `--id`.
+The Python and TypeScript SDKs send the ID that their open returned, so they are never refused. The check reads the directory of closed volumes, but only for a caller that brings a token and no ID.
+
+Requiring the ID with every token was simpler, but would have broken each script that gives one. The Go SDK of 0.3 passes its looked-up ID off as its caller's, so it can still make the spare snapshot.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -71,6 +72,33 @@ func (m *Manager) CheckTokenUnspent(name string, opening *receipt.Receipt) error
 		return nil
 	}
 	return fmt.Errorf("%w: this token has opened volume %s, which has since been closed; to open another, use a new token", api.TokenExpired, name)
+}
+
+// CheckTokenIsNoEarlierVolumes refuses a checkpoint that may repeat one of a closed volume with v's name.
+// It is for a request that does not say which of them it means, and reads all of closedDir.
+func (m *Manager) CheckTokenIsNoEarlierVolumes(v *Volume, token string) error {
+	if token == "" {
+		return nil
+	}
+	dir, link := filepath.Split(m.closedPath(v.name, 0))
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), link+".") {
+			continue
+		}
+		earlier, err := receipt.Dir(filepath.Join(dir, entry.Name())).OfToken(token)
+		if err != nil {
+			return err
+		}
+		if earlier != nil {
+			return fmt.Errorf("%w: this token has saved an earlier volume called %s, as %s; to save the present one, use a new token, or give its ID, which is %d",
+				api.TokenMismatch, v.name, earlier.Snapshot.GetId(), v.ID())
+		}
+	}
+	return nil
 }
 
 // closedPath returns the directory of a closed volume's receipts, or for the ID 0 the link to it.

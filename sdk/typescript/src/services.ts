@@ -404,6 +404,7 @@ const schema: Schema = {
     name: { type: "string" },
     id: { type: "bigint" },
     token: { type: "string" },
+    idIsLookedUp: { type: "boolean" },
     namespace: { type: "string" },
     labels: { type: "string", shape: "map" },
     last: { type: "boolean" },

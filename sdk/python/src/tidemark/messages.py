@@ -227,7 +227,9 @@ class CheckpointVolumeRequest:
     namespace, other labels or another lifetime, or differs in `as_is` or in the kind of `vmm`. A repeat may
     leave out the namespace and the labels, but leaving out `ttl_ms` asks for a snapshot that never expires.
     A volume remembers a token for at least a day and at least 1,024 checkpoints. Without a token, each
-    call makes a snapshot."""
+    call makes a snapshot. A token that has saved an earlier volume of this name gets `token_mismatch`, unless you give `id`."""
+    id_is_looked_up: bool = False
+    """the Go SDK has found `id` by the name, so it does not show which volume the caller's token is for"""
     namespace: str = ""
     labels: dict[str, str] = field(default_factory=dict)
     last: bool = False
