@@ -371,7 +371,7 @@ func (x *SandboxSource) GetMissing() bool {
 	return false
 }
 
-// The second step of an open, if the sandbox's base is on another shard.
+// The second step in the repeat of an open that was recorded as a forward, as they were up to row format 12.
 type PinBaseRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Request    *PinRequest            `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`

@@ -119,8 +119,16 @@ func (tx *Tx) holdWhole(req Request, layer ids.Layer, snapshot uint64) (schema.T
 
 // putHold writes a hold and its reference. The caller has checked that the layer is usable.
 func (tx *Tx) putHold(req Request, layer ids.Layer, snapshot uint64) schema.TokenRecord {
+	return tx.completeHold(req, schema.Hold{Layer: layer, Snapshot: snapshot})
+}
+
+// completeHold is putHold for a hold that says only what it keeps.
+func (tx *Tx) completeHold(req Request, h schema.Hold) schema.TokenRecord {
 	id := ids.Hold{Shard: tx.Shard, Holder: req.Holder.Number, Serial: tx.NewSerial()}
-	h := schema.Hold{ID: id, Layer: layer, Token: req.Token, Terms: req.Terms, Key: req.Key.Wrapped, Snapshot: snapshot}
+	h.ID = id
+	h.Token = req.Token
+	h.Terms = req.Terms
+	h.Key = req.Key.Wrapped
 	h.Home = req.Holder.Home
 	h.HasHome = id.Holder != schema.LinkHolder
 	if h.HasHome {
@@ -131,7 +139,7 @@ func (tx *Tx) putHold(req Request, layer ids.Layer, snapshot uint64) schema.Toke
 	tx.markHeld(&h)
 	tx.State.Counts.Holds++
 	tx.State.Shipping.Hold = id.Serial
-	return schema.TokenRecord{Outcome: schema.OutcomeHeld, Serial: id.Serial, Layer: layer.Serial}
+	return schema.TokenRecord{Outcome: schema.OutcomeHeld, Serial: id.Serial, Layer: h.Layer.Serial}
 }
 
 // holdOf turns the result of DecideOnce into a hold. It reads the hold as it is now, so a late
@@ -152,6 +160,9 @@ func (tx *Tx) holdOf(req Request, rec schema.TokenRecord, err error) (schema.Hol
 		return h, nil
 	}
 	h.Layer = tx.LayerID(rec.Layer)
+	if rec.Opening.Layer.Shard != tx.Shard {
+		h.Linked = rec.Opening.Layer
+	}
 	h.Token = req.Token
 	h.Stamp = tx.LastWrite() // Its release may be as recent as that.
 	if req.Durable || req.Unwanted {

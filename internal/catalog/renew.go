@@ -43,15 +43,25 @@ func mayHaveLost(v *schema.View, s *schema.State, id ids.Hold, layer ids.Layer) 
 		return true
 	}
 	// An accepted loss ends only the holds on the layers that it drops, and those stay until the pause ends.
-	return layer.Serial == 0 || v.IsDropped(layer.Serial)
+	switch {
+	case layer.Serial == 0:
+		return true
+	case layer.Shard != v.Shard: // The hold was on a link.
+		return v.Count(schema.DyingToKey(layer), 1) > 0
+	}
+	return v.IsDropped(layer.Serial)
 }
 
 // SealedHold reads a hold on a sealed layer, to renew its download URLs. It never makes a hold.
 // The layer is the one that the caller is known to have held, or zero.
 func (tx *Tx) SealedHold(id ids.Hold, layer ids.Layer) (schema.Hold, error) {
 	h, err := tx.existingHold(id, layer)
-	if err == nil && !h.Released {
-		_, err = tx.SealedLayer(h.Layer)
+	if err != nil || h.Released {
+		return h, err
+	}
+	row, err := tx.HeldRow(h)
+	if err == nil && row.State != schema.Sealed {
+		err = schema.LayerNotSealed
 	}
 	return h, err
 }

@@ -61,6 +61,20 @@ func (tx *Tx) HoldForOpen(req Request, layer ids.Layer, snapshot uint64, wrapped
 	return tx.holdWhole(req, layer, snapshot)
 }
 
+// HoldLinkedBase is HoldForOpen for a base on another shard. The hold is on the link by which the sandbox keeps
+// that base. The link is firm, and keeps the base for as long as it has any reference, so that shard need not be asked (I10).
+func (tx *Tx) HoldLinkedBase(req Request, base schema.Base) (schema.TokenRecord, error) {
+	h := schema.Hold{Layer: tx.LayerID(base.Row), Linked: base.Layer}
+	if _, err := tx.HeldRow(h); err != nil {
+		return schema.TokenRecord{}, err
+	}
+	if err := tx.requireWhole(h.Layer); err != nil {
+		return schema.TokenRecord{}, err
+	}
+	req.Key.Wrapped = base.Key
+	return tx.completeHold(req, h), nil
+}
+
 // OpenedHold returns the hold that HoldForOpen has granted, as it is now.
 func (tx *Tx) OpenedHold(req Request, rec schema.TokenRecord) (schema.Hold, error) {
 	return tx.holdOf(req, rec, nil)

@@ -237,6 +237,11 @@ func (s *Shard) heldSince(ctx context.Context, limit time.Duration, view catalog
 	if layer.Shard == s.ID {
 		return policy.HeldSince(view.View, holder.Number, layer)
 	}
+	if link, found := view.LinkTo(layer); found {
+		if _, mayHold := policy.OldestHold(view.View, holder.Number, link.ID); mayHold { // It has opened a sandbox that starts there.
+			return policy.LongAgo
+		}
+	}
 	age, err := lookUp(ctx, limit, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: layer.String(), HolderNumber: holder.Number})
 	if err != nil {
 		return policy.LongAgo

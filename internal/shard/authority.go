@@ -155,7 +155,7 @@ func readCited(view catalog.Committed, req *api.LookUpHoldRequest) (*api.LookUpH
 	}
 	reply := &api.LookUpHoldResponse{Live: true, Terms: stored[api.Terms](hold.Terms)}
 	if layer, err := ids.ParseLayer(req.Layer); err == nil {
-		reply.HasLayer = layer == hold.Layer || slices.ContainsFunc(view.Chain(hold.Layer), func(e schema.Entry) bool { return e.ID == layer })
+		reply.HasLayer = layer == hold.Head() || slices.ContainsFunc(view.Chain(hold.Layer), func(e schema.Entry) bool { return e.ID == layer })
 	}
 	return reply, view.Err()
 }

@@ -24,7 +24,7 @@ func TestAnExpiredOpenKeepsItsPlaceOnlyIfItWasAnswered(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p, ctx := newPair(t), t.Context()
 			box, base, own := p.sandbox(), p.shards[0], p.shards[1]
-			open := p.opening(box, p.holder)
+			open := p.forwardedOpening(box)
 			if c.isAnswered {
 				must(base.Release(ctx, &api.ReleaseRequest{Hold: must(own.Pin(ctx, open)).Hold.Id}))
 			} else {
@@ -59,7 +59,7 @@ func (baseIsDown) PinBase(context.Context, *api.PinBaseRequest) (*api.PinRespons
 func TestAnOpenThatExpiresAfterAColdStartKeepsNoPlace(t *testing.T) {
 	p, ctx := newPair(t), t.Context()
 	box := p.sandbox()
-	open := p.opening(box, p.holder)
+	open := p.forwardedOpening(box)
 	p.shards[1].Peers = baseIsDown{p}
 	if _, err := p.shards[1].Pin(ctx, open); api.ReasonOf(err) != api.Unavailable {
 		t.Fatalf("the first try got %v", err)
@@ -76,7 +76,7 @@ func TestAnOpenThatExpiresAfterAColdStartKeepsNoPlace(t *testing.T) {
 
 func TestAnOpenIsNotAnsweredUntilTheBucketKnowsThat(t *testing.T) {
 	p, ctx := newPair(t), t.Context()
-	open, own := p.opening(p.sandbox(), p.holder), p.shards[1]
+	open, own := p.forwardedOpening(p.sandbox()), p.shards[1]
 	own.Peers = baseIsDown{p}
 	if _, err := own.Pin(ctx, open); api.ReasonOf(err) != api.Unavailable {
 		t.Fatalf("the first try got %v", err)

@@ -147,14 +147,14 @@ func (s *Shard) pinReply(ctx context.Context, req *api.PinRequest, hold schema.H
 	}
 	fullyPacked := req.Presign && req.PackUrls && req.Packed
 	if fullyPacked {
-		if recent := s.recentChain(hold.Layer); recent != nil {
+		if recent := s.recentChain(hold.Head()); recent != nil {
 			reply.PackedChain = recent.chain
 			reply.PackedUrls = recent.urls
 			reply.Renewal = s.renewal(hold.ID, req.Caller, recent.entries, receipt)
 			return reply, nil
 		}
 	}
-	entries, err := s.heldChain(hold.Layer, order)
+	entries, err := s.heldChain(hold, order)
 	if err != nil {
 		return nil, err
 	}
@@ -188,15 +188,15 @@ func (s *Shard) pinReply(ctx context.Context, req *api.PinRequest, hold schema.H
 
 // heldChain reads a chain outside the arbiter's order, since a hold keeps it and chains never change.
 // That fails only if the hold has just ended, as a retry will say.
-func (s *Shard) heldChain(head ids.Layer, order *chainOrder) ([]schema.Entry, error) {
+func (s *Shard) heldChain(hold schema.Hold, order *chainOrder) ([]schema.Entry, error) {
 	if entries := s.orderedChain(order); entries != nil {
 		return entries, nil
 	}
-	if recent := s.recent.find(head); recent != nil {
+	if recent := s.recent.find(hold.Head()); recent != nil {
 		return recent.entries, nil
 	}
 	view := s.Arbiter.Committed()
-	entries := view.Chain(head)
+	entries := view.Chain(hold.Layer)
 	return entries, view.Err()
 }
 

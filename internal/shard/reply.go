@@ -123,7 +123,7 @@ func holderReply(h schema.Holder) *api.Holder {
 }
 
 func holdReply(h schema.Hold, holder string) *api.Hold {
-	return &api.Hold{Id: h.ID.String(), Holder: holder, Layer: h.Layer.String(), Token: h.Token.String(), Released: h.Released, Terms: stored[api.Terms](h.Terms)}
+	return &api.Hold{Id: h.ID.String(), Holder: holder, Layer: h.Head().String(), Token: h.Token.String(), Released: h.Released, Terms: stored[api.Terms](h.Terms)}
 }
 
 func snapshotReply(s schema.Snapshot) *api.Snapshot {

@@ -169,10 +169,24 @@ func (s *Shard) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) 
 		if refusal, refused := errors.AsType[schema.Refusal](err); refused {
 			return &api.SandboxSource{Namespace: source.Namespace, Refusal: uint32(refusal)}, nil
 		}
+		restOnSource(tx, id, source)
 		_, missing := s.findingIn(&tx.View, tx.State, source.Row)
 		return &api.SandboxSource{
 			Snapshot: source.Snapshot.String(), Layer: source.Layer.String(), WrappedKey: []byte(source.Key), Namespace: source.Namespace,
 			Missing: missing || s.reportedLost(&tx.View, source.Row),
 		}, err
 	})
+}
+
+// restOnSource lets the answer leave once the bucket has the rows that it shows, as those of GetSandbox and GetSnapshot do (W2).
+// So no sandbox starts from a checkpoint that can be lost.
+func restOnSource(tx *catalog.Tx, id sourceID, source sandbox.Source) {
+	tx.AllowEarly()
+	if id.sandbox.Serial != 0 {
+		box, _ := tx.Sandbox(id.sandbox.Serial)
+		tx.RestsOn(box.Stamp) // That covers its head, and the link to its base.
+		return
+	}
+	snapshot, _ := tx.Snapshot(source.Snapshot)
+	tx.RestsOn(snapshot.Stamp)
 }

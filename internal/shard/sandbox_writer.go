@@ -142,7 +142,7 @@ func (s *Shard) pinBaseOrClose(ctx context.Context, req *api.PinBaseRequest, ope
 	return nil, cmp.Or(closeErr, err)
 }
 
-// PinBase grants the hold of an open that another shard has decided.
+// PinBase grants the hold of an open that another shard has recorded as a forward.
 func (s *Shard) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinResponse, error) {
 	f := newForm("base")
 	layer := field(f, "layer", req.Layer, ids.ParseLayer)

@@ -2,10 +2,14 @@ package shard_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
 	"github.com/tidemark/tidemark/internal/catalog/sandbox"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/security/keyring"
@@ -45,12 +49,77 @@ func (p *pair) opening(box *api.Sandbox, holder string) *api.PinRequest {
 	return &api.PinRequest{Token: p.token(), Holder: holder, Target: &api.PinRequest_Sandbox{Sandbox: box.Id}}
 }
 
+// forwardedOpening returns an open that the sandbox's shard has recorded as format 12 did, and has not yet sent on.
+func (p *pair) forwardedOpening(box *api.Sandbox) *api.PinRequest {
+	open := p.opening(box, p.holder)
+	hold := must(ids.ParseHold(must(p.shards[1].Pin(p.t.Context(), open)).Hold.Id))
+	p.do(1, func(tx *catalog.Tx) {
+		tx.Release(hold)
+		id := schema.FirstRecord(must(ids.ParseToken(open.Token)))
+		rec, _ := tx.Token(id)
+		tx.PutToken(id, schema.TokenRecord{
+			Fingerprint: rec.Fingerprint, Holder: rec.Holder, Outcome: schema.OutcomeForwarded, Opening: rec.Opening, AwaitsHold: true,
+		})
+	})
+	return open
+}
+
+func TestAnOpenNeedsOnlyItsOwnShard(t *testing.T) {
+	p, ctx := newPair(t), t.Context()
+	box, own := p.sandbox(), p.shards[1]
+	own.Peers = baseIsDown{p}
+	open := p.opening(box, p.holder)
+	opened := must(own.Pin(ctx, open))
+	hold := must(ids.ParseHold(opened.Hold.Id))
+	if hold.Shard != own.ID || opened.Hold.Layer != box.BaseLayer || opened.Chain[0].Id != box.BaseLayer || len(opened.EncryptionKey) == 0 {
+		t.Fatalf("the open of %v got %v", box, opened)
+	}
+
+	base := must(ids.ParseLayer(box.BaseLayer))
+	linkIsKept := func() bool {
+		view := own.Arbiter.Committed()
+		link, found := view.LinkTo(base)
+		return found && view.Referenced(link.ID.Serial)
+	}
+	p.do(1, func(tx *catalog.Tx) {
+		row, _ := tx.Sandbox(must(ids.ParseSandbox(box.Id)).Serial)
+		tx.DropBase(&row)
+		tx.PutRow(schema.SandboxKey(row.ID.Serial), &row)
+	})
+	renewed := must(own.GetHold(ctx, &api.GetHoldRequest{Hold: opened.Hold.Id}))
+	if !linkIsKept() || renewed.Hold.Layer != box.BaseLayer || len(renewed.EncryptionKey) == 0 {
+		t.Errorf("once the sandbox has let its base go, the hold is %v", renewed)
+	}
+
+	must(own.Release(ctx, &api.ReleaseRequest{Hold: opened.Hold.Id}))
+	if again := must(own.Pin(ctx, open)).Hold; linkIsKept() || !again.Released || again.Layer != box.BaseLayer {
+		t.Errorf("after its release, the hold is %v", again)
+	}
+}
+
+func TestAnAcceptedLossEndsTheHoldsOnItsLinks(t *testing.T) {
+	p, ctx := newPair(t), t.Context()
+	box, own := p.sandbox(), p.shards[1]
+	hold := must(own.Pin(ctx, p.opening(box, p.holder))).Hold
+	p.lose(box.BaseLayer)
+	for _, id := range []int{0, 1, 0} {
+		p.drop(id)
+	}
+	if suspects, _ := inspect.CheckPage(own.Arbiter.Committed().View, nil, 1000); len(suspects) > 0 || p.state(1).Drop.Holds != 1 {
+		t.Errorf("the shard has dropped %+v, and these rows contradict others: %q", p.state(1).Drop, suspects)
+	}
+	// Until deletion resumes, its VM can be saved.
+	if _, err := own.GetHold(ctx, &api.GetHoldRequest{Hold: hold.Id, ProvenLayer: hold.Layer}); !errors.Is(err, catalog.ErrHoldInDoubt) {
+		t.Errorf("renewing the hold gave %v", err)
+	}
+}
+
 // The base's shard loses the open's hold, and the agent restarts. Its checkpoint has dropped the base's key by then.
 func TestARepeatedOpenThatIsRefusedItsBaseFreesNoPlaceInUse(t *testing.T) {
 	p, ctx := newPair(t), t.Context()
 	box, own := p.sandbox(), p.shards[1]
 	loseHold := p.remember(0)
-	open := p.opening(box, p.holder)
+	open := p.forwardedOpening(box)
 	generation := must(own.Pin(ctx, open)).Opened.Generation
 	checkpoint := func(sequence uint64) error {
 		_, err := own.Publish(ctx, &api.PublishRequest{
@@ -80,13 +149,16 @@ func TestALostOpenThatWasNeverAnsweredLeavesNoHold(t *testing.T) {
 	p.shards[1].Owner.Await = func(context.Context, <-chan struct{}) error { return errNoRecord }
 	_, _ = p.shards[1].Pin(ctx, open) // Its caller hears no answer.
 	loseOpen()
+	p.shards[1].Keys = ring
 	must(p.shards[1].Pin(ctx, p.opening(box, p.register("rival"))))
 	if _, err := p.shards[1].Pin(ctx, open); api.ReasonOf(shard.Explain(err)) != api.SandboxTaken {
 		t.Fatalf("the retry should have been refused: %v", err)
 	}
 	listing := &api.ListShardHoldsRequest{Request: &api.ListHoldsRequest{Holder: open.Holder}}
-	if holds := must(p.shards[0].ListShardHolds(ctx, listing)).Holds; len(holds) > 0 {
-		t.Errorf("an open that was refused has the holds %v", holds)
+	for _, s := range p.shards {
+		if holds := must(s.ListShardHolds(ctx, listing)).Holds; len(holds) > 0 {
+			t.Errorf("an open that was refused has the holds %v", holds)
+		}
 	}
 }
 

@@ -152,9 +152,11 @@ func checkTrashed(v *schema.View, k schema.Key, data []byte) string {
 }
 
 func checkHold(v *schema.View, h schema.Hold) string {
-	switch layer, err := v.Layer(h.Layer); {
-	case err != nil || !layer.State.Usable():
-		return fmt.Sprintf("%v holds %v, which is condemned or gone", h.ID, h.Layer)
+	switch row, err := v.HeldRow(h); {
+	case err != nil:
+		return fmt.Sprintf("%v holds %v, which is condemned or gone", h.ID, h.Head())
+	case row.IsLink && (row.Parent != h.Linked || row.State != schema.Sealed):
+		return fmt.Sprintf("%v is on no live link to %v", h.ID, h.Linked)
 	case !v.HasReference(h.Reference()):
 		return fmt.Sprintf("%v does not keep its layer", h.ID)
 	case !v.HasToken(v.RecordOf(h.Token, h.ID.Holder)):
@@ -196,7 +198,7 @@ func checkReference(v *schema.View, k schema.Key) string {
 // checkKey says whether a reference lacks the key that its layer needs, or returns "".
 func checkKey(v *schema.View, reference fmt.Stringer, layer ids.Layer, wrapped string) string {
 	l, _ := v.LayerOrLink(layer.Serial)
-	if l.Spec.KeyCheck() != "" && wrapped == "" {
+	if v.SpecAt(l).KeyCheck() != "" && wrapped == "" {
 		return fmt.Sprintf("%v has no key for %v, which is encrypted", reference, layer)
 	}
 	return ""

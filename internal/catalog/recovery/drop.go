@@ -98,7 +98,7 @@ func DroppedHolds(v *schema.View, from schema.Key, limit int) (found []schema.Ho
 	for _, k := range keys {
 		h := schema.Hold{ID: ids.Hold{Shard: v.Shard, Holder: k.HolderAt(1), Serial: k.LastSerial()}}
 		live := v.Get(k, &h)
-		if live && v.IsDropped(h.Layer.Serial) {
+		if live && isOnDropped(v, h) {
 			found = append(found, h)
 		}
 	}
@@ -106,6 +106,14 @@ func DroppedHolds(v *schema.View, from schema.Key, limit int) (found []schema.Ho
 		next = keys[limit-1].Tag(0)
 	}
 	return found, next
+}
+
+func isOnDropped(v *schema.View, h schema.Hold) bool {
+	if !h.IsOnLink() {
+		return v.IsDropped(h.Layer.Serial)
+	}
+	_, err := v.HeldRow(h)
+	return err == schema.LayerCondemned // Nothing else condemns a link that has a hold.
 }
 
 // EndHolds takes step 2 for what DroppedHolds has found, and reports whether it has got through all of it.

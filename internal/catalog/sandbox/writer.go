@@ -17,7 +17,8 @@ type Opened struct {
 	Hold  schema.Hold
 	Ended bool // this answers a repeat, and the open no longer has the place
 
-	// BaseIsElsewhere says that Hold has only what a receipt needs. The caller must get the hold with PinBase, on the shard of Layer.
+	// BaseIsElsewhere is set for the repeat of an open that was recorded as a forward, as they were up to format 12.
+	// Hold then has only what a receipt needs. The caller must get the hold with PinBase, on the shard of Layer.
 	BaseIsElsewhere bool
 	BaseKey         string
 	// AwaitsHold says that the caller must then call Tx.ShowPlace, before it answers.
@@ -93,13 +94,13 @@ func checkName(box schema.Sandbox, expected ids.SandboxName) error {
 	return nil
 }
 
-// holdHead grants the hold of an open, or records that another shard has to.
+// holdHead grants the hold of an open.
 func holdHead(tx *catalog.Tx, req catalog.Request, box schema.Sandbox) (rec schema.TokenRecord, err error) {
 	head, err := headOf(&tx.View, box)
 	switch {
 	case err != nil:
 	case head.Layer.Shard != tx.Shard:
-		rec = schema.TokenRecord{Outcome: schema.OutcomeForwarded, Shard: head.Layer.Shard, AwaitsHold: true}
+		rec, err = tx.HoldLinkedBase(req, box.Base)
 	case box.Sequence == 0:
 		rec, err = tx.HoldForOpen(req, head.Layer, 0, head.Key)
 	default:

@@ -1,17 +1,23 @@
 package schema
 
-import "github.com/tidemark/tidemark/internal/ids"
+import (
+	"cmp"
+
+	"github.com/tidemark/tidemark/internal/ids"
+)
 
 // A Hold keeps a layer for a holder. A released hold has no row.
 type Hold struct {
 	ID       ids.Hold
-	Layer    ids.Layer
+	Layer    ids.Layer // a row of this shard, which may be a link
 	Token    ids.Token
 	Released bool
 	Terms    string // as in catalog.Request
 	Key      string // the wrapped key of its layer, if that is encrypted and this is no link's hold
 
 	Snapshot uint64 // that it was pinned by, if any
+	// Linked is the layer that Layer stands in for, if that is a link. Only the open of a sandbox makes such a hold. It needs HasHome.
+	Linked ids.Layer
 
 	// These are not stored. The rules set them in a hold that they return.
 	Stamp       uint64  // the hold is shipped once this is
@@ -33,6 +39,12 @@ func (h *Hold) HolderID(secret string) (_ ids.Holder, known bool) {
 	return ids.SignTaggedHolder([]byte(secret), h.Home, h.ID.Holder, h.Tag), h.HasHome
 }
 
+// Head returns the layer that the holder knows the hold to keep.
+func (h *Hold) Head() ids.Layer { return cmp.Or(h.Linked, h.Layer) }
+
+// IsOnLink reports whether the hold keeps a layer of another shard.
+func (h *Hold) IsOnLink() bool { return h.Linked.Serial != 0 }
+
 // Reference returns the reference by which the hold keeps its layer.
 func (h *Hold) Reference() Reference { return Reference{h.Layer.Serial, ByHold, h.ID.Serial} }
 
@@ -51,9 +63,12 @@ func (h *Hold) fields(c *codec) {
 	if h.HasHome {
 		homeAndTag(c, &h.Home, &h.Tag)
 	}
-	if c.optional(h.HasHome && (h.Lead != 0 || h.Since != 0)) {
+	if c.optional(h.HasHome && (h.Lead != 0 || h.Since != 0 || h.IsOnLink())) {
 		number(c, &h.Lead)
 		number(c, &h.Since)
+	}
+	if c.optional(h.IsOnLink()) {
+		layerID(&h.Linked, c)
 	}
 }
 
@@ -66,6 +81,18 @@ func (v *View) Hold(id ids.Hold) (h Hold, found bool) {
 		h.fields(&c)
 	}
 	return h, found && v.decoded(k, &c)
+}
+
+// HeldRow reads the layer or link that a hold keeps, and fails unless that is usable.
+func (v *View) HeldRow(h Hold) (Layer, error) {
+	row, found := v.LayerOrLink(h.Layer.Serial)
+	switch {
+	case !found || row.IsLink != h.IsOnLink():
+		return row, UnknownLayer
+	case !row.State.Usable():
+		return row, LayerCondemned
+	}
+	return row, nil
 }
 
 // HasHold reports whether a hold is in force.
