@@ -202,7 +202,8 @@ func (x *Sandbox) GetUndeletions() uint64 {
 // The sandbox as it is now, which for a retry may be later than the request left it.
 type SandboxResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sandbox       *Sandbox               `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"` // only `id` and `deleted`, if nothing is left of it
+	Sandbox       *Sandbox               `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`  // only `id` and `deleted`, if nothing is left of it
+	Anchors       uint32                 `protobuf:"varint,2,opt,name=anchors,proto3" json:"anchors,omitempty"` // only for a request by name: how many shards resolve names, by which the Go SDK finds the right node
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +243,13 @@ func (x *SandboxResponse) GetSandbox() *Sandbox {
 		return x.Sandbox
 	}
 	return nil
+}
+
+func (x *SandboxResponse) GetAnchors() uint32 {
+	if x != nil {
+		return x.Anchors
+	}
+	return 0
 }
 
 // Creates or forks a sandbox. A request with a new token succeeds too, if the sandbox
@@ -1195,9 +1203,10 @@ const file_sandbox_proto_rawDesc = "" +
 	"\adeleted\x18\v \x01(\bR\adeleted\x121\n" +
 	"\x15trashed_until_unix_ms\x18\f \x01(\x03R\x12trashedUntilUnixMs\x12'\n" +
 	"\x0fdeleted_unix_ms\x18\xa0\x01 \x01(\x03R\rdeletedUnixMs\x12 \n" +
-	"\vundeletions\x18F \x01(\x04R\vundeletions\"A\n" +
+	"\vundeletions\x18F \x01(\x04R\vundeletions\"[\n" +
 	"\x0fSandboxResponse\x12.\n" +
-	"\asandbox\x18\x01 \x01(\v2\x14.tidemark.v1.SandboxR\asandbox\"\xbd\x01\n" +
+	"\asandbox\x18\x01 \x01(\v2\x14.tidemark.v1.SandboxR\asandbox\x12\x18\n" +
+	"\aanchors\x18\x02 \x01(\rR\aanchors\"\xbd\x01\n" +
 	"\x14CreateSandboxRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

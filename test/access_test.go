@@ -387,6 +387,11 @@ func everyMuxCall(c *cast) {
 			"Release":        onMux(w, t.Release, &api.ReleaseRequest{Hold: f["hold"]}),
 			"DeleteSnapshot": c.deleteOnMux(t),
 			"AddForwarded":   onMux(w, t.AddForwarded, &api.AddForwardedRequest{Shard: 1 << 20}),
+			"CloseSandbox":   onMux(w, t.CloseSandbox, &api.CloseSandboxRequest{Holder: f["holder"]}),
+			"DeleteSandbox":  onMux(w, t.DeleteSandbox, &api.DeleteSandboxRequest{}),
+			"PlaceSandbox":   onMux(w, t.PlaceSandbox, &api.PlaceSandboxRequest{}),
+			"LookUpSource":   onMux(w, t.LookUpSource, &api.LookUpSourceRequest{}),
+			"LookUpHold":     onMux(w, t.LookUpHold, &api.LookUpHoldRequest{}),
 			"PinForLink":     onMux(w, t.PinForLink, &api.PinForLinkRequest{}),
 			"ReleaseLink":    onMux(w, t.ReleaseLink, &api.ReleaseLinkRequest{}),
 		} {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
@@ -32,7 +31,7 @@ func startClusterWithSandboxes(t *testing.T, engine string, secure bool) *local.
 func sandboxNameOn(namespace string, shard int) string {
 	for {
 		name := ids.SandboxName{Namespace: namespace, Own: token()}
-		if int(sandbox.Anchor(name, sandboxShards)) == shard%sandboxShards {
+		if int(name.Anchor(sandboxShards)) == shard%sandboxShards {
 			return name.String()
 		}
 	}

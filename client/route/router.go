@@ -32,6 +32,7 @@ var ErrClosed = errors.New("the client is closed")
 type Router struct {
 	tickets    tickets
 	spreader   spreader
+	anchors    atomic.Uint32 // how many shards resolve the names of sandboxes; 0 until that is known
 	http       *http.Client
 	seeds      []string
 	life       context.Context

@@ -15,16 +15,34 @@ func sandbox[Req, Resp any](m func(api.SandboxServiceClient, context.Context, *R
 	return func(c *mux.Client, ctx context.Context, req *Req) (*Resp, error) { return m(c.Sandboxes(), ctx, req) }
 }
 
-func (r *Router) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api.SandboxResponse, error) {
-	to := anyShard
-	if !ids.IsSandboxName(req.GetSandbox()) {
-		to = shardOf(req.GetSandbox())
+// anchorOf returns the shard that resolves a sandbox's name, once a node has said how many do.
+func (r *Router) anchorOf(text string) target {
+	name, malformed := ids.ParseSandboxName(text)
+	anchors := r.anchors.Load()
+	if malformed != nil || anchors == 0 {
+		return anyShard
 	}
-	return call(ctx, r, to, sandbox(api.SandboxServiceClient.GetSandbox), req)
+	return target{shard: int(name.Anchor(int(anchors)))}
+}
+
+// learnAnchors notes what a reply says about them. Their number never changes.
+func (r *Router) learnAnchors(reply *api.SandboxResponse, err error) (*api.SandboxResponse, error) {
+	if anchors := reply.GetAnchors(); anchors != 0 {
+		r.anchors.Store(anchors)
+	}
+	return reply, err
+}
+
+func (r *Router) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api.SandboxResponse, error) {
+	to := shardOf(req.GetSandbox())
+	if ids.IsSandboxName(req.GetSandbox()) {
+		to = r.anchorOf(req.GetSandbox())
+	}
+	return r.learnAnchors(call(ctx, r, to, (*mux.Client).GetSandbox, req))
 }
 
 func (r *Router) CreateSandbox(ctx context.Context, req *api.CreateSandboxRequest) (*api.SandboxResponse, error) {
-	return call(ctx, r, anyShard, sandbox(api.SandboxServiceClient.CreateSandbox), req)
+	return r.learnAnchors(call(ctx, r, r.anchorOf(req.GetName()), (*mux.Client).CreateSandbox, req))
 }
 
 func (r *Router) ListSandboxes(ctx context.Context, req *api.ListSandboxesRequest) (*api.ListSandboxesResponse, error) {
@@ -36,11 +54,11 @@ func (r *Router) ListCheckpoints(ctx context.Context, req *api.ListCheckpointsRe
 }
 
 func (r *Router) ConfirmSandbox(ctx context.Context, req *api.ConfirmSandboxRequest) (*api.ConfirmSandboxResponse, error) {
-	return call(ctx, r, shardOf(req.GetSandbox()).in(storeCalls), sandbox(api.SandboxServiceClient.ConfirmSandbox), req)
+	return call(ctx, r, shardOf(req.GetSandbox()).in(storeCalls), (*mux.Client).ConfirmSandbox, req)
 }
 
 func (r *Router) CloseSandbox(ctx context.Context, req *api.CloseSandboxRequest) (*api.CloseSandboxResponse, error) {
-	return call(ctx, r, shardOf(req.GetSandbox()), sandbox(api.SandboxServiceClient.CloseSandbox), req)
+	return call(ctx, r, shardOf(req.GetSandbox()), (*mux.Client).CloseSandbox, req)
 }
 
 func (r *Router) RollBackSandbox(ctx context.Context, req *api.RollBackSandboxRequest) (*api.SandboxResponse, error) {
@@ -52,7 +70,7 @@ func (r *Router) SetSandboxExpiry(ctx context.Context, req *api.SetSandboxExpiry
 }
 
 func (r *Router) DeleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest) (*api.SandboxResponse, error) {
-	return call(ctx, r, shardOf(req.GetSandbox()), sandbox(api.SandboxServiceClient.DeleteSandbox), req)
+	return call(ctx, r, shardOf(req.GetSandbox()), (*mux.Client).DeleteSandbox, req)
 }
 
 func (r *Router) UndeleteSandbox(ctx context.Context, req *api.UndeleteSandboxRequest) (*api.SandboxResponse, error) {

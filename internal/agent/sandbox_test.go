@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	anchors "github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -28,7 +27,7 @@ func withSandboxes(c *config.Node) {
 func nameAwayFrom(id string) string {
 	taken, _ := ids.ShardOf(id)
 	for {
-		if name := (ids.SandboxName{Namespace: "ml", Own: ids.NewToken().String()}); anchors.Anchor(name, sandboxShards) != taken {
+		if name := (ids.SandboxName{Namespace: "ml", Own: ids.NewToken().String()}); name.Anchor(sandboxShards) != taken {
 			return name.String()
 		}
 	}

@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"regexp"
 	"strings"
@@ -39,4 +40,18 @@ func ParseSandboxName(s string) (SandboxName, error) {
 		return SandboxName{}, fmt.Errorf(`%.64q is not like "acme/box"; give a namespace, a slash, and up to %d letters, digits and "_.-"`, s, maxName)
 	}
 	return SandboxName{Namespace: parts[1], Own: parts[2]}, nil
+}
+
+// Anchor returns the shard that a name belongs to among so many. It is the jump hash of Lamping and Veach:
+// with more shards, a name either stays where it is or moves to one of the new ones. It must never change.
+func (n SandboxName) Anchor(shards int) Shard {
+	sum := sha256.Sum256([]byte(n.String()))
+	random := be.Uint64(sum[:])
+	var chosen uint64
+	for next := uint64(0); next < uint64(shards); {
+		chosen = next
+		random = random*2862933555777941757 + 1
+		next = (chosen + 1) << 31 / (random>>33 + 1)
+	}
+	return Shard(chosen)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
 )
@@ -19,7 +18,7 @@ func (r *Router) anchorOf(ctx context.Context, field, text string) (anchor, anch
 		return 0, 0, api.Errorf(api.InvalidArgument, "%s: %v", field, err)
 	}
 	if r.anchors.Load() == 0 {
-		likely := sandbox.Anchor(name, r.countShardsInUse())
+		likely := name.Anchor(r.countShardsInUse())
 		count, err := r.Peers().CountAnchors(ctx, &api.CountAnchorsRequest{Shard: uint32(likely)})
 		if err != nil && likely != 0 {
 			count, err = r.Peers().CountAnchors(ctx, &api.CountAnchorsRequest{})
@@ -30,7 +29,7 @@ func (r *Router) anchorOf(ctx context.Context, field, text string) (anchor, anch
 		r.anchors.Store(count.Shards)
 	}
 	anchors = r.anchors.Load()
-	return uint32(sandbox.Anchor(name, int(anchors))), anchors, nil
+	return uint32(name.Anchor(int(anchors))), anchors, nil
 }
 
 func (c calls) CreateSandbox(ctx context.Context, req *api.CreateSandboxRequest) (*api.SandboxResponse, error) {
@@ -38,7 +37,7 @@ func (c calls) CreateSandbox(ctx context.Context, req *api.CreateSandboxRequest)
 	if err != nil {
 		return nil, err
 	}
-	return c.Peers().PlaceSandbox(ctx, &api.PlaceSandboxRequest{Shard: anchor, Request: req, Anchors: anchors})
+	return c.withAnchors(c.PlaceSandbox(ctx, &api.PlaceSandboxRequest{Shard: anchor, Request: req, Anchors: anchors}))
 }
 
 func (c calls) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api.SandboxResponse, error) {
@@ -49,7 +48,15 @@ func (c calls) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	return c.Peers().FindSandbox(ctx, &api.FindSandboxRequest{Shard: anchor, Request: req})
+	return c.withAnchors(c.FindSandbox(ctx, &api.FindSandboxRequest{Shard: anchor, Request: req}))
+}
+
+func (r *Router) withAnchors(reply *api.SandboxResponse, err error) (*api.SandboxResponse, error) {
+	if err != nil {
+		return nil, err
+	}
+	reply.Anchors = r.anchors.Load()
+	return reply, nil
 }
 
 func (c calls) ListSandboxes(ctx context.Context, req *api.ListSandboxesRequest) (*api.ListSandboxesResponse, error) {

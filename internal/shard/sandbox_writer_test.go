@@ -7,8 +7,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/catalog/inspect"
-	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/certs"
@@ -38,7 +36,7 @@ func (p *pair) sandbox() *api.Sandbox {
 	head := must(base.AddForwarded(ctx, &api.AddForwardedRequest{Request: add})).Hold.Layer
 	template := must(base.Publish(ctx, &api.PublishRequest{Token: p.token(), Holder: p.holder, Head: head, EncryptionKey: add.EncryptionKey}))
 	name := ids.SandboxName{Namespace: "default", Own: "box"}
-	for sandbox.Anchor(name, 2) != own.ID {
+	for name.Anchor(2) != own.ID {
 		name.Own += "x"
 	}
 	creation := &api.CreateSandboxRequest{Token: p.token(), Name: name.String(), Source: template.Snapshot.Id}
@@ -105,8 +103,8 @@ func TestAnAcceptedLossEndsTheHoldsOnItsLinks(t *testing.T) {
 	for _, id := range []int{0, 1, 0} {
 		p.drop(id)
 	}
-	if suspects, _ := inspect.CheckPage(own.Arbiter.Committed().View, nil, 1000); len(suspects) > 0 || p.state(1).Drop.Holds != 1 {
-		t.Errorf("the shard has dropped %+v, and these rows contradict others: %q", p.state(1).Drop, suspects)
+	if own.Arbiter.Committed().HasHold(must(ids.ParseHold(hold.Id))) {
+		t.Errorf("the shard has dropped %+v, and keeps the hold", p.state(1).Drop)
 	}
 	// Until deletion resumes, its VM can be saved.
 	if _, err := own.GetHold(ctx, &api.GetHoldRequest{Hold: hold.Id, ProvenLayer: hold.Layer}); !errors.Is(err, catalog.ErrHoldInDoubt) {

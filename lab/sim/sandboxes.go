@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/task"
-	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
 )
@@ -184,7 +183,7 @@ func (w *world) removeSandboxes() {
 }
 
 func (w *world) anchorOf(name ids.SandboxName) ids.Shard {
-	return sandbox.Anchor(name, int(w.sandboxChecker.anchors))
+	return name.Anchor(int(w.sandboxChecker.anchors))
 }
 
 // sandboxTasks returns a node's background work for sandboxes, if the schedule has any.

@@ -121,7 +121,7 @@ func (m *mender) anchor(tx *catalog.Tx, box *schema.Sandbox) {
 
 // claimName points a name at a shard, unless it leads to a sandbox elsewhere.
 func (m *mender) claimName(tx *catalog.Tx, name ids.SandboxName) bool {
-	anchor, exists := m.shard(sandbox.Anchor(name, int(sandbox.Anchors(&m.shards[0].View).Count)))
+	anchor, exists := m.shard(name.Anchor(int(sandbox.Anchors(&m.shards[0].View).Count)))
 	if !exists {
 		tx.FailDamaged(schema.Table(schema.TableAnchor))
 		return false

@@ -1,8 +1,6 @@
 package sandbox
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -14,20 +12,6 @@ import (
 // A name is resolved on its anchor, which a hash chooses among the shards that were in use when sandboxes were first
 // used. A new sandbox goes where the same hash leads among those in use today. That is its anchor, or else a shard that
 // has come into use since. In the second case the anchor first commits a pointer, which outlasts the sandbox.
-
-// Anchor returns the shard that a name belongs to among so many. It is the jump hash of Lamping and Veach:
-// with more shards, a name either stays where it is or moves to one of the new ones. It must never change.
-func Anchor(name ids.SandboxName, shards int) ids.Shard {
-	sum := sha256.Sum256([]byte(name.String()))
-	random := binary.BigEndian.Uint64(sum[:])
-	var chosen uint64
-	for next := uint64(0); next < uint64(shards); {
-		chosen = next
-		random = random*2862933555777941757 + 1
-		next = (chosen + 1) << 31 / (random>>33 + 1)
-	}
-	return ids.Shard(chosen)
-}
 
 // Anchors reads the number of anchors, which is 0 if this shard has yet to learn it.
 func Anchors(v *schema.View) (anchors schema.Anchors) {
@@ -90,7 +74,7 @@ func place(tx *catalog.Tx, name ids.SandboxName, token ids.Token) error {
 		return Elsewhere{Shard: pointer.Shard, OnlyRetry: true}
 	}
 	if !found {
-		pointer.Shard = Anchor(name, max(policy.ShardsInUse(&tx.Tx), int(Anchors(&tx.View).Count)))
+		pointer.Shard = name.Anchor(max(policy.ShardsInUse(&tx.Tx), int(Anchors(&tx.View).Count)))
 		if pointer.Shard == tx.Shard || !IsVacant(&tx.View, name) {
 			return nil
 		}

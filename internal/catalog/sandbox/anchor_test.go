@@ -47,7 +47,7 @@ func newAnchor(t *testing.T) (*catalog.Tx, ids.SandboxName) {
 	catalogtest.Own(tx)
 	registry.Found(tx, "secret", 1)
 	for i := 0; ; i++ {
-		if name := (ids.SandboxName{Namespace: "acme", Own: fmt.Sprint(i)}); Anchor(name, 2) == 1 {
+		if name := (ids.SandboxName{Namespace: "acme", Own: fmt.Sprint(i)}); name.Anchor(2) == 1 {
 			return tx, name
 		}
 	}
@@ -70,7 +70,7 @@ func want(t *testing.T, what string, got, wanted error) {
 func TestTheHashNeverChanges(t *testing.T) {
 	var got []ids.Shard
 	for _, shards := range []int{1, 4, 18, 180, ids.MaxShards} {
-		got = append(got, Anchor(ids.SandboxName{Namespace: "acme", Own: "box"}, shards))
+		got = append(got, ids.SandboxName{Namespace: "acme", Own: "box"}.Anchor(shards))
 	}
 	if wanted := []ids.Shard{0, 0, 17, 94, 1984}; !slices.Equal(got, wanted) {
 		t.Errorf("got %v, want %v", got, wanted)
@@ -82,7 +82,7 @@ func TestNamesSpreadEvenlyAndMoveOnlyToNewShards(t *testing.T) {
 	var counts [shards]int
 	for i := range shards * each {
 		name := ids.SandboxName{Namespace: "acme", Own: fmt.Sprint(i)}
-		before, after := Anchor(name, shards), Anchor(name, shards+3)
+		before, after := name.Anchor(shards), name.Anchor(shards+3)
 		if after != before && after < shards {
 			t.Fatalf("%v moves from shard %d to %d", name, before, after)
 		}

@@ -80,7 +80,7 @@ var errSourceMoved = errors.New("the sandbox that is being forked has moved on; 
 // Create makes a sandbox, which counts against its namespace's quota as one snapshot. The error may be Elsewhere or NeedLink.
 func Create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (schema.Sandbox, error) {
 	LearnAnchors(tx, req.Anchors)
-	if Anchor(req.Name, req.Anchors) == tx.Shard {
+	if req.Name.Anchor(req.Anchors) == tx.Shard {
 		if err := place(tx, req.Name, req.Token); err != nil {
 			return schema.Sandbox{}, err
 		}

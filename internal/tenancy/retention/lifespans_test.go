@@ -18,7 +18,7 @@ const day = 24 * time.Hour
 func (c *testCluster) create(name string, ttl time.Duration) (*api.Sandbox, error) {
 	create := &api.CreateSandboxRequest{Token: c.token(0), Name: "default/" + name, TtlMs: ttl.Milliseconds()}
 	anchors := must(c.CountAnchors(c.t.Context(), nil)).Shards
-	anchor := sandbox.Anchor(must(ids.ParseSandboxName(create.Name)), int(anchors))
+	anchor := must(ids.ParseSandboxName(create.Name)).Anchor(int(anchors))
 	reply, err := c.PlaceSandbox(c.t.Context(), &api.PlaceSandboxRequest{Shard: uint32(anchor), Request: create, Anchors: anchors})
 	return reply.GetSandbox(), err
 }

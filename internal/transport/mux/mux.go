@@ -52,6 +52,16 @@ const (
 	answerRollCall
 	ridingRelease // a release whose success waits for another reply
 	getHold
+	createSandbox
+	getSandbox
+	confirmSandbox
+	closeSandbox
+	deleteSandbox
+	placeSandbox
+	findSandbox
+	lookUpSource
+	lookUpHold
+	lookUpAge
 	methods
 )
 

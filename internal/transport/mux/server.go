@@ -25,6 +25,7 @@ import (
 // Services are what a node answers calls with.
 type Services interface {
 	api.RepositoryServiceHandler
+	api.SandboxServiceHandler
 	api.PeerServiceHandler
 }
 
@@ -101,6 +102,16 @@ func NewHandler(s Services, wrap Wrapper) *Handler {
 		answerRollCall: serve(api.RepositoryServiceAnswerRollCallProcedure, s.AnswerRollCall),
 		getName:        serve(api.RepositoryServiceGetNameProcedure, s.GetName),
 		getTopology:    serve(api.RepositoryServiceGetTopologyProcedure, s.GetTopology),
+		createSandbox:  serve(api.SandboxServiceCreateSandboxProcedure, s.CreateSandbox),
+		getSandbox:     serve(api.SandboxServiceGetSandboxProcedure, s.GetSandbox),
+		confirmSandbox: serve(api.SandboxServiceConfirmSandboxProcedure, s.ConfirmSandbox),
+		closeSandbox:   serve(api.SandboxServiceCloseSandboxProcedure, s.CloseSandbox),
+		deleteSandbox:  serve(api.SandboxServiceDeleteSandboxProcedure, s.DeleteSandbox),
+		placeSandbox:   serve(api.PeerServicePlaceSandboxProcedure, s.PlaceSandbox),
+		findSandbox:    serve(api.PeerServiceFindSandboxProcedure, s.FindSandbox),
+		lookUpSource:   serve(api.PeerServiceLookUpSourceProcedure, s.LookUpSource),
+		lookUpHold:     serve(api.PeerServiceLookUpHoldProcedure, s.LookUpHold),
+		lookUpAge:      serve(api.PeerServiceLookUpAgeProcedure, s.LookUpAge),
 	}}
 }
 

@@ -39,6 +39,7 @@ type Server struct {
 	api.UnimplementedRepositoryServiceHandler
 	api.UnimplementedAdminServiceHandler
 	api.UnimplementedPeerServiceHandler
+	api.UnimplementedSandboxServiceHandler
 
 	url     string
 	db      *pgxpool.Pool

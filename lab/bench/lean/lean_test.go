@@ -27,6 +27,7 @@ var chain = []forest.Layer{
 type puppet struct {
 	api.UnimplementedRepositoryServiceHandler
 	api.UnimplementedPeerServiceHandler
+	api.UnimplementedSandboxServiceHandler
 	lie func(*api.PinRequest, *api.PinResponse) error
 }
 

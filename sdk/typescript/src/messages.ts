@@ -1696,6 +1696,8 @@ export interface SandboxCheckpoint {
 export interface SandboxResponse {
   /** only `id` and `deleted`, if nothing is left of it */
   sandbox?: Sandbox;
+  /** only for a request by name: how many shards resolve names, by which the Go SDK finds the right node */
+  anchors: number;
 }
 
 /** Has the agent take checkpoints by itself, through its restarts, until the volume is closed. It skips one if the

@@ -1191,6 +1191,7 @@ const schema: Schema = {
   },
   SandboxResponse: {
     sandbox: { type: "Sandbox", shape: "optional" },
+    anchors: { type: "number" },
   },
   ScheduleCheckpointsRequest: {
     checkpoint: { type: "CheckpointVolumeRequest", shape: "optional" },

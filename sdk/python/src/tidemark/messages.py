@@ -1816,6 +1816,8 @@ class SandboxResponse:
     """The sandbox as it is now, which for a retry may be later than the request left it."""
     sandbox: Sandbox | None = None
     """only `id` and `deleted`, if nothing is left of it"""
+    anchors: int = 0
+    """only for a request by name: how many shards resolve names, by which the Go SDK finds the right node"""
 
 
 @dataclass(frozen=True, kw_only=True)
