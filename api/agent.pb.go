@@ -220,6 +220,10 @@ type OpenVolumeRequest struct {
 	// The request needs a token. This field and the next may be left out if the grant has them.
 	Sandbox  string `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
 	TakeOver uint64 `protobuf:"varint,62,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"` // the generation of the sandbox's present writer, to depose it
+	// A snapshot or a sandbox, by its ID or its name. `sandbox` is then a name, and is first created from this, as by
+	// CreateSandbox. That takes half as long as the two calls. This field and the next may be left out if the grant has them.
+	Source string `protobuf:"bytes,40,opt,name=source,proto3" json:"source,omitempty"`
+	TtlMs  int64  `protobuf:"varint,41,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // only with `source`; as in CreateSandboxRequest
 	// Answers only once the place is promised. After `unavailable`, the volume may be open, so repeat the call or close it.
 	// For why it is off, see --durable in internal/cli/volume_open.go.
 	Durable       bool `protobuf:"varint,160,opt,name=durable,proto3" json:"durable,omitempty"`
@@ -337,6 +341,20 @@ func (x *OpenVolumeRequest) GetSandbox() string {
 func (x *OpenVolumeRequest) GetTakeOver() uint64 {
 	if x != nil {
 		return x.TakeOver
+	}
+	return 0
+}
+
+func (x *OpenVolumeRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *OpenVolumeRequest) GetTtlMs() int64 {
+	if x != nil {
+		return x.TtlMs
 	}
 	return 0
 }
@@ -2169,7 +2187,7 @@ const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf0\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9f\x03\n" +
 	"\x11OpenVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1b\n" +
@@ -2183,7 +2201,9 @@ const file_agent_proto_rawDesc = "" +
 	"\x05token\x18\x17 \x01(\tR\x05token\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x18 \x01(\x03R\rstartedUnixMs\x12\x18\n" +
 	"\asandbox\x18= \x01(\tR\asandbox\x12\x1b\n" +
-	"\ttake_over\x18> \x01(\x04R\btakeOver\x12\x19\n" +
+	"\ttake_over\x18> \x01(\x04R\btakeOver\x12\x16\n" +
+	"\x06source\x18( \x01(\tR\x06source\x12\x15\n" +
+	"\x06ttl_ms\x18) \x01(\x03R\x05ttlMs\x12\x19\n" +
 	"\adurable\x18\xa0\x01 \x01(\bR\adurableB\t\n" +
 	"\a_memory\"A\n" +
 	"\x12OpenVolumeResponse\x12+\n" +

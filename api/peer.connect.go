@@ -61,6 +61,9 @@ const (
 	// PeerServiceLookUpSourceProcedure is the fully-qualified name of the PeerService's LookUpSource
 	// RPC.
 	PeerServiceLookUpSourceProcedure = "/tidemark.v1.PeerService/LookUpSource"
+	// PeerServiceOpenNewSandboxProcedure is the fully-qualified name of the PeerService's
+	// OpenNewSandbox RPC.
+	PeerServiceOpenNewSandboxProcedure = "/tidemark.v1.PeerService/OpenNewSandbox"
 	// PeerServicePinBaseProcedure is the fully-qualified name of the PeerService's PinBase RPC.
 	PeerServicePinBaseProcedure = "/tidemark.v1.PeerService/PinBase"
 	// PeerServiceCountShardsProcedure is the fully-qualified name of the PeerService's CountShards RPC.
@@ -205,6 +208,7 @@ type PeerServiceClient interface {
 	FindVacantNames(context.Context, *FindVacantNamesRequest) (*FindVacantNamesResponse, error)
 	ListShardSandboxes(context.Context, *ListShardSandboxesRequest) (*ListSandboxesResponse, error)
 	LookUpSource(context.Context, *LookUpSourceRequest) (*SandboxSource, error)
+	OpenNewSandbox(context.Context, *OpenNewSandboxRequest) (*PinResponse, error)
 	PinBase(context.Context, *PinBaseRequest) (*PinResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
@@ -327,6 +331,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceLookUpSourceProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("LookUpSource")),
+			connect.WithClientOptions(opts...),
+		),
+		openNewSandbox: connect.NewClient[OpenNewSandboxRequest, PinResponse](
+			httpClient,
+			baseURL+PeerServiceOpenNewSandboxProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("OpenNewSandbox")),
 			connect.WithClientOptions(opts...),
 		),
 		pinBase: connect.NewClient[PinBaseRequest, PinResponse](
@@ -650,6 +660,7 @@ type peerServiceClient struct {
 	findVacantNames       *connect.Client[FindVacantNamesRequest, FindVacantNamesResponse]
 	listShardSandboxes    *connect.Client[ListShardSandboxesRequest, ListSandboxesResponse]
 	lookUpSource          *connect.Client[LookUpSourceRequest, SandboxSource]
+	openNewSandbox        *connect.Client[OpenNewSandboxRequest, PinResponse]
 	pinBase               *connect.Client[PinBaseRequest, PinResponse]
 	countShards           *connect.Client[CountShardsRequest, CountShardsResponse]
 	compareLoads          *connect.Client[ShardLoad, CompareLoadsResponse]
@@ -787,6 +798,15 @@ func (c *peerServiceClient) ListShardSandboxes(ctx context.Context, req *ListSha
 // LookUpSource calls tidemark.v1.PeerService.LookUpSource.
 func (c *peerServiceClient) LookUpSource(ctx context.Context, req *LookUpSourceRequest) (*SandboxSource, error) {
 	response, err := c.lookUpSource.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// OpenNewSandbox calls tidemark.v1.PeerService.OpenNewSandbox.
+func (c *peerServiceClient) OpenNewSandbox(ctx context.Context, req *OpenNewSandboxRequest) (*PinResponse, error) {
+	response, err := c.openNewSandbox.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1264,6 +1284,7 @@ type PeerServiceHandler interface {
 	FindVacantNames(context.Context, *FindVacantNamesRequest) (*FindVacantNamesResponse, error)
 	ListShardSandboxes(context.Context, *ListShardSandboxesRequest) (*ListSandboxesResponse, error)
 	LookUpSource(context.Context, *LookUpSourceRequest) (*SandboxSource, error)
+	OpenNewSandbox(context.Context, *OpenNewSandboxRequest) (*PinResponse, error)
 	PinBase(context.Context, *PinBaseRequest) (*PinResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
@@ -1382,6 +1403,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceLookUpSourceProcedure,
 		svc.LookUpSource,
 		connect.WithSchema(peerServiceMethods.ByName("LookUpSource")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceOpenNewSandboxHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceOpenNewSandboxProcedure,
+		svc.OpenNewSandbox,
+		connect.WithSchema(peerServiceMethods.ByName("OpenNewSandbox")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServicePinBaseHandler := connect.NewUnaryHandlerSimple(
@@ -1712,6 +1739,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceListShardSandboxesHandler.ServeHTTP(w, r)
 		case PeerServiceLookUpSourceProcedure:
 			peerServiceLookUpSourceHandler.ServeHTTP(w, r)
+		case PeerServiceOpenNewSandboxProcedure:
+			peerServiceOpenNewSandboxHandler.ServeHTTP(w, r)
 		case PeerServicePinBaseProcedure:
 			peerServicePinBaseHandler.ServeHTTP(w, r)
 		case PeerServiceCountShardsProcedure:
@@ -1861,6 +1890,10 @@ func (UnimplementedPeerServiceHandler) ListShardSandboxes(context.Context, *List
 
 func (UnimplementedPeerServiceHandler) LookUpSource(context.Context, *LookUpSourceRequest) (*SandboxSource, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.LookUpSource is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) OpenNewSandbox(context.Context, *OpenNewSandboxRequest) (*PinResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.OpenNewSandbox is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) PinBase(context.Context, *PinBaseRequest) (*PinResponse, error) {

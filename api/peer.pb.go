@@ -6243,7 +6243,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
-	"\x0fLIVENESS_SILENT\x10\x022\xa5'\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\xf5'\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -6255,7 +6255,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vFindSandbox\x12\x1f.tidemark.v1.FindSandboxRequest\x1a\x1c.tidemark.v1.SandboxResponse\x12\\\n" +
 	"\x0fFindVacantNames\x12#.tidemark.v1.FindVacantNamesRequest\x1a$.tidemark.v1.FindVacantNamesResponse\x12`\n" +
 	"\x12ListShardSandboxes\x12&.tidemark.v1.ListShardSandboxesRequest\x1a\".tidemark.v1.ListSandboxesResponse\x12L\n" +
-	"\fLookUpSource\x12 .tidemark.v1.LookUpSourceRequest\x1a\x1a.tidemark.v1.SandboxSource\x12@\n" +
+	"\fLookUpSource\x12 .tidemark.v1.LookUpSourceRequest\x1a\x1a.tidemark.v1.SandboxSource\x12N\n" +
+	"\x0eOpenNewSandbox\x12\".tidemark.v1.OpenNewSandboxRequest\x1a\x18.tidemark.v1.PinResponse\x12@\n" +
 	"\aPinBase\x12\x1b.tidemark.v1.PinBaseRequest\x1a\x18.tidemark.v1.PinResponse\x12P\n" +
 	"\vCountShards\x12\x1f.tidemark.v1.CountShardsRequest\x1a .tidemark.v1.CountShardsResponse\x12I\n" +
 	"\fCompareLoads\x12\x16.tidemark.v1.ShardLoad\x1a!.tidemark.v1.CompareLoadsResponse\x12J\n" +
@@ -6455,27 +6456,28 @@ var file_peer_proto_goTypes = []any{
 	(*FindVacantNamesRequest)(nil),       // 128: tidemark.v1.FindVacantNamesRequest
 	(*ListShardSandboxesRequest)(nil),    // 129: tidemark.v1.ListShardSandboxesRequest
 	(*LookUpSourceRequest)(nil),          // 130: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 131: tidemark.v1.PinBaseRequest
-	(*ReportDoubtRequest)(nil),           // 132: tidemark.v1.ReportDoubtRequest
-	(*VoidLinksRequest)(nil),             // 133: tidemark.v1.VoidLinksRequest
-	(*SetNameRequest)(nil),               // 134: tidemark.v1.SetNameRequest
-	(*AddLayersResponse)(nil),            // 135: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 136: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 137: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 138: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 139: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 140: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 141: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 142: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 143: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 144: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 145: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 146: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 147: tidemark.v1.DeleteSnapshotResponse
-	(*SetNameResponse)(nil),              // 148: tidemark.v1.SetNameResponse
-	(*ListHoldsResponse)(nil),            // 149: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 150: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 151: tidemark.v1.ListNamespacesResponse
+	(*OpenNewSandboxRequest)(nil),        // 131: tidemark.v1.OpenNewSandboxRequest
+	(*PinBaseRequest)(nil),               // 132: tidemark.v1.PinBaseRequest
+	(*ReportDoubtRequest)(nil),           // 133: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 134: tidemark.v1.VoidLinksRequest
+	(*SetNameRequest)(nil),               // 135: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 136: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 137: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 138: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 139: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 140: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 141: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 142: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 143: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 144: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 145: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 146: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 147: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 148: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 149: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 150: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 151: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 152: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
 	103, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
@@ -6534,120 +6536,122 @@ var file_peer_proto_depIdxs = []int32{
 	128, // 53: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
 	129, // 54: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
 	130, // 55: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	131, // 56: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	13,  // 57: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	15,  // 58: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	18,  // 59: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	24,  // 60: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	26,  // 61: tidemark.v1.PeerService.CloseHolder:input_type -> tidemark.v1.CloseHolderRequest
-	20,  // 62: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
-	22,  // 63: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
-	28,  // 64: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	75,  // 65: tidemark.v1.PeerService.HearHosts:input_type -> tidemark.v1.HearHostsRequest
-	55,  // 66: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	132, // 67: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
-	133, // 68: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
-	10,  // 69: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 70: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	30,  // 71: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
-	32,  // 72: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
-	34,  // 73: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
-	36,  // 74: tidemark.v1.PeerService.FindLink:input_type -> tidemark.v1.FindLinkRequest
-	38,  // 75: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
-	41,  // 76: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	43,  // 77: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	40,  // 78: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	45,  // 79: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	48,  // 80: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	50,  // 81: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	52,  // 82: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 83: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 84: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 85: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	53,  // 86: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	53,  // 87: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	109, // 88: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	57,  // 89: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	134, // 90: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
-	58,  // 91: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	65,  // 92: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	67,  // 93: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	69,  // 94: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	71,  // 95: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	81,  // 96: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	73,  // 97: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	79,  // 98: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	83,  // 99: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	86,  // 100: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	88,  // 101: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	98,  // 102: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	97,  // 103: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	95,  // 104: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
-	89,  // 105: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
-	94,  // 106: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
-	135, // 107: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 108: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	136, // 109: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	137, // 110: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 111: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	138, // 112: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	138, // 113: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	139, // 114: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	140, // 115: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	141, // 116: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	136, // 117: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 118: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	17,  // 119: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	19,  // 120: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	25,  // 121: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	27,  // 122: tidemark.v1.PeerService.CloseHolder:output_type -> tidemark.v1.CloseHolderResponse
-	21,  // 123: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
-	23,  // 124: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
-	29,  // 125: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	76,  // 126: tidemark.v1.PeerService.HearHosts:output_type -> tidemark.v1.HearHostsResponse
-	56,  // 127: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	142, // 128: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	143, // 129: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	144, // 130: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 131: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	31,  // 132: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
-	33,  // 133: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
-	35,  // 134: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
-	37,  // 135: tidemark.v1.PeerService.FindLink:output_type -> tidemark.v1.FindLinkResponse
-	39,  // 136: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
-	42,  // 137: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	44,  // 138: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	145, // 139: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	46,  // 140: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	49,  // 141: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	51,  // 142: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	146, // 143: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	116, // 144: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	116, // 145: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 146: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	54,  // 147: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	54,  // 148: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	147, // 149: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	147, // 150: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	148, // 151: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
-	61,  // 152: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	66,  // 153: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	68,  // 154: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	70,  // 155: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	72,  // 156: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	82,  // 157: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	74,  // 158: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	80,  // 159: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	85,  // 160: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	87,  // 161: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	149, // 162: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	150, // 163: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	151, // 164: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	96,  // 165: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
-	90,  // 166: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
-	92,  // 167: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
-	107, // [107:168] is the sub-list for method output_type
-	46,  // [46:107] is the sub-list for method input_type
+	131, // 56: tidemark.v1.PeerService.OpenNewSandbox:input_type -> tidemark.v1.OpenNewSandboxRequest
+	132, // 57: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 58: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 59: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	18,  // 60: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	24,  // 61: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	26,  // 62: tidemark.v1.PeerService.CloseHolder:input_type -> tidemark.v1.CloseHolderRequest
+	20,  // 63: tidemark.v1.PeerService.CopyNames:input_type -> tidemark.v1.CopyNamesRequest
+	22,  // 64: tidemark.v1.PeerService.ReadNameCopy:input_type -> tidemark.v1.ReadNameCopyRequest
+	28,  // 65: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	75,  // 66: tidemark.v1.PeerService.HearHosts:input_type -> tidemark.v1.HearHostsRequest
+	55,  // 67: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	133, // 68: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	134, // 69: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 70: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 71: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	30,  // 72: tidemark.v1.PeerService.DropDependents:input_type -> tidemark.v1.DropDependentsRequest
+	32,  // 73: tidemark.v1.PeerService.CountLosses:input_type -> tidemark.v1.CountLossesRequest
+	34,  // 74: tidemark.v1.PeerService.RepeatRequests:input_type -> tidemark.v1.RepeatRequestsRequest
+	36,  // 75: tidemark.v1.PeerService.FindLink:input_type -> tidemark.v1.FindLinkRequest
+	38,  // 76: tidemark.v1.PeerService.RecallHolder:input_type -> tidemark.v1.RecallHolderRequest
+	41,  // 77: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	43,  // 78: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	40,  // 79: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	45,  // 80: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	48,  // 81: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	50,  // 82: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	52,  // 83: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 84: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 85: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 86: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	53,  // 87: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	53,  // 88: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	109, // 89: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	57,  // 90: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	135, // 91: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	58,  // 92: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	65,  // 93: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	67,  // 94: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	69,  // 95: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	71,  // 96: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	81,  // 97: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	73,  // 98: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	79,  // 99: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	83,  // 100: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	86,  // 101: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	88,  // 102: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	98,  // 103: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	97,  // 104: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	95,  // 105: tidemark.v1.PeerService.ListShardEvents:input_type -> tidemark.v1.ListShardEventsRequest
+	89,  // 106: tidemark.v1.PeerService.PlanShardDeletion:input_type -> tidemark.v1.PlanShardDeletionRequest
+	94,  // 107: tidemark.v1.PeerService.FindEventPlace:input_type -> tidemark.v1.FindEventPlaceRequest
+	136, // 108: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 109: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	137, // 110: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	138, // 111: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 112: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	139, // 113: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	139, // 114: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	140, // 115: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	141, // 116: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	142, // 117: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	137, // 118: tidemark.v1.PeerService.OpenNewSandbox:output_type -> tidemark.v1.PinResponse
+	137, // 119: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 120: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	17,  // 121: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	19,  // 122: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	25,  // 123: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	27,  // 124: tidemark.v1.PeerService.CloseHolder:output_type -> tidemark.v1.CloseHolderResponse
+	21,  // 125: tidemark.v1.PeerService.CopyNames:output_type -> tidemark.v1.CopyNamesResponse
+	23,  // 126: tidemark.v1.PeerService.ReadNameCopy:output_type -> tidemark.v1.ReadNameCopyResponse
+	29,  // 127: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	76,  // 128: tidemark.v1.PeerService.HearHosts:output_type -> tidemark.v1.HearHostsResponse
+	56,  // 129: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	143, // 130: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	144, // 131: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	145, // 132: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 133: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	31,  // 134: tidemark.v1.PeerService.DropDependents:output_type -> tidemark.v1.DropDependentsResponse
+	33,  // 135: tidemark.v1.PeerService.CountLosses:output_type -> tidemark.v1.CountLossesResponse
+	35,  // 136: tidemark.v1.PeerService.RepeatRequests:output_type -> tidemark.v1.RepeatRequestsResponse
+	37,  // 137: tidemark.v1.PeerService.FindLink:output_type -> tidemark.v1.FindLinkResponse
+	39,  // 138: tidemark.v1.PeerService.RecallHolder:output_type -> tidemark.v1.RecallHolderResponse
+	42,  // 139: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	44,  // 140: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	146, // 141: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	46,  // 142: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	49,  // 143: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	51,  // 144: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	147, // 145: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	116, // 146: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	116, // 147: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 148: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	54,  // 149: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	54,  // 150: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	148, // 151: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	148, // 152: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	149, // 153: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	61,  // 154: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	66,  // 155: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	68,  // 156: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	70,  // 157: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	72,  // 158: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	82,  // 159: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	74,  // 160: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	80,  // 161: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	85,  // 162: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	87,  // 163: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	150, // 164: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	151, // 165: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	152, // 166: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	96,  // 167: tidemark.v1.PeerService.ListShardEvents:output_type -> tidemark.v1.ListShardEventsResponse
+	90,  // 168: tidemark.v1.PeerService.PlanShardDeletion:output_type -> tidemark.v1.PlanShardDeletionResponse
+	92,  // 169: tidemark.v1.PeerService.FindEventPlace:output_type -> tidemark.v1.EventPlace
+	108, // [108:170] is the sub-list for method output_type
+	46,  // [46:108] is the sub-list for method input_type
 	46,  // [46:46] is the sub-list for extension type_name
 	46,  // [46:46] is the sub-list for extension extendee
 	0,   // [0:46] is the sub-list for field type_name

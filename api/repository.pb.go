@@ -2007,6 +2007,67 @@ func (*FenceHostsResponse) Descriptor() ([]byte, []int) {
 	return file_repository_proto_rawDescGZIP(), []int{20}
 }
 
+// These are as in CreateSandboxRequest. A grant for the request names all three.
+type NewSandbox struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Source        string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"` // required
+	TtlMs         int64                  `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewSandbox) Reset() {
+	*x = NewSandbox{}
+	mi := &file_repository_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewSandbox) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewSandbox) ProtoMessage() {}
+
+func (x *NewSandbox) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewSandbox.ProtoReflect.Descriptor instead.
+func (*NewSandbox) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *NewSandbox) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NewSandbox) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *NewSandbox) GetTtlMs() int64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
 // Pin is a low-level call. Its caller must release the hold, and replace it if a salvage loses it, as "After a
 // recovery" in docs/how-to/api.md says. To read a snapshot, open a volume or use the Go SDK's Hold, which do both.
 type PinRequest struct {
@@ -2018,6 +2079,7 @@ type PinRequest struct {
 	//	*PinRequest_Snapshot
 	//	*PinRequest_Layer
 	//	*PinRequest_Sandbox
+	//	*PinRequest_NewSandbox
 	Target      isPinRequest_Target `protobuf_oneof:"target"`
 	TakeOver    uint64              `protobuf:"varint,62,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`          // the generation of the sandbox's present writer, to depose it
 	SandboxName string              `protobuf:"bytes,105,opt,name=sandbox_name,json=sandboxName,proto3" json:"sandbox_name,omitempty"` // if set, the sandbox is not found unless it has this name
@@ -2061,7 +2123,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_repository_proto_msgTypes[21]
+	mi := &file_repository_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2135,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[21]
+	mi := &file_repository_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2148,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{21}
+	return file_repository_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PinRequest) GetToken() string {
@@ -2135,6 +2197,15 @@ func (x *PinRequest) GetSandbox() string {
 		}
 	}
 	return ""
+}
+
+func (x *PinRequest) GetNewSandbox() *NewSandbox {
+	if x != nil {
+		if x, ok := x.Target.(*PinRequest_NewSandbox); ok {
+			return x.NewSandbox
+		}
+	}
+	return nil
 }
 
 func (x *PinRequest) GetTakeOver() uint64 {
@@ -2273,11 +2344,18 @@ type PinRequest_Sandbox struct {
 	Sandbox string `protobuf:"bytes,61,opt,name=sandbox,proto3,oneof"`
 }
 
+type PinRequest_NewSandbox struct {
+	// As CreateSandbox and then `sandbox`, with one write to the bucket for both. If the open is refused, the sandbox may exist.
+	NewSandbox *NewSandbox `protobuf:"bytes,40,opt,name=new_sandbox,json=newSandbox,proto3,oneof"`
+}
+
 func (*PinRequest_Snapshot) isPinRequest_Target() {}
 
 func (*PinRequest_Layer) isPinRequest_Target() {}
 
 func (*PinRequest_Sandbox) isPinRequest_Target() {}
+
+func (*PinRequest_NewSandbox) isPinRequest_Target() {}
 
 type PinResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2299,7 +2377,7 @@ type PinResponse struct {
 
 func (x *PinResponse) Reset() {
 	*x = PinResponse{}
-	mi := &file_repository_proto_msgTypes[22]
+	mi := &file_repository_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2389,7 @@ func (x *PinResponse) String() string {
 func (*PinResponse) ProtoMessage() {}
 
 func (x *PinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[22]
+	mi := &file_repository_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2402,7 @@ func (x *PinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinResponse.ProtoReflect.Descriptor instead.
 func (*PinResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{22}
+	return file_repository_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PinResponse) GetHold() *Hold {
@@ -2408,7 +2486,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_repository_proto_msgTypes[23]
+	mi := &file_repository_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2498,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[23]
+	mi := &file_repository_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2511,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{23}
+	return file_repository_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Renewal) GetAfterMs() int64 {
@@ -2464,7 +2542,7 @@ type PackedURLs struct {
 
 func (x *PackedURLs) Reset() {
 	*x = PackedURLs{}
-	mi := &file_repository_proto_msgTypes[24]
+	mi := &file_repository_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2554,7 @@ func (x *PackedURLs) String() string {
 func (*PackedURLs) ProtoMessage() {}
 
 func (x *PackedURLs) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[24]
+	mi := &file_repository_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2567,7 @@ func (x *PackedURLs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedURLs.ProtoReflect.Descriptor instead.
 func (*PackedURLs) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{24}
+	return file_repository_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PackedURLs) GetPrefixes() []string {
@@ -2538,7 +2616,7 @@ type GetHoldRequest struct {
 
 func (x *GetHoldRequest) Reset() {
 	*x = GetHoldRequest{}
-	mi := &file_repository_proto_msgTypes[25]
+	mi := &file_repository_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2628,7 @@ func (x *GetHoldRequest) String() string {
 func (*GetHoldRequest) ProtoMessage() {}
 
 func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[25]
+	mi := &file_repository_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2641,7 @@ func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{25}
+	return file_repository_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetHoldRequest) GetHold() string {
@@ -2646,7 +2724,7 @@ type GetHoldResponse struct {
 
 func (x *GetHoldResponse) Reset() {
 	*x = GetHoldResponse{}
-	mi := &file_repository_proto_msgTypes[26]
+	mi := &file_repository_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2736,7 @@ func (x *GetHoldResponse) String() string {
 func (*GetHoldResponse) ProtoMessage() {}
 
 func (x *GetHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[26]
+	mi := &file_repository_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2749,7 @@ func (x *GetHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{26}
+	return file_repository_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetHoldResponse) GetHold() *Hold {
@@ -2755,7 +2833,7 @@ type PackedChain struct {
 
 func (x *PackedChain) Reset() {
 	*x = PackedChain{}
-	mi := &file_repository_proto_msgTypes[27]
+	mi := &file_repository_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2845,7 @@ func (x *PackedChain) String() string {
 func (*PackedChain) ProtoMessage() {}
 
 func (x *PackedChain) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[27]
+	mi := &file_repository_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2858,7 @@ func (x *PackedChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedChain.ProtoReflect.Descriptor instead.
 func (*PackedChain) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{27}
+	return file_repository_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PackedChain) GetRepository() string {
@@ -2863,7 +2941,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_repository_proto_msgTypes[28]
+	mi := &file_repository_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2953,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[28]
+	mi := &file_repository_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +2966,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{28}
+	return file_repository_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReleaseRequest) GetHold() string {
@@ -2949,7 +3027,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3039,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3052,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{29}
+	return file_repository_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReleaseResponse) GetSettlement() *Settlement {
@@ -2997,7 +3075,7 @@ type CancelPinsRequest struct {
 
 func (x *CancelPinsRequest) Reset() {
 	*x = CancelPinsRequest{}
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3087,7 @@ func (x *CancelPinsRequest) String() string {
 func (*CancelPinsRequest) ProtoMessage() {}
 
 func (x *CancelPinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3100,7 @@ func (x *CancelPinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPinsRequest.ProtoReflect.Descriptor instead.
 func (*CancelPinsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{30}
+	return file_repository_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CancelPinsRequest) GetHolder() string {
@@ -3056,7 +3134,7 @@ type CancelPinsResponse struct {
 
 func (x *CancelPinsResponse) Reset() {
 	*x = CancelPinsResponse{}
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3146,7 @@ func (x *CancelPinsResponse) String() string {
 func (*CancelPinsResponse) ProtoMessage() {}
 
 func (x *CancelPinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3159,7 @@ func (x *CancelPinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelPinsResponse.ProtoReflect.Descriptor instead.
 func (*CancelPinsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{31}
+	return file_repository_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CancelPinsResponse) GetHolds() map[string]string {
@@ -3102,7 +3180,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3192,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +3205,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{32}
+	return file_repository_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListHoldsRequest) GetHolder() string {
@@ -3164,7 +3242,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3254,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3267,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{33}
+	return file_repository_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -3249,7 +3327,7 @@ type AddLayersRequest struct {
 
 func (x *AddLayersRequest) Reset() {
 	*x = AddLayersRequest{}
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3339,7 @@ func (x *AddLayersRequest) String() string {
 func (*AddLayersRequest) ProtoMessage() {}
 
 func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3352,7 @@ func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersRequest.ProtoReflect.Descriptor instead.
 func (*AddLayersRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{34}
+	return file_repository_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AddLayersRequest) GetToken() string {
@@ -3407,7 +3485,7 @@ type AddLayersResponse struct {
 
 func (x *AddLayersResponse) Reset() {
 	*x = AddLayersResponse{}
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3497,7 @@ func (x *AddLayersResponse) String() string {
 func (*AddLayersResponse) ProtoMessage() {}
 
 func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3510,7 @@ func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersResponse.ProtoReflect.Descriptor instead.
 func (*AddLayersResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{35}
+	return file_repository_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AddLayersResponse) GetHold() *Hold {
@@ -3472,7 +3550,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3562,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3575,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{36}
+	return file_repository_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SealRequest) GetLayer() string {
@@ -3536,7 +3614,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3626,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3639,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{37}
+	return file_repository_proto_rawDescGZIP(), []int{38}
 }
 
 type GetLayerRequest struct {
@@ -3577,7 +3655,7 @@ type GetLayerRequest struct {
 
 func (x *GetLayerRequest) Reset() {
 	*x = GetLayerRequest{}
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3589,7 +3667,7 @@ func (x *GetLayerRequest) String() string {
 func (*GetLayerRequest) ProtoMessage() {}
 
 func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3602,7 +3680,7 @@ func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerRequest.ProtoReflect.Descriptor instead.
 func (*GetLayerRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{38}
+	return file_repository_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetLayerRequest) GetLayer() string {
@@ -3635,7 +3713,7 @@ type GetLayerResponse struct {
 
 func (x *GetLayerResponse) Reset() {
 	*x = GetLayerResponse{}
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3725,7 @@ func (x *GetLayerResponse) String() string {
 func (*GetLayerResponse) ProtoMessage() {}
 
 func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3738,7 @@ func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerResponse.ProtoReflect.Descriptor instead.
 func (*GetLayerResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{39}
+	return file_repository_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetLayerResponse) GetLayer() *Layer {
@@ -3719,7 +3797,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +3809,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3822,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{40}
+	return file_repository_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PublishRequest) GetToken() string {
@@ -3904,7 +3982,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +3994,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +4007,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{41}
+	return file_repository_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PublishResponse) GetSnapshot() *Snapshot {
@@ -3962,7 +4040,7 @@ type SandboxCheckpoint struct {
 
 func (x *SandboxCheckpoint) Reset() {
 	*x = SandboxCheckpoint{}
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +4052,7 @@ func (x *SandboxCheckpoint) String() string {
 func (*SandboxCheckpoint) ProtoMessage() {}
 
 func (x *SandboxCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +4065,7 @@ func (x *SandboxCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SandboxCheckpoint.ProtoReflect.Descriptor instead.
 func (*SandboxCheckpoint) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{42}
+	return file_repository_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SandboxCheckpoint) GetSandbox() string {
@@ -4045,13 +4123,14 @@ type OpenedSandbox struct {
 	Receipt       []byte      `protobuf:"bytes,161,opt,name=receipt,proto3" json:"receipt,omitempty"`       // always empty
 	Settlement    *Settlement `protobuf:"bytes,162,opt,name=settlement,proto3" json:"settlement,omitempty"` // of the place; only with a ticket
 	Deposed       bool        `protobuf:"varint,163,opt,name=deposed,proto3" json:"deposed,omitempty"`      // only from an agent: it has learnt that the volume is no longer the writer
+	Anchors       uint32      `protobuf:"varint,40,opt,name=anchors,proto3" json:"anchors,omitempty"`       // only for `new_sandbox`; as in SandboxResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenedSandbox) Reset() {
 	*x = OpenedSandbox{}
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4142,7 @@ func (x *OpenedSandbox) String() string {
 func (*OpenedSandbox) ProtoMessage() {}
 
 func (x *OpenedSandbox) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4155,7 @@ func (x *OpenedSandbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedSandbox.ProtoReflect.Descriptor instead.
 func (*OpenedSandbox) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{43}
+	return file_repository_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OpenedSandbox) GetId() string {
@@ -4142,6 +4221,13 @@ func (x *OpenedSandbox) GetDeposed() bool {
 	return false
 }
 
+func (x *OpenedSandbox) GetAnchors() uint32 {
+	if x != nil {
+		return x.Anchors
+	}
+	return 0
+}
+
 // Idempotent, also once the snapshot is forgotten. A snapshot that you may not read stays, and is answered like
 // a forgotten one, with `unknown`. It succeeds while the chain is held, and
 // those holds stay in force. It is refused while the snapshot has a name.
@@ -4183,7 +4269,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +4281,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +4294,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{44}
+	return file_repository_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DeleteSnapshotRequest) GetSnapshot() string {
@@ -4298,7 +4384,7 @@ type DeletionRefusal struct {
 
 func (x *DeletionRefusal) Reset() {
 	*x = DeletionRefusal{}
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4310,7 +4396,7 @@ func (x *DeletionRefusal) String() string {
 func (*DeletionRefusal) ProtoMessage() {}
 
 func (x *DeletionRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4323,7 +4409,7 @@ func (x *DeletionRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionRefusal.ProtoReflect.Descriptor instead.
 func (*DeletionRefusal) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{45}
+	return file_repository_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DeletionRefusal) GetSerial() uint64 {
@@ -4353,7 +4439,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4365,7 +4451,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4378,7 +4464,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{46}
+	return file_repository_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DeleteSnapshotResponse) GetReplacedBy() string {
@@ -4433,7 +4519,7 @@ type UndeleteSnapshotRequest struct {
 
 func (x *UndeleteSnapshotRequest) Reset() {
 	*x = UndeleteSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4445,7 +4531,7 @@ func (x *UndeleteSnapshotRequest) String() string {
 func (*UndeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4458,7 +4544,7 @@ func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{47}
+	return file_repository_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UndeleteSnapshotRequest) GetSnapshot() string {
@@ -4491,7 +4577,7 @@ type UndeleteSnapshotResponse struct {
 
 func (x *UndeleteSnapshotResponse) Reset() {
 	*x = UndeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4503,7 +4589,7 @@ func (x *UndeleteSnapshotResponse) String() string {
 func (*UndeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *UndeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4516,7 +4602,7 @@ func (x *UndeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*UndeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{48}
+	return file_repository_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *UndeleteSnapshotResponse) GetSnapshot() *Snapshot {
@@ -4544,7 +4630,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4556,7 +4642,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4569,7 +4655,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{49}
+	return file_repository_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetSnapshotRequest) GetSnapshot() string {
@@ -4618,7 +4704,7 @@ type GetSnapshotResponse struct {
 
 func (x *GetSnapshotResponse) Reset() {
 	*x = GetSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4630,7 +4716,7 @@ func (x *GetSnapshotResponse) String() string {
 func (*GetSnapshotResponse) ProtoMessage() {}
 
 func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4643,7 +4729,7 @@ func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{50}
+	return file_repository_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetSnapshotResponse) GetSnapshot() *Snapshot {
@@ -4690,7 +4776,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4702,7 +4788,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4715,7 +4801,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{51}
+	return file_repository_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -4798,7 +4884,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4810,7 +4896,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4823,7 +4909,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{52}
+	return file_repository_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -4852,7 +4938,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4864,7 +4950,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4877,7 +4963,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{53}
+	return file_repository_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Name) GetName() string {
@@ -4909,7 +4995,7 @@ type SetNameRequest struct {
 
 func (x *SetNameRequest) Reset() {
 	*x = SetNameRequest{}
-	mi := &file_repository_proto_msgTypes[54]
+	mi := &file_repository_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4921,7 +5007,7 @@ func (x *SetNameRequest) String() string {
 func (*SetNameRequest) ProtoMessage() {}
 
 func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[54]
+	mi := &file_repository_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4934,7 +5020,7 @@ func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameRequest.ProtoReflect.Descriptor instead.
 func (*SetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{54}
+	return file_repository_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SetNameRequest) GetToken() string {
@@ -4981,7 +5067,7 @@ type SetNameResponse struct {
 
 func (x *SetNameResponse) Reset() {
 	*x = SetNameResponse{}
-	mi := &file_repository_proto_msgTypes[55]
+	mi := &file_repository_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4993,7 +5079,7 @@ func (x *SetNameResponse) String() string {
 func (*SetNameResponse) ProtoMessage() {}
 
 func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[55]
+	mi := &file_repository_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5006,7 +5092,7 @@ func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameResponse.ProtoReflect.Descriptor instead.
 func (*SetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{55}
+	return file_repository_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SetNameResponse) GetPrevious() string {
@@ -5028,7 +5114,7 @@ type GetNameRequest struct {
 
 func (x *GetNameRequest) Reset() {
 	*x = GetNameRequest{}
-	mi := &file_repository_proto_msgTypes[56]
+	mi := &file_repository_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5040,7 +5126,7 @@ func (x *GetNameRequest) String() string {
 func (*GetNameRequest) ProtoMessage() {}
 
 func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[56]
+	mi := &file_repository_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5053,7 +5139,7 @@ func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameRequest.ProtoReflect.Descriptor instead.
 func (*GetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{56}
+	return file_repository_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetNameRequest) GetName() string {
@@ -5079,7 +5165,7 @@ type GetNameResponse struct {
 
 func (x *GetNameResponse) Reset() {
 	*x = GetNameResponse{}
-	mi := &file_repository_proto_msgTypes[57]
+	mi := &file_repository_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5091,7 +5177,7 @@ func (x *GetNameResponse) String() string {
 func (*GetNameResponse) ProtoMessage() {}
 
 func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[57]
+	mi := &file_repository_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5104,7 +5190,7 @@ func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameResponse.ProtoReflect.Descriptor instead.
 func (*GetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{57}
+	return file_repository_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetNameResponse) GetSnapshot() string {
@@ -5126,7 +5212,7 @@ type ListNamesRequest struct {
 
 func (x *ListNamesRequest) Reset() {
 	*x = ListNamesRequest{}
-	mi := &file_repository_proto_msgTypes[58]
+	mi := &file_repository_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5138,7 +5224,7 @@ func (x *ListNamesRequest) String() string {
 func (*ListNamesRequest) ProtoMessage() {}
 
 func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[58]
+	mi := &file_repository_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5151,7 +5237,7 @@ func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamesRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{58}
+	return file_repository_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListNamesRequest) GetPrefix() string {
@@ -5194,7 +5280,7 @@ type ListNamesResponse struct {
 
 func (x *ListNamesResponse) Reset() {
 	*x = ListNamesResponse{}
-	mi := &file_repository_proto_msgTypes[59]
+	mi := &file_repository_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5206,7 +5292,7 @@ func (x *ListNamesResponse) String() string {
 func (*ListNamesResponse) ProtoMessage() {}
 
 func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[59]
+	mi := &file_repository_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5219,7 +5305,7 @@ func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamesResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{59}
+	return file_repository_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListNamesResponse) GetNames() []*Name {
@@ -5259,7 +5345,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_repository_proto_msgTypes[60]
+	mi := &file_repository_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5271,7 +5357,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[60]
+	mi := &file_repository_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5284,7 +5370,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{60}
+	return file_repository_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GetTopologyRequest) GetBrief() bool {
@@ -5332,7 +5418,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_repository_proto_msgTypes[61]
+	mi := &file_repository_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5344,7 +5430,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[61]
+	mi := &file_repository_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5357,7 +5443,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{61}
+	return file_repository_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetTopologyResponse) GetRepository() string {
@@ -5434,7 +5520,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_repository_proto_msgTypes[62]
+	mi := &file_repository_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5532,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[62]
+	mi := &file_repository_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5545,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{62}
+	return file_repository_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -5652,14 +5738,21 @@ const file_repository_proto_rawDesc = "" +
 	"\reven_if_alive\x18\x03 \x01(\bR\vevenIfAlive\x12\x14\n" +
 	"\x05token\x18F \x01(\tR\x05token\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x14\n" +
-	"\x12FenceHostsResponse\"\xa5\x05\n" +
+	"\x12FenceHostsResponse\"O\n" +
+	"\n" +
+	"NewSandbox\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12\x15\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\"\xe1\x05\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x1c\n" +
 	"\bsnapshot\x18\x03 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
 	"\x05layer\x18\x04 \x01(\tH\x00R\x05layer\x12\x1a\n" +
-	"\asandbox\x18= \x01(\tH\x00R\asandbox\x12\x1b\n" +
+	"\asandbox\x18= \x01(\tH\x00R\asandbox\x12:\n" +
+	"\vnew_sandbox\x18( \x01(\v2\x17.tidemark.v1.NewSandboxH\x00R\n" +
+	"newSandbox\x12\x1b\n" +
 	"\ttake_over\x18> \x01(\x04R\btakeOver\x12!\n" +
 	"\fsandbox_name\x18i \x01(\tR\vsandboxName\x12\x19\n" +
 	"\areceipt\x18\xa0\x01 \x01(\fR\areceipt\x12\x18\n" +
@@ -5847,7 +5940,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x11expected_sequence\x18\x03 \x01(\x04R\x10expectedSequence\x12\x1b\n" +
 	"\tstay_open\x18\x04 \x01(\bR\bstayOpen\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x19\n" +
-	"\areceipt\x18\xa0\x01 \x01(\fR\areceipt\"\x96\x02\n" +
+	"\areceipt\x18\xa0\x01 \x01(\fR\areceipt\"\xb0\x02\n" +
 	"\rOpenedSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -5861,7 +5954,8 @@ const file_repository_proto_rawDesc = "" +
 	"\n" +
 	"settlement\x18\xa2\x01 \x01(\v2\x17.tidemark.v1.SettlementR\n" +
 	"settlement\x12\x19\n" +
-	"\adeposed\x18\xa3\x01 \x01(\bR\adeposed\"\xbe\x03\n" +
+	"\adeposed\x18\xa3\x01 \x01(\bR\adeposed\x12\x18\n" +
+	"\aanchors\x18( \x01(\rR\aanchors\"\xbe\x03\n" +
 	"\x15DeleteSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
 	"\vreplaced_by\x18\x02 \x01(\tR\n" +
@@ -6042,7 +6136,7 @@ func file_repository_proto_rawDescGZIP() []byte {
 }
 
 var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_repository_proto_goTypes = []any{
 	(LayerState)(0),                  // 0: tidemark.v1.LayerState
 	(CommandState)(0),                // 1: tidemark.v1.CommandState
@@ -6068,178 +6162,180 @@ var file_repository_proto_goTypes = []any{
 	(*FenceHostResponse)(nil),        // 21: tidemark.v1.FenceHostResponse
 	(*FenceHostsRequest)(nil),        // 22: tidemark.v1.FenceHostsRequest
 	(*FenceHostsResponse)(nil),       // 23: tidemark.v1.FenceHostsResponse
-	(*PinRequest)(nil),               // 24: tidemark.v1.PinRequest
-	(*PinResponse)(nil),              // 25: tidemark.v1.PinResponse
-	(*Renewal)(nil),                  // 26: tidemark.v1.Renewal
-	(*PackedURLs)(nil),               // 27: tidemark.v1.PackedURLs
-	(*GetHoldRequest)(nil),           // 28: tidemark.v1.GetHoldRequest
-	(*GetHoldResponse)(nil),          // 29: tidemark.v1.GetHoldResponse
-	(*PackedChain)(nil),              // 30: tidemark.v1.PackedChain
-	(*ReleaseRequest)(nil),           // 31: tidemark.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),          // 32: tidemark.v1.ReleaseResponse
-	(*CancelPinsRequest)(nil),        // 33: tidemark.v1.CancelPinsRequest
-	(*CancelPinsResponse)(nil),       // 34: tidemark.v1.CancelPinsResponse
-	(*ListHoldsRequest)(nil),         // 35: tidemark.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),        // 36: tidemark.v1.ListHoldsResponse
-	(*AddLayersRequest)(nil),         // 37: tidemark.v1.AddLayersRequest
-	(*AddLayersResponse)(nil),        // 38: tidemark.v1.AddLayersResponse
-	(*SealRequest)(nil),              // 39: tidemark.v1.SealRequest
-	(*SealResponse)(nil),             // 40: tidemark.v1.SealResponse
-	(*GetLayerRequest)(nil),          // 41: tidemark.v1.GetLayerRequest
-	(*GetLayerResponse)(nil),         // 42: tidemark.v1.GetLayerResponse
-	(*PublishRequest)(nil),           // 43: tidemark.v1.PublishRequest
-	(*PublishResponse)(nil),          // 44: tidemark.v1.PublishResponse
-	(*SandboxCheckpoint)(nil),        // 45: tidemark.v1.SandboxCheckpoint
-	(*OpenedSandbox)(nil),            // 46: tidemark.v1.OpenedSandbox
-	(*DeleteSnapshotRequest)(nil),    // 47: tidemark.v1.DeleteSnapshotRequest
-	(*DeletionRefusal)(nil),          // 48: tidemark.v1.DeletionRefusal
-	(*DeleteSnapshotResponse)(nil),   // 49: tidemark.v1.DeleteSnapshotResponse
-	(*UndeleteSnapshotRequest)(nil),  // 50: tidemark.v1.UndeleteSnapshotRequest
-	(*UndeleteSnapshotResponse)(nil), // 51: tidemark.v1.UndeleteSnapshotResponse
-	(*GetSnapshotRequest)(nil),       // 52: tidemark.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),      // 53: tidemark.v1.GetSnapshotResponse
-	(*ListSnapshotsRequest)(nil),     // 54: tidemark.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 55: tidemark.v1.ListSnapshotsResponse
-	(*Name)(nil),                     // 56: tidemark.v1.Name
-	(*SetNameRequest)(nil),           // 57: tidemark.v1.SetNameRequest
-	(*SetNameResponse)(nil),          // 58: tidemark.v1.SetNameResponse
-	(*GetNameRequest)(nil),           // 59: tidemark.v1.GetNameRequest
-	(*GetNameResponse)(nil),          // 60: tidemark.v1.GetNameResponse
-	(*ListNamesRequest)(nil),         // 61: tidemark.v1.ListNamesRequest
-	(*ListNamesResponse)(nil),        // 62: tidemark.v1.ListNamesResponse
-	(*GetTopologyRequest)(nil),       // 63: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),      // 64: tidemark.v1.GetTopologyResponse
-	(*ErrorDetail)(nil),              // 65: tidemark.v1.ErrorDetail
-	nil,                              // 66: tidemark.v1.Transfer.HeadersEntry
-	nil,                              // 67: tidemark.v1.Snapshot.LabelsEntry
-	nil,                              // 68: tidemark.v1.Terms.LabelsEntry
-	nil,                              // 69: tidemark.v1.CancelPinsResponse.HoldsEntry
-	nil,                              // 70: tidemark.v1.PublishRequest.LabelsEntry
-	nil,                              // 71: tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	nil,                              // 72: tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	(*Settlement)(nil),               // 73: tidemark.v1.Settlement
-	(*TakeTicketRequest)(nil),        // 74: tidemark.v1.TakeTicketRequest
-	(*AnswerRollCallRequest)(nil),    // 75: tidemark.v1.AnswerRollCallRequest
-	(*ReturnTicketRequest)(nil),      // 76: tidemark.v1.ReturnTicketRequest
-	(*ConfirmGroupRequest)(nil),      // 77: tidemark.v1.ConfirmGroupRequest
-	(*TakeTicketResponse)(nil),       // 78: tidemark.v1.TakeTicketResponse
-	(*AnswerRollCallResponse)(nil),   // 79: tidemark.v1.AnswerRollCallResponse
-	(*ReturnTicketResponse)(nil),     // 80: tidemark.v1.ReturnTicketResponse
-	(*ConfirmGroupResponse)(nil),     // 81: tidemark.v1.ConfirmGroupResponse
+	(*NewSandbox)(nil),               // 24: tidemark.v1.NewSandbox
+	(*PinRequest)(nil),               // 25: tidemark.v1.PinRequest
+	(*PinResponse)(nil),              // 26: tidemark.v1.PinResponse
+	(*Renewal)(nil),                  // 27: tidemark.v1.Renewal
+	(*PackedURLs)(nil),               // 28: tidemark.v1.PackedURLs
+	(*GetHoldRequest)(nil),           // 29: tidemark.v1.GetHoldRequest
+	(*GetHoldResponse)(nil),          // 30: tidemark.v1.GetHoldResponse
+	(*PackedChain)(nil),              // 31: tidemark.v1.PackedChain
+	(*ReleaseRequest)(nil),           // 32: tidemark.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),          // 33: tidemark.v1.ReleaseResponse
+	(*CancelPinsRequest)(nil),        // 34: tidemark.v1.CancelPinsRequest
+	(*CancelPinsResponse)(nil),       // 35: tidemark.v1.CancelPinsResponse
+	(*ListHoldsRequest)(nil),         // 36: tidemark.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),        // 37: tidemark.v1.ListHoldsResponse
+	(*AddLayersRequest)(nil),         // 38: tidemark.v1.AddLayersRequest
+	(*AddLayersResponse)(nil),        // 39: tidemark.v1.AddLayersResponse
+	(*SealRequest)(nil),              // 40: tidemark.v1.SealRequest
+	(*SealResponse)(nil),             // 41: tidemark.v1.SealResponse
+	(*GetLayerRequest)(nil),          // 42: tidemark.v1.GetLayerRequest
+	(*GetLayerResponse)(nil),         // 43: tidemark.v1.GetLayerResponse
+	(*PublishRequest)(nil),           // 44: tidemark.v1.PublishRequest
+	(*PublishResponse)(nil),          // 45: tidemark.v1.PublishResponse
+	(*SandboxCheckpoint)(nil),        // 46: tidemark.v1.SandboxCheckpoint
+	(*OpenedSandbox)(nil),            // 47: tidemark.v1.OpenedSandbox
+	(*DeleteSnapshotRequest)(nil),    // 48: tidemark.v1.DeleteSnapshotRequest
+	(*DeletionRefusal)(nil),          // 49: tidemark.v1.DeletionRefusal
+	(*DeleteSnapshotResponse)(nil),   // 50: tidemark.v1.DeleteSnapshotResponse
+	(*UndeleteSnapshotRequest)(nil),  // 51: tidemark.v1.UndeleteSnapshotRequest
+	(*UndeleteSnapshotResponse)(nil), // 52: tidemark.v1.UndeleteSnapshotResponse
+	(*GetSnapshotRequest)(nil),       // 53: tidemark.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),      // 54: tidemark.v1.GetSnapshotResponse
+	(*ListSnapshotsRequest)(nil),     // 55: tidemark.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 56: tidemark.v1.ListSnapshotsResponse
+	(*Name)(nil),                     // 57: tidemark.v1.Name
+	(*SetNameRequest)(nil),           // 58: tidemark.v1.SetNameRequest
+	(*SetNameResponse)(nil),          // 59: tidemark.v1.SetNameResponse
+	(*GetNameRequest)(nil),           // 60: tidemark.v1.GetNameRequest
+	(*GetNameResponse)(nil),          // 61: tidemark.v1.GetNameResponse
+	(*ListNamesRequest)(nil),         // 62: tidemark.v1.ListNamesRequest
+	(*ListNamesResponse)(nil),        // 63: tidemark.v1.ListNamesResponse
+	(*GetTopologyRequest)(nil),       // 64: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),      // 65: tidemark.v1.GetTopologyResponse
+	(*ErrorDetail)(nil),              // 66: tidemark.v1.ErrorDetail
+	nil,                              // 67: tidemark.v1.Transfer.HeadersEntry
+	nil,                              // 68: tidemark.v1.Snapshot.LabelsEntry
+	nil,                              // 69: tidemark.v1.Terms.LabelsEntry
+	nil,                              // 70: tidemark.v1.CancelPinsResponse.HoldsEntry
+	nil,                              // 71: tidemark.v1.PublishRequest.LabelsEntry
+	nil,                              // 72: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	nil,                              // 73: tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	(*Settlement)(nil),               // 74: tidemark.v1.Settlement
+	(*TakeTicketRequest)(nil),        // 75: tidemark.v1.TakeTicketRequest
+	(*AnswerRollCallRequest)(nil),    // 76: tidemark.v1.AnswerRollCallRequest
+	(*ReturnTicketRequest)(nil),      // 77: tidemark.v1.ReturnTicketRequest
+	(*ConfirmGroupRequest)(nil),      // 78: tidemark.v1.ConfirmGroupRequest
+	(*TakeTicketResponse)(nil),       // 79: tidemark.v1.TakeTicketResponse
+	(*AnswerRollCallResponse)(nil),   // 80: tidemark.v1.AnswerRollCallResponse
+	(*ReturnTicketResponse)(nil),     // 81: tidemark.v1.ReturnTicketResponse
+	(*ConfirmGroupResponse)(nil),     // 82: tidemark.v1.ConfirmGroupResponse
 }
 var file_repository_proto_depIdxs = []int32{
 	3,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
 	5,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
-	66, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
+	67, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
 	5,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
 	11, // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
 	10, // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
-	73, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
-	67, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	74, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
+	68, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
 	11, // 9: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
 	9,  // 10: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
-	68, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
+	69, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
 	1,  // 12: tidemark.v1.RegisterHostRequest.command:type_name -> tidemark.v1.CommandState
 	6,  // 13: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
 	18, // 14: tidemark.v1.HeartbeatRequest.credential:type_name -> tidemark.v1.HeartbeatCredential
 	12, // 15: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
 	12, // 16: tidemark.v1.FenceHostsRequest.caller:type_name -> tidemark.v1.Caller
-	12, // 17: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
-	7,  // 18: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
-	46, // 19: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	9,  // 20: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
-	4,  // 21: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
-	26, // 22: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
-	27, // 23: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
-	30, // 24: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
-	12, // 25: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
-	7,  // 26: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
-	4,  // 27: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
-	26, // 28: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	73, // 29: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
-	69, // 30: tidemark.v1.CancelPinsResponse.holds:type_name -> tidemark.v1.CancelPinsResponse.HoldsEntry
-	7,  // 31: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	3,  // 32: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
-	12, // 33: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
-	7,  // 34: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
-	4,  // 35: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	12, // 36: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
-	4,  // 37: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	70, // 38: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	9,  // 39: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
-	45, // 40: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
-	12, // 41: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
-	8,  // 42: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	46, // 43: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	73, // 44: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
-	12, // 45: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
-	2,  // 46: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
-	48, // 47: tidemark.v1.DeleteSnapshotResponse.uncited_refusal:type_name -> tidemark.v1.DeletionRefusal
-	8,  // 48: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	8,  // 49: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	4,  // 50: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	71, // 51: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	8,  // 52: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	56, // 53: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	72, // 54: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	13, // 55: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	15, // 56: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	17, // 57: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	20, // 58: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	22, // 59: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
-	24, // 60: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	28, // 61: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	31, // 62: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	33, // 63: tidemark.v1.RepositoryService.CancelPins:input_type -> tidemark.v1.CancelPinsRequest
-	35, // 64: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	74, // 65: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
-	75, // 66: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
-	76, // 67: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
-	77, // 68: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
-	37, // 69: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	39, // 70: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	41, // 71: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	43, // 72: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	47, // 73: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	50, // 74: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
-	52, // 75: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	54, // 76: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	57, // 77: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	59, // 78: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	61, // 79: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	63, // 80: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	14, // 81: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	16, // 82: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	19, // 83: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	21, // 84: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	23, // 85: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
-	25, // 86: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	29, // 87: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	32, // 88: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	34, // 89: tidemark.v1.RepositoryService.CancelPins:output_type -> tidemark.v1.CancelPinsResponse
-	36, // 90: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	78, // 91: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
-	79, // 92: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
-	80, // 93: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
-	81, // 94: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
-	38, // 95: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	40, // 96: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	42, // 97: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	44, // 98: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	49, // 99: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	51, // 100: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
-	53, // 101: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	55, // 102: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	58, // 103: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	60, // 104: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	62, // 105: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	64, // 106: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	81, // [81:107] is the sub-list for method output_type
-	55, // [55:81] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	24, // 17: tidemark.v1.PinRequest.new_sandbox:type_name -> tidemark.v1.NewSandbox
+	12, // 18: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
+	7,  // 19: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
+	47, // 20: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	9,  // 21: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
+	4,  // 22: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
+	27, // 23: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
+	28, // 24: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
+	31, // 25: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
+	12, // 26: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
+	7,  // 27: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
+	4,  // 28: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
+	27, // 29: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
+	74, // 30: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
+	70, // 31: tidemark.v1.CancelPinsResponse.holds:type_name -> tidemark.v1.CancelPinsResponse.HoldsEntry
+	7,  // 32: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	3,  // 33: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
+	12, // 34: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
+	7,  // 35: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
+	4,  // 36: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
+	12, // 37: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
+	4,  // 38: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	71, // 39: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	9,  // 40: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
+	46, // 41: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
+	12, // 42: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
+	8,  // 43: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	47, // 44: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	74, // 45: tidemark.v1.OpenedSandbox.settlement:type_name -> tidemark.v1.Settlement
+	12, // 46: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
+	2,  // 47: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
+	49, // 48: tidemark.v1.DeleteSnapshotResponse.uncited_refusal:type_name -> tidemark.v1.DeletionRefusal
+	8,  // 49: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	8,  // 50: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	4,  // 51: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	72, // 52: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	8,  // 53: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	57, // 54: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	73, // 55: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	13, // 56: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	15, // 57: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	17, // 58: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	20, // 59: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	22, // 60: tidemark.v1.RepositoryService.FenceHosts:input_type -> tidemark.v1.FenceHostsRequest
+	25, // 61: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	29, // 62: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	32, // 63: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	34, // 64: tidemark.v1.RepositoryService.CancelPins:input_type -> tidemark.v1.CancelPinsRequest
+	36, // 65: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	75, // 66: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
+	76, // 67: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
+	77, // 68: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
+	78, // 69: tidemark.v1.RepositoryService.ConfirmGroup:input_type -> tidemark.v1.ConfirmGroupRequest
+	38, // 70: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	40, // 71: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	42, // 72: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	44, // 73: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	48, // 74: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	51, // 75: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
+	53, // 76: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	55, // 77: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	58, // 78: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	60, // 79: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	62, // 80: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	64, // 81: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	14, // 82: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	16, // 83: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	19, // 84: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	21, // 85: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	23, // 86: tidemark.v1.RepositoryService.FenceHosts:output_type -> tidemark.v1.FenceHostsResponse
+	26, // 87: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	30, // 88: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	33, // 89: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	35, // 90: tidemark.v1.RepositoryService.CancelPins:output_type -> tidemark.v1.CancelPinsResponse
+	37, // 91: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	79, // 92: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
+	80, // 93: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
+	81, // 94: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
+	82, // 95: tidemark.v1.RepositoryService.ConfirmGroup:output_type -> tidemark.v1.ConfirmGroupResponse
+	39, // 96: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	41, // 97: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	43, // 98: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	45, // 99: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	50, // 100: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	52, // 101: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
+	54, // 102: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	56, // 103: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	59, // 104: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	61, // 105: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	63, // 106: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	65, // 107: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	82, // [82:108] is the sub-list for method output_type
+	56, // [56:82] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -6248,20 +6344,21 @@ func file_repository_proto_init() {
 		return
 	}
 	file_ticket_proto_init()
-	file_repository_proto_msgTypes[21].OneofWrappers = []any{
+	file_repository_proto_msgTypes[22].OneofWrappers = []any{
 		(*PinRequest_Snapshot)(nil),
 		(*PinRequest_Layer)(nil),
 		(*PinRequest_Sandbox)(nil),
+		(*PinRequest_NewSandbox)(nil),
 	}
-	file_repository_proto_msgTypes[44].OneofWrappers = []any{}
-	file_repository_proto_msgTypes[54].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[45].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -137,6 +137,67 @@ func (x *PlaceSandboxRequest) GetOnlyRetry() bool {
 	return false
 }
 
+// PlaceSandboxRequest for a Pin with `new_sandbox`.
+type OpenNewSandboxRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Request       *PinRequest            `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Anchors       uint32                 `protobuf:"varint,3,opt,name=anchors,proto3" json:"anchors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenNewSandboxRequest) Reset() {
+	*x = OpenNewSandboxRequest{}
+	mi := &file_sandbox_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenNewSandboxRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenNewSandboxRequest) ProtoMessage() {}
+
+func (x *OpenNewSandboxRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sandbox_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenNewSandboxRequest.ProtoReflect.Descriptor instead.
+func (*OpenNewSandboxRequest) Descriptor() ([]byte, []int) {
+	return file_sandbox_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OpenNewSandboxRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *OpenNewSandboxRequest) GetRequest() *PinRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *OpenNewSandboxRequest) GetAnchors() uint32 {
+	if x != nil {
+		return x.Anchors
+	}
+	return 0
+}
+
 // A GetSandbox by name, for the anchor of that name or for the shard to which the anchor points.
 type FindSandboxRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -148,7 +209,7 @@ type FindSandboxRequest struct {
 
 func (x *FindSandboxRequest) Reset() {
 	*x = FindSandboxRequest{}
-	mi := &file_sandbox_peer_proto_msgTypes[2]
+	mi := &file_sandbox_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +221,7 @@ func (x *FindSandboxRequest) String() string {
 func (*FindSandboxRequest) ProtoMessage() {}
 
 func (x *FindSandboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sandbox_peer_proto_msgTypes[2]
+	mi := &file_sandbox_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +234,7 @@ func (x *FindSandboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSandboxRequest.ProtoReflect.Descriptor instead.
 func (*FindSandboxRequest) Descriptor() ([]byte, []int) {
-	return file_sandbox_peer_proto_rawDescGZIP(), []int{2}
+	return file_sandbox_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FindSandboxRequest) GetShard() uint32 {
@@ -200,7 +261,7 @@ type ListShardSandboxesRequest struct {
 
 func (x *ListShardSandboxesRequest) Reset() {
 	*x = ListShardSandboxesRequest{}
-	mi := &file_sandbox_peer_proto_msgTypes[3]
+	mi := &file_sandbox_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +273,7 @@ func (x *ListShardSandboxesRequest) String() string {
 func (*ListShardSandboxesRequest) ProtoMessage() {}
 
 func (x *ListShardSandboxesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sandbox_peer_proto_msgTypes[3]
+	mi := &file_sandbox_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,7 +286,7 @@ func (x *ListShardSandboxesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSandboxesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSandboxesRequest) Descriptor() ([]byte, []int) {
-	return file_sandbox_peer_proto_rawDescGZIP(), []int{3}
+	return file_sandbox_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListShardSandboxesRequest) GetShard() uint32 {
@@ -251,7 +312,7 @@ type LookUpSourceRequest struct {
 
 func (x *LookUpSourceRequest) Reset() {
 	*x = LookUpSourceRequest{}
-	mi := &file_sandbox_peer_proto_msgTypes[4]
+	mi := &file_sandbox_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +324,7 @@ func (x *LookUpSourceRequest) String() string {
 func (*LookUpSourceRequest) ProtoMessage() {}
 
 func (x *LookUpSourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sandbox_peer_proto_msgTypes[4]
+	mi := &file_sandbox_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +337,7 @@ func (x *LookUpSourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpSourceRequest.ProtoReflect.Descriptor instead.
 func (*LookUpSourceRequest) Descriptor() ([]byte, []int) {
-	return file_sandbox_peer_proto_rawDescGZIP(), []int{4}
+	return file_sandbox_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LookUpSourceRequest) GetSource() string {
@@ -301,7 +362,7 @@ type SandboxSource struct {
 
 func (x *SandboxSource) Reset() {
 	*x = SandboxSource{}
-	mi := &file_sandbox_peer_proto_msgTypes[5]
+	mi := &file_sandbox_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +374,7 @@ func (x *SandboxSource) String() string {
 func (*SandboxSource) ProtoMessage() {}
 
 func (x *SandboxSource) ProtoReflect() protoreflect.Message {
-	mi := &file_sandbox_peer_proto_msgTypes[5]
+	mi := &file_sandbox_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +387,7 @@ func (x *SandboxSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SandboxSource.ProtoReflect.Descriptor instead.
 func (*SandboxSource) Descriptor() ([]byte, []int) {
-	return file_sandbox_peer_proto_rawDescGZIP(), []int{5}
+	return file_sandbox_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SandboxSource) GetSnapshot() string {
@@ -387,7 +448,7 @@ type PinBaseRequest struct {
 
 func (x *PinBaseRequest) Reset() {
 	*x = PinBaseRequest{}
-	mi := &file_sandbox_peer_proto_msgTypes[6]
+	mi := &file_sandbox_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +460,7 @@ func (x *PinBaseRequest) String() string {
 func (*PinBaseRequest) ProtoMessage() {}
 
 func (x *PinBaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sandbox_peer_proto_msgTypes[6]
+	mi := &file_sandbox_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +473,7 @@ func (x *PinBaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinBaseRequest.ProtoReflect.Descriptor instead.
 func (*PinBaseRequest) Descriptor() ([]byte, []int) {
-	return file_sandbox_peer_proto_rawDescGZIP(), []int{6}
+	return file_sandbox_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PinBaseRequest) GetRequest() *PinRequest {
@@ -467,7 +528,7 @@ type FindVacantNamesRequest struct {
 
 func (x *FindVacantNamesRequest) Reset() {
 	*x = FindVacantNamesRequest{}
-	mi := &file_sandbox_peer_proto_msgTypes[7]
+	mi := &file_sandbox_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +540,7 @@ func (x *FindVacantNamesRequest) String() string {
 func (*FindVacantNamesRequest) ProtoMessage() {}
 
 func (x *FindVacantNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sandbox_peer_proto_msgTypes[7]
+	mi := &file_sandbox_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +553,7 @@ func (x *FindVacantNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVacantNamesRequest.ProtoReflect.Descriptor instead.
 func (*FindVacantNamesRequest) Descriptor() ([]byte, []int) {
-	return file_sandbox_peer_proto_rawDescGZIP(), []int{7}
+	return file_sandbox_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FindVacantNamesRequest) GetShard() uint32 {
@@ -519,7 +580,7 @@ type FindVacantNamesResponse struct {
 
 func (x *FindVacantNamesResponse) Reset() {
 	*x = FindVacantNamesResponse{}
-	mi := &file_sandbox_peer_proto_msgTypes[8]
+	mi := &file_sandbox_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +592,7 @@ func (x *FindVacantNamesResponse) String() string {
 func (*FindVacantNamesResponse) ProtoMessage() {}
 
 func (x *FindVacantNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sandbox_peer_proto_msgTypes[8]
+	mi := &file_sandbox_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +605,7 @@ func (x *FindVacantNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVacantNamesResponse.ProtoReflect.Descriptor instead.
 func (*FindVacantNamesResponse) Descriptor() ([]byte, []int) {
-	return file_sandbox_peer_proto_rawDescGZIP(), []int{8}
+	return file_sandbox_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FindVacantNamesResponse) GetNames() []string {
@@ -573,7 +634,11 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.CreateSandboxRequestR\arequest\x12\x18\n" +
 	"\aanchors\x18\x03 \x01(\rR\aanchors\x12\x1d\n" +
 	"\n" +
-	"only_retry\x18\x04 \x01(\bR\tonlyRetry\"d\n" +
+	"only_retry\x18\x04 \x01(\bR\tonlyRetry\"z\n" +
+	"\x15OpenNewSandboxRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
+	"\arequest\x18\x02 \x01(\v2\x17.tidemark.v1.PinRequestR\arequest\x12\x18\n" +
+	"\aanchors\x18\x03 \x01(\rR\aanchors\"d\n" +
 	"\x12FindSandboxRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.tidemark.v1.GetSandboxRequestR\arequest\"n\n" +
@@ -617,34 +682,36 @@ func file_sandbox_peer_proto_rawDescGZIP() []byte {
 	return file_sandbox_peer_proto_rawDescData
 }
 
-var file_sandbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_sandbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_sandbox_peer_proto_goTypes = []any{
 	(*CountAnchorsRequest)(nil),       // 0: tidemark.v1.CountAnchorsRequest
 	(*PlaceSandboxRequest)(nil),       // 1: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),        // 2: tidemark.v1.FindSandboxRequest
-	(*ListShardSandboxesRequest)(nil), // 3: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),       // 4: tidemark.v1.LookUpSourceRequest
-	(*SandboxSource)(nil),             // 5: tidemark.v1.SandboxSource
-	(*PinBaseRequest)(nil),            // 6: tidemark.v1.PinBaseRequest
-	(*FindVacantNamesRequest)(nil),    // 7: tidemark.v1.FindVacantNamesRequest
-	(*FindVacantNamesResponse)(nil),   // 8: tidemark.v1.FindVacantNamesResponse
-	(*CreateSandboxRequest)(nil),      // 9: tidemark.v1.CreateSandboxRequest
-	(*GetSandboxRequest)(nil),         // 10: tidemark.v1.GetSandboxRequest
-	(*ListSandboxesRequest)(nil),      // 11: tidemark.v1.ListSandboxesRequest
-	(*PinRequest)(nil),                // 12: tidemark.v1.PinRequest
-	(*Terms)(nil),                     // 13: tidemark.v1.Terms
+	(*OpenNewSandboxRequest)(nil),     // 2: tidemark.v1.OpenNewSandboxRequest
+	(*FindSandboxRequest)(nil),        // 3: tidemark.v1.FindSandboxRequest
+	(*ListShardSandboxesRequest)(nil), // 4: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),       // 5: tidemark.v1.LookUpSourceRequest
+	(*SandboxSource)(nil),             // 6: tidemark.v1.SandboxSource
+	(*PinBaseRequest)(nil),            // 7: tidemark.v1.PinBaseRequest
+	(*FindVacantNamesRequest)(nil),    // 8: tidemark.v1.FindVacantNamesRequest
+	(*FindVacantNamesResponse)(nil),   // 9: tidemark.v1.FindVacantNamesResponse
+	(*CreateSandboxRequest)(nil),      // 10: tidemark.v1.CreateSandboxRequest
+	(*PinRequest)(nil),                // 11: tidemark.v1.PinRequest
+	(*GetSandboxRequest)(nil),         // 12: tidemark.v1.GetSandboxRequest
+	(*ListSandboxesRequest)(nil),      // 13: tidemark.v1.ListSandboxesRequest
+	(*Terms)(nil),                     // 14: tidemark.v1.Terms
 }
 var file_sandbox_peer_proto_depIdxs = []int32{
-	9,  // 0: tidemark.v1.PlaceSandboxRequest.request:type_name -> tidemark.v1.CreateSandboxRequest
-	10, // 1: tidemark.v1.FindSandboxRequest.request:type_name -> tidemark.v1.GetSandboxRequest
-	11, // 2: tidemark.v1.ListShardSandboxesRequest.request:type_name -> tidemark.v1.ListSandboxesRequest
-	12, // 3: tidemark.v1.PinBaseRequest.request:type_name -> tidemark.v1.PinRequest
-	13, // 4: tidemark.v1.PinBaseRequest.terms:type_name -> tidemark.v1.Terms
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	10, // 0: tidemark.v1.PlaceSandboxRequest.request:type_name -> tidemark.v1.CreateSandboxRequest
+	11, // 1: tidemark.v1.OpenNewSandboxRequest.request:type_name -> tidemark.v1.PinRequest
+	12, // 2: tidemark.v1.FindSandboxRequest.request:type_name -> tidemark.v1.GetSandboxRequest
+	13, // 3: tidemark.v1.ListShardSandboxesRequest.request:type_name -> tidemark.v1.ListSandboxesRequest
+	11, // 4: tidemark.v1.PinBaseRequest.request:type_name -> tidemark.v1.PinRequest
+	14, // 5: tidemark.v1.PinBaseRequest.terms:type_name -> tidemark.v1.Terms
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_sandbox_peer_proto_init() }
@@ -660,7 +727,7 @@ func file_sandbox_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sandbox_peer_proto_rawDesc), len(file_sandbox_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

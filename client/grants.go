@@ -35,6 +35,11 @@ type Grant struct {
 	// TakeOver is the generation of the writer that the open may depose.
 	TakeOver uint64
 
+	// NewSandbox is the name of a sandbox to create and open, in place of those. Source is the ID of the snapshot
+	// or sandbox that it starts from, and TTL is as in SandboxOptions. Namespace may be left out.
+	NewSandbox, Source string
+	TTL                time.Duration
+
 	// Token is made by Sign, unless it is given.
 	Token string
 }
@@ -60,6 +65,10 @@ func (s *Signer) Sign(g Grant) (string, error) {
 	claims := apikey.Grant{
 		Host: g.Host, Token: g.Token, Snapshot: g.Snapshot, Sandbox: g.Sandbox, TakeOver: g.TakeOver,
 		Namespace: g.Namespace, Labels: g.Labels, HostLabels: g.HostLabels,
+		NewSandbox: g.NewSandbox, Source: g.Source, TTLMs: milliseconds(g.TTL),
+	}
+	if name, none := ids.ParseSandboxName(g.NewSandbox); none == nil && g.Namespace == "" {
+		claims.Namespace = name.Namespace
 	}
 	if claims.Token == "" {
 		claims.Token = ids.NewToken().String()
@@ -83,6 +92,7 @@ func ParseGrant(text string) (Grant, error) {
 	g := Grant{
 		Host: claims.Host, Token: claims.Token, Snapshot: claims.Snapshot, Sandbox: claims.Sandbox, TakeOver: claims.TakeOver,
 		Namespace: claims.Namespace, Labels: claims.Labels, HostLabels: claims.HostLabels,
+		NewSandbox: claims.NewSandbox, Source: claims.Source, TTL: time.Duration(claims.TTLMs) * time.Millisecond,
 	}
 	if claims.DeadlineMs != 0 {
 		g.Deadline = time.UnixMilli(claims.DeadlineMs)

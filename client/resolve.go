@@ -119,7 +119,7 @@ func abandon[Req any, Resp granted](ctx context.Context, c *Client, n *note, sen
 	if err == nil || grantedNothing(err) {
 		n.end()
 	}
-	if pin, _ := any(req).(*api.PinRequest); pin.GetSandbox() != "" && api.HoldInDoubt.In(err) {
+	if pin, _ := any(req).(*api.PinRequest); pin.Opens() && api.HoldInDoubt.In(err) {
 		return errOpenUndecided
 	}
 	return err
@@ -130,7 +130,7 @@ func asUnwanted[Req any](req *Req) *Req {
 	marked := proto.Clone(any(req).(proto.Message))
 	switch m := marked.(type) {
 	case *api.PinRequest:
-		m.Unwanted = m.GetSandbox() == ""
+		m.Unwanted = !m.Opens()
 	case *api.AddLayersRequest:
 		m.Unwanted = true
 	}

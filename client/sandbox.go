@@ -34,7 +34,7 @@ func (c *Client) CreateSandbox(ctx context.Context, name string, o SandboxOption
 			Token: ids.NewToken().String(), Name: name, Source: source, SourceName: sourceName, TtlMs: milliseconds(o.TTL),
 		}))
 	}
-	box, err := c.withSourceID(ctx, o.Source, create)
+	box, err := withSourceID(ctx, c, o.Source, create)
 	if sourceName == "" || !errors.Is(err, api.NotFound) {
 		return box, err
 	}
@@ -47,7 +47,7 @@ func (c *Client) CreateSandbox(ctx context.Context, name string, o SandboxOption
 }
 
 // withSourceID calls create with the ID of a snapshot or sandbox that may be given by its name.
-func (c *Client) withSourceID(ctx context.Context, source string, create func(id string) (*api.Sandbox, error)) (*api.Sandbox, error) {
+func withSourceID[T any](ctx context.Context, c *Client, source string, create func(id string) (*T, error)) (*T, error) {
 	if IsName(source) {
 		return following(ctx, c, source, nil, create)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -18,7 +19,7 @@ type unsettledOpens struct {
 }
 
 func (u *unsettledOpens) add(token string, req *api.PinRequest) {
-	if req.GetSandbox() == "" {
+	if !req.Opens() {
 		return
 	}
 	u.mu.Lock()
@@ -26,7 +27,7 @@ func (u *unsettledOpens) add(token string, req *api.PinRequest) {
 	if u.sandboxes == nil {
 		u.sandboxes = map[string]string{}
 	}
-	u.sandboxes[token] = req.GetSandbox()
+	u.sandboxes[token] = cmp.Or(req.GetSandbox(), req.GetNewSandbox().GetName())
 }
 
 func (u *unsettledOpens) remove(token string) {
@@ -55,8 +56,8 @@ func (n *note) abandoning(req any) (done func()) {
 	return func() { n.j.unsettled.remove(n.token) }
 }
 
-// IsSettling reports whether the journal has an open of a sandbox, given by its ID, that Recover has yet to
-// deal with, or whose caller has given up. Another open could find the place taken by that one.
+// IsSettling reports whether the journal has an open of a sandbox that Recover has yet to deal with, or whose caller has given
+// up. Another open could find the place taken by that one. It takes an ID, or the name that was given to OpenNewSandbox.
 func (j *Journal) IsSettling(sandbox string) bool {
 	j.unsettled.mu.Lock()
 	defer j.unsettled.mu.Unlock()

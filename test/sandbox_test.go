@@ -142,7 +142,7 @@ func trySandboxes(t *testing.T, cluster *local.Cluster) {
 		"an undeleted checkpoint": undeleteCheckpoint,
 		"trash":                   trashSandbox, "the head stays": headStays, "expiry": sandboxExpires, "repeated calls": repeatSandboxCalls,
 		"a crash after the open": crashAfterOpen, "named checkpoints": namedCheckpointOutlivesSandbox, "many checkpoints": manyCheckpoints,
-		"checkpoints with no generation": checkpointWithoutOpen,
+		"checkpoints with no generation": checkpointWithoutOpen, "creating and opening": openNewSandbox,
 	}
 	t.Run("cases", func(t *testing.T) {
 		for name, run := range cases {

@@ -81,7 +81,12 @@ func (r *Router) FenceHosts(ctx context.Context, req *api.FenceHostsRequest) (*a
 }
 
 func (r *Router) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
-	reply, err := call(ctx, r, shardOf(cmp.Or(req.GetSnapshot(), req.GetLayer(), req.GetSandbox())), (*mux.Client).Pin, req)
+	to := shardOf(cmp.Or(req.GetSnapshot(), req.GetLayer(), req.GetSandbox()))
+	if box := req.GetNewSandbox(); box != nil {
+		to = r.anchorOf(box.Name)
+	}
+	reply, err := call(ctx, r, to, (*mux.Client).Pin, req)
+	r.learnAnchors(reply.GetOpened().GetAnchors())
 	if reply.GetPopular() {
 		r.NotePopular(reply.Hold.GetLayer())
 	}

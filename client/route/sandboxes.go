@@ -26,11 +26,10 @@ func (r *Router) anchorOf(text string) target {
 }
 
 // learnAnchors notes what a reply says about them. Their number never changes.
-func (r *Router) learnAnchors(reply *api.SandboxResponse, err error) (*api.SandboxResponse, error) {
-	if anchors := reply.GetAnchors(); anchors != 0 {
+func (r *Router) learnAnchors(anchors uint32) {
+	if anchors != 0 {
 		r.anchors.Store(anchors)
 	}
-	return reply, err
 }
 
 func (r *Router) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api.SandboxResponse, error) {
@@ -38,11 +37,15 @@ func (r *Router) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*a
 	if ids.IsSandboxName(req.GetSandbox()) {
 		to = r.anchorOf(req.GetSandbox())
 	}
-	return r.learnAnchors(call(ctx, r, to, (*mux.Client).GetSandbox, req))
+	reply, err := call(ctx, r, to, (*mux.Client).GetSandbox, req)
+	r.learnAnchors(reply.GetAnchors())
+	return reply, err
 }
 
 func (r *Router) CreateSandbox(ctx context.Context, req *api.CreateSandboxRequest) (*api.SandboxResponse, error) {
-	return r.learnAnchors(call(ctx, r, r.anchorOf(req.GetName()), (*mux.Client).CreateSandbox, req))
+	reply, err := call(ctx, r, r.anchorOf(req.GetName()), (*mux.Client).CreateSandbox, req)
+	r.learnAnchors(reply.GetAnchors())
+	return reply, err
 }
 
 func (r *Router) ListSandboxes(ctx context.Context, req *api.ListSandboxesRequest) (*api.ListSandboxesResponse, error) {

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -18,11 +19,17 @@ const openPatience = 30 * time.Second
 // opensSandbox reports whether a request, or its grant, names a sandbox.
 func opensSandbox(req *api.OpenVolumeRequest) bool {
 	grant, _ := client.ParseGrant(req.Grant) // an invalid grant is reported when it is used
-	return req.Sandbox != "" || grant.Sandbox != ""
+	return req.Sandbox != "" || grant.Sandbox != "" || grant.NewSandbox != ""
 }
 
 func checkSandboxFields(req *api.OpenVolumeRequest) error {
 	switch {
+	case !opensSandbox(req) && req.Source != "":
+		return api.Errorf(api.InvalidArgument, "give the name of the sandbox to create from the source")
+	case req.Source == "" && req.TtlMs != 0:
+		return api.Errorf(api.InvalidArgument, "a lifetime is only for a new sandbox, so give its source")
+	case req.Source != "" && req.TakeOver != 0:
+		return api.Errorf(api.InvalidArgument, "a new sandbox has no writer to take over from")
 	case !opensSandbox(req) && req.TakeOver != 0:
 		return api.Errorf(api.InvalidArgument, "give the sandbox to take over")
 	case !opensSandbox(req) && req.Durable:
@@ -42,6 +49,10 @@ func (a *agent) openSandbox(ctx context.Context, req *api.OpenVolumeRequest, o v
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { time.AfterFunc(openPatience, cancel) })
 	defer stop()
+	if grant, _ := client.ParseGrant(req.Grant); req.Source != "" || grant.NewSandbox != "" {
+		ttl := time.Duration(min(req.TtlMs, math.MaxInt64/int64(time.Millisecond))) * time.Millisecond
+		return a.manager.OpenNewSandbox(lasting, req.Name, req.Sandbox, client.SandboxOptions{Source: req.Source, TTL: ttl}, o)
+	}
 	return a.manager.OpenSandbox(lasting, req.Name, req.Sandbox, req.TakeOver, o)
 }
 

@@ -268,9 +268,17 @@ func (tx *Tx) ForwardExpired(token ids.Token) bool {
 // DropForward drops the record of a forwarded request, once the other shard has reported
 // ForwardExpired. Until then, a retry must still be sent on to that shard.
 func (tx *Tx) DropForward(token ids.Token) {
-	if k := schema.Table(schema.TableOldForward).Token(token); tx.Has(k) {
-		tx.DeleteRow(k)
-		tx.FreeUnshownPlace(schema.FirstRecord(token))
-		tx.DeleteToken(schema.FirstRecord(token))
+	k := schema.Table(schema.TableOldForward).Token(token)
+	var to schema.Pointer
+	if found := tx.Get(k, &to); !found {
+		return
+	}
+	tx.DeleteRow(k)
+	// A grant's token may have a record for each machine that has sent it.
+	for _, rec := range tx.Tokens(schema.TokenKey(token), schema.TokenKey(token).End(), math.MaxInt) {
+		if rec.Outcome == schema.OutcomeForwarded && uint64(rec.Shard) == to.To {
+			tx.FreeUnshownPlace(rec.ID)
+			tx.DeleteToken(rec.ID)
+		}
 	}
 }

@@ -32,7 +32,8 @@ pin that snapshot, and without it start a new chain. With --namespace it may pub
 there, until --valid has passed. The host must use the grant within the cluster's token
 window, and only once. docs/how-to/grants.md has the rules.`,
 		Example: `  tidemark grant sign --host vm-17 --snapshot $SNAPSHOT --namespace ml --label sandbox=42
-  tidemark grant sign --host vm-17 --snapshot $SNAPSHOT      # only for reading`,
+  tidemark grant sign --host vm-17 --snapshot $SNAPSHOT      # only for reading
+  tidemark grant sign --host vm-17 --new-sandbox ml/box --from $SNAPSHOT`,
 		Args: cobra.NoArgs,
 	}
 	flags := cmd.Flags()
@@ -40,6 +41,9 @@ window, and only once. docs/how-to/grants.md has the rules.`,
 	flags.StringVar(&g.Snapshot, "snapshot", "", "the `ID` of the snapshot that it may pin")
 	flags.StringVar(&g.Sandbox, "sandbox", "", "the `ID` of the sandbox that it may open; give its --namespace too")
 	flags.Uint64Var(&g.TakeOver, "take-over", 0, "the `GENERATION` of the sandbox's writer, which it may depose")
+	flags.StringVar(&g.NewSandbox, "new-sandbox", "", "the `NAME` of a sandbox that it may create and open; give --from too")
+	flags.StringVar(&g.Source, "from", "", "the `ID` of the snapshot or sandbox that the new sandbox starts from")
+	flags.Var((*age)(&g.TTL), "ttl", "have the cluster delete the new sandbox after this long, once it has no writer")
 	flags.StringVar(&g.Namespace, "namespace", "", "where it may publish")
 	flags.StringToStringVar(&g.Labels, "label", nil, "a `NAME=VALUE` that its snapshots get; repeat it for more")
 	flags.StringSliceVar(&g.HostLabels, "host-label", nil, "the `NAME` of a further label, whose value the host may choose")
@@ -50,7 +54,7 @@ window, and only once. docs/how-to/grants.md has the rules.`,
 		if err != nil {
 			return fmt.Errorf("%s: %w", apiKeyVariable, err)
 		}
-		if g.Namespace != "" {
+		if g.Namespace != "" || g.NewSandbox != "" {
 			g.Deadline = time.Now().Add(*valid)
 		}
 		g.Token = ids.NewToken().String()

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,7 @@ checkpoint's memory. To write to it like any other file, give --memory "".
 
 Where hosts need grants, give --grant or --fork-of. Either says which snapshot to open.`,
 		Example: `  tidemark volume open vm --sandbox acme/box
+  tidemark volume open vm --sandbox acme/new --from python:latest
   tidemark volume open vm1 python:latest
   tidemark volume open fork1 $(tidemark volume checkpoint vm1)
   tidemark volume open vm2 --grant "$GRANT"
@@ -38,11 +40,16 @@ Where hosts need grants, give --grant or --fork-of. Either says which snapshot t
 	grant := cmd.Flags().String("grant", "", "the `GRANT` from a scheduler")
 	forkOf := cmd.Flags().String("fork-of", "", "inherit the terms of this open `VOLUME`, and by default open its latest snapshot")
 	sandbox := cmd.Flags().String("sandbox", "", "open the head of this `SANDBOX` in place of a snapshot, and become its one writer")
+	source := cmd.Flags().String("from", "", "first create the sandbox from this snapshot or sandbox, which is the `SOURCE`")
+	var ttl age
+	cmd.Flags().Var(&ttl, "ttl", "with --from, have the cluster delete the sandbox after this long, once it has no writer")
 	takeOver := cmd.Flags().Uint64("take-over", 0, "depose the sandbox's writer, if it has this `GENERATION`")
 	durable := cmd.Flags().Bool("durable", false, "fail if this repeats an open whose place as the sandbox's writer has ended")
 	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, args []string) error {
 		req := &api.OpenVolumeRequest{Name: args[0], Memory: memory(), Vmm: *vmm, Force: *force, Grant: *grant, ForkOf: *forkOf, Token: *token}
 		req.Sandbox = *sandbox
+		req.Source = *source
+		req.TtlMs = time.Duration(ttl).Milliseconds()
 		req.TakeOver = *takeOver
 		req.Durable = *durable
 		if len(args) > 1 {

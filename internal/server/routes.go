@@ -21,6 +21,8 @@ func shardOf(request any) (uint32, error) {
 	switch req := request.(type) {
 	case *api.PinRequest:
 		switch {
+		case req.GetNewSandbox() != nil:
+			return 0, errors.ErrUnsupported
 		case req.GetSandbox() != "":
 			return shardNamed("sandbox", req.GetSandbox())
 		case req.GetLayer() != "":
@@ -89,6 +91,9 @@ func (c calls) FenceHosts(ctx context.Context, req *api.FenceHostsRequest) (*api
 }
 
 func (c calls) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
+	if req.GetNewSandbox() != nil {
+		return c.openNew(ctx, req)
+	}
 	return via((*Local).Pin, (*peer).Pin).routed(ctx, c, req)
 }
 

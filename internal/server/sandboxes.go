@@ -40,6 +40,14 @@ func (c calls) CreateSandbox(ctx context.Context, req *api.CreateSandboxRequest)
 	return c.withAnchors(c.PlaceSandbox(ctx, &api.PlaceSandboxRequest{Shard: anchor, Request: req, Anchors: anchors}))
 }
 
+func (c calls) openNew(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
+	anchor, anchors, err := c.anchorOf(ctx, "new_sandbox.name", req.GetNewSandbox().Name)
+	if err != nil {
+		return nil, err
+	}
+	return c.OpenNewSandbox(ctx, &api.OpenNewSandboxRequest{Shard: anchor, Request: req, Anchors: anchors})
+}
+
 func (c calls) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api.SandboxResponse, error) {
 	if id, notAnID := ids.ParseSandbox(req.Sandbox); notAnID == nil {
 		return via((*Local).GetSandbox, (*peer).GetSandbox).on(ctx, c, uint32(id.Shard), req)
@@ -111,6 +119,10 @@ func (c calls) CountAnchors(ctx context.Context, req *api.CountAnchorsRequest) (
 
 func (c calls) PlaceSandbox(ctx context.Context, req *api.PlaceSandboxRequest) (*api.SandboxResponse, error) {
 	return via((*Local).PlaceSandbox, (*peer).PlaceSandbox).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) OpenNewSandbox(ctx context.Context, req *api.OpenNewSandboxRequest) (*api.PinResponse, error) {
+	return via((*Local).OpenNewSandbox, (*peer).OpenNewSandbox).on(ctx, c, req.Shard, req)
 }
 
 func (c calls) FindSandbox(ctx context.Context, req *api.FindSandboxRequest) (*api.SandboxResponse, error) {

@@ -24,7 +24,7 @@ func (s *Shard) authorisePin(ctx context.Context, req *api.PinRequest, pin *cata
 	if err := s.Grants.WithoutGrant(req.Caller); err != nil {
 		return grants.Permit{}, err
 	}
-	head, err := s.askForSource(ctx, &api.CreateSandboxRequest{Source: req.CitedSandbox, Caller: req.Caller}, true)
+	head, err := s.askForSource(ctx, req.CitedSandbox, true, readableBy(req.Caller))
 	if _, refused := errors.AsType[schema.Refusal](err); err != nil && !refused {
 		return grants.Permit{}, err
 	}

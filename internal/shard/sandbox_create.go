@@ -66,12 +66,9 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 		Name:    name,
 		From:    schema.Provenance{Sandbox: source.sandbox, Name: req.GetSourceName()},
 		TTL:     f.lifetime("ttl_ms", req.GetTtlMs()),
-		Anchors: int(placed.Anchors),
+		Anchors: f.anchors(placed.Anchors),
 	}
 	creation.Request = f.fingerprint(req.GetToken())
-	if placed.Anchors == 0 || placed.Anchors > ids.MaxShards {
-		f.reject("anchors", "use 1 to %d", ids.MaxShards)
-	}
 	if f.err != nil {
 		return nil, f.err
 	}
@@ -80,13 +77,9 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 	} else if nameIsGone {
 		creation.Denied = schema.UnknownSnapshot
 	} else if req.Source != "" { // A retry gets its first answer, whatever has become of the source (I8).
-		creation.Source, creation.Denied = s.askForSource(ctx, req, creation.IsFork())
+		creation.Source, creation.Denied = s.askForSource(ctx, req.Source, creation.IsFork(), readableBy(req.Caller))
 	}
-	switch creation.Denied {
-	case schema.SnapshotDeleted, schema.UnknownSnapshot, schema.UnknownSandbox:
-		creation.Source = sandbox.Source{Snapshot: source.snapshot, Gone: creation.Denied}
-		creation.Denied = nil
-	}
+	noteGoneSource(&creation, source)
 	created, err := linking(ctx, s, firm, func(tx *catalog.Tx) (*api.Sandbox, error) {
 		box, err := sandbox.Create(tx, creation, tx.LinkAnswer)
 		return sandboxReply(&tx.View, box), err
@@ -95,6 +88,26 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 		return s.Peers.PlaceSandbox(ctx, &api.PlaceSandboxRequest{Shard: uint32(to.Shard), Request: req, Anchors: placed.Anchors, OnlyRetry: to.OnlyRetry})
 	}
 	return s.sandboxResponse(created, err)
+}
+
+func (f *form) anchors(count uint32) int {
+	if count == 0 || count > ids.MaxShards {
+		f.reject("anchors", "use 1 to %d", ids.MaxShards)
+	}
+	return int(count)
+}
+
+// noteGoneSource leaves it to the decision to refuse a source that is gone, since the sandbox may have been made from it earlier.
+func noteGoneSource(creation *sandbox.Creation, source sourceID) {
+	switch creation.Denied {
+	case schema.SnapshotDeleted, schema.UnknownSnapshot, schema.UnknownSandbox:
+		creation.Source = sandbox.Source{Snapshot: source.snapshot, Gone: creation.Denied}
+		creation.Denied = nil
+	}
+}
+
+func readableBy(caller *api.Caller) func(namespace string) bool {
+	return func(namespace string) bool { return grants.MayRead(caller, namespace) }
 }
 
 // A sourceID has one of its fields set.
@@ -128,18 +141,18 @@ func parseSource(id string) (sourceID, error) {
 }
 
 // askForSource reads a creation's source from its shard. One that the caller may not read counts as unknown.
-func (s *Shard) askForSource(ctx context.Context, req *api.CreateSandboxRequest, isFork bool) (sandbox.Source, error) {
+func (s *Shard) askForSource(ctx context.Context, id string, isFork bool, mayRead func(namespace string) bool) (sandbox.Source, error) {
 	unknown := schema.UnknownSnapshot
 	if isFork {
 		unknown = schema.UnknownSandbox
 	}
-	found, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpSource, &api.LookUpSourceRequest{Source: req.Source})
+	found, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpSource, &api.LookUpSourceRequest{Source: id})
 	switch {
 	case api.ReasonOf(err) == api.NotFound:
 		return sandbox.Source{}, unknown
 	case err != nil:
 		return sandbox.Source{}, fmt.Errorf("reading the source: %v", err)
-	case !grants.MayRead(req.Caller, found.Namespace):
+	case !mayRead(found.Namespace):
 		return sandbox.Source{}, unknown
 	case found.Refusal != 0:
 		return sandbox.Source{}, schema.Refusal(found.Refusal)

@@ -34,7 +34,7 @@ func parsePlace(req placeRequest) (sandbox.Place, error) {
 // called provisional, so that its caller asks ConfirmSandbox.
 func (s *Shard) openedReply(req *api.PinRequest, opened sandbox.Opened) *api.OpenedSandbox {
 	reply := &api.OpenedSandbox{
-		Id: req.GetSandbox(), Generation: opened.Generation, Sequence: opened.Sequence, Head: opened.Head.String(), Provisional: opened.Ended,
+		Id: ids.Sandbox{Shard: s.ID, Serial: opened.Sandbox}.String(), Generation: opened.Generation, Sequence: opened.Sequence, Head: opened.Head.String(), Provisional: opened.Ended,
 	}
 	if opened.Name.Own != "" {
 		reply.Name = opened.Name.String()

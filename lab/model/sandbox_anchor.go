@@ -1,8 +1,11 @@
 package model
 
+import "slices"
+
 // The model "anchor" has one name, its anchor, and two shards that are added later, each of which
 // takes the name's new sandboxes. Two creations may be repeated for ever, also between the shards.
 // Sandboxes go to the trash, come back and are purged, and the anchor drops its pointer.
+// In the variants "opens", the first creation also opens its sandbox, and its hold may outlive both.
 
 const (
 	anchorShards = 3 // the anchor is the first
@@ -23,9 +26,16 @@ type anchor struct {
 	executed [anchorTokens]bool
 	// This is an answer that the name is vacant, which may be used at any later time.
 	vacantOn, vacantAt uint8
+	// These are about the first creation, if it opens. It has a hold on one shard, and the anchor has forwarded it to another, or to 0.
+	held    [anchorShards]bool
+	forward uint8
 }
 
-func anchorClean(s anchor) bool { return s.pointer == 0 }
+func anchorClean(s anchor) bool { return s.pointer == 0 && s.forward == 0 }
+
+func opens(t uint8) bool {
+	return t == 0 && (is("opens") || is("opensWithNoForward") || is("opensAndDropsForwardAlone"))
+}
 
 func (s *anchor) violation() string {
 	for i, shard := range s.shards {
@@ -62,8 +72,13 @@ func anchorNext(s anchor, offer step[anchor]) {
 		do(shard.live, "delete", i, true, set(false, true))
 		do(shard.trashed && !shard.live, "undelete", i, false, set(true, false))
 		do(shard.trashed, "purge", i, true, set(shard.live, false))
+		do(s.held[i], "release", i, true, func(n *anchor) string {
+			n.held[i] = false
+			n.shards[i].decided[0] = shard.horizon == 0
+			return ""
+		})
 		do(shard.horizon < anchorTokens, "advanceHorizon", i, true, func(n *anchor) string {
-			n.shards[i].decided[shard.horizon] = false
+			n.shards[i].decided[shard.horizon] = opens(shard.horizon) && s.held[i]
 			n.shards[i].horizon++
 			return ""
 		})
@@ -72,6 +87,9 @@ func anchorNext(s anchor, offer step[anchor]) {
 		n.vacantOn, n.vacantAt = s.pointer, s.shards[s.pointer].horizon
 		return ""
 	})
+	there := s.shards[s.forward]
+	forwardExpired := there.horizon > 0 && !there.decided[0] || is("opensAndDropsForwardAlone")
+	do(s.forward != 0 && s.shards[0].horizon > 0 && forwardExpired, "dropForward", 0, true, func(n *anchor) string { n.forward = 0; return "" })
 	expiredThere := s.latest < s.vacantAt || is("ignoresTheirHorizon")
 	expiredHere := s.latest < s.shards[0].horizon || is("ignoresOwnHorizon")
 	do(s.vacantOn == s.pointer && expiredThere && expiredHere, "dropPointer", 0, true, func(n *anchor) string {
@@ -87,7 +105,13 @@ func (s *anchor) place(t uint8) string {
 	if own.decided[t] && !is("ignoresOwnRecord") {
 		return ""
 	}
+	if opens(t) && s.forward != 0 {
+		return ""
+	}
 	if t < own.horizon && !is("forwardsOldToken") {
+		if opens(t) && slices.Contains(s.held[1:], true) && (s.pointer == 0 || !s.held[s.pointer]) {
+			return "a repeat cannot find its hold"
+		}
 		return "" // It can get only the answer that it already has.
 	}
 	if s.pointer == 0 {
@@ -100,6 +124,9 @@ func (s *anchor) place(t uint8) string {
 		s.latest = max(s.latest, t)
 	}
 	s.shards[s.pointer].sent[t] = true
+	if opens(t) && !is("opensWithNoForward") {
+		s.forward = s.pointer
+	}
 	return ""
 }
 
@@ -116,5 +143,6 @@ func (s *anchor) create(on, t uint8) string {
 		return "executed twice"
 	}
 	s.executed[t], shard.live = true, true
+	s.held[on] = s.held[on] || opens(t)
 	return ""
 }

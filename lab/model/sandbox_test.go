@@ -56,6 +56,9 @@ func TestSandboxModels(t *testing.T) {
 		{"sandboxPush", "pushIgnoresSequence", lost, 0},
 
 		{"anchor", "", "", 8041},
+		{"anchor", "opens", "", 15535},
+		{"anchor", "opensWithNoForward", "a repeat cannot find its hold", 0},
+		{"anchor", "opensAndDropsForwardAlone", "a repeat cannot find its hold", 0},
 		{"anchor", "ignoresTheirHorizon", unfindable, 0},
 		{"anchor", "keepsFirstToken", unfindable, 0},
 		{"anchor", "trashIsVacant", unfindable, 0},

@@ -157,15 +157,21 @@ func (c *sandboxChecker) shown(told *api.Sandbox, asked moment) {
 
 func (c *sandboxChecker) created(source string, told *api.Sandbox, asked moment) {
 	c.shown(told, asked)
-	box := c.box(told.Id)
-	if told.Deleted || told.Sequence != 0 || box.base != nil {
+	if !told.Deleted && told.Sequence == 0 {
+		c.startedFrom(c.box(told.Id), source, told.Head, asked)
+	}
+}
+
+// startedFrom notes the head that a sandbox had before its first checkpoint.
+func (c *sandboxChecker) startedFrom(box *boxHistory, source, head string, asked moment) {
+	if box.base != nil {
 		return
 	}
 	var base *layer
-	if template := c.w.oracle.refNames[told.Head]; template != nil {
+	if template := c.w.oracle.refNames[head]; template != nil {
 		base = template.layer
 	}
-	if forked := c.snapshots[told.Head]; forked != nil {
+	if forked := c.snapshots[head]; forked != nil {
 		base = forked.layer
 		c.forkedFrom(c.box(source), forked, asked)
 	}

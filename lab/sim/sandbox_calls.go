@@ -103,6 +103,30 @@ func (w *world) open(o *opening) clientCall {
 	})
 }
 
+func (w *world) openNew(o *opening, box *api.NewSandbox) clientCall {
+	c := w.sandboxChecker
+	name, _ := ids.ParseSandboxName(box.Name)
+	req := &api.PinRequest{Holder: o.holder.name, Target: &api.PinRequest_NewSandbox{NewSandbox: box}}
+	what := fmt.Sprintf("the creation and open of %s from %s", box.Name, box.Source)
+	return w.underToken(w.anchorOf(name), &req.Token, what, func(n *node, arrived moment) (string, error) {
+		asked := moment(w.step)
+		reply, err := n.OpenNewSandbox(context.Background(), &api.OpenNewSandboxRequest{Request: req, Anchors: c.anchors})
+		if err != nil {
+			return "", err
+		}
+		o.box = c.box(reply.Opened.Id)
+		if box.TtlMs != 0 {
+			c.deletionAsked(o.box)
+		}
+		if o.hold == nil {
+			c.resolved(box.Name, o.box.id, arrived)
+			c.startedFrom(o.box, box.Source, reply.Opened.Head, arrived)
+		}
+		c.opened(o, reply, arrived, asked)
+		return fmt.Sprintf("%s, %s, generation %d", reply.Opened.Id, reply.Hold.Id, reply.Opened.Generation), nil
+	})
+}
+
 func (w *world) closeSandbox(o *opening) clientCall {
 	o.box.mayEnd[o.generation] = true
 	return clientCall{shardOf(o.box.id), saying("CloseSandbox %s %d", o.box.id, o.generation), func(n *node, _ moment) error {

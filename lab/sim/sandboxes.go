@@ -20,6 +20,7 @@ const sandboxNamespace = "acme"
 var sandboxActions = []action{
 	{"create", 4, (*world).createSandbox},
 	{"write", 8, (*world).writeSandbox},
+	{"create and write", 4, (*world).writeNewSandbox},
 	{"push", 2, onSandbox((*world).pushToSandbox)},
 	{"roll back", 2, onSandbox(func(w *world, seen *api.Sandbox) { w.try(w.rollBackSandbox(seen)) })},
 	{"delete", 2, onSandbox((*world).deleteAndRegret)},
@@ -81,7 +82,9 @@ func (w *world) readAnySandbox() (seen *api.Sandbox) {
 	return seen
 }
 
-func (w *world) createSandbox() {
+func (w *world) createSandbox() { w.try(w.create(w.anyCreation())) }
+
+func (w *world) anyCreation() *api.CreateSandboxRequest {
 	req := &api.CreateSandboxRequest{Name: oneOf(w, w.sandboxChecker.names...).String()}
 	if w.chance(0.4) {
 		req.Source = w.readAnySandbox().GetId()
@@ -92,7 +95,18 @@ func (w *world) createSandbox() {
 	if w.chance(0.15) {
 		req.TtlMs = 1 + w.upTo(w.mix.Span).Milliseconds()
 	}
-	w.try(w.create(req))
+	return req
+}
+
+func (w *world) writeNewSandbox() {
+	req := w.anyCreation()
+	if req.Source == "" {
+		return
+	}
+	o := &opening{holder: w.anyHolder()}
+	if w.try(w.openNew(o, &api.NewSandbox{Name: req.Name, Source: req.Source, TtlMs: req.TtlMs})) && o.hold != nil {
+		w.write(o)
+	}
 }
 
 func (w *world) writeSandbox() {
@@ -101,9 +115,12 @@ func (w *world) writeSandbox() {
 		return
 	}
 	o := &opening{box: w.sandboxChecker.box(seen.Id), holder: w.anyHolder(), takeOver: oneOf(w, 0, seen.Generation)}
-	if !w.try(w.open(o)) || o.hold == nil {
-		return
+	if w.try(w.open(o)) && o.hold != nil {
+		w.write(o)
 	}
+}
+
+func (w *world) write(o *opening) {
 	head, sequence := o.hold.layer, o.sequence
 	w.endLater(o.hold) // That does not free the place.
 	for range w.rand.IntN(5) {
@@ -111,7 +128,7 @@ func (w *world) writeSandbox() {
 		if saved := w.saveCheckpoint(o, sequence, oneOf(w, head, head, nil)); saved != nil {
 			head = saved
 			sequence++
-		} else if now := w.readAnySandbox(); now.GetId() == seen.Id && w.chance(0.5) {
+		} else if now := w.readAnySandbox(); now.GetId() == o.box.id && w.chance(0.5) {
 			sequence = now.Sequence
 		}
 	}
@@ -197,6 +214,10 @@ func (n *node) sandboxTasks() []task.Task {
 
 func (p peers) PlaceSandbox(_ context.Context, req *api.PlaceSandboxRequest) (*api.SandboxResponse, error) {
 	return relay(p, ids.Shard(req.Shard), (*shard.Shard).PlaceSandbox, req, saying("PlaceSandbox %s", req.Request.Token))
+}
+
+func (p peers) OpenNewSandbox(_ context.Context, req *api.OpenNewSandboxRequest) (*api.PinResponse, error) {
+	return relay(p, ids.Shard(req.Shard), (*shard.Shard).OpenNewSandbox, req, saying("OpenNewSandbox %s", req.Request.Token))
 }
 
 func (p peers) FindSandbox(_ context.Context, req *api.FindSandboxRequest) (*api.SandboxResponse, error) {

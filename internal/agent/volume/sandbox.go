@@ -17,9 +17,19 @@ import (
 
 // OpenSandbox makes a volume of a sandbox's head, and makes that volume the writer. See client.Host.OpenSandbox.
 func (m *Manager) OpenSandbox(ctx context.Context, name, sandbox string, takeOver uint64, o OpenOptions) (*Volume, error) {
+	return m.openPlace(ctx, name, o, func() (client.Kept, error) { return m.holds.openSandbox(ctx, sandbox, takeOver, o.Grant) })
+}
+
+// OpenNewSandbox is OpenSandbox for a sandbox that it creates. See client.Host.OpenNewSandbox.
+func (m *Manager) OpenNewSandbox(ctx context.Context, name, sandbox string, from client.SandboxOptions, o OpenOptions) (*Volume, error) {
+	return m.openPlace(ctx, name, o, func() (client.Kept, error) { return m.holds.openNewSandbox(ctx, sandbox, from, o.Grant) })
+}
+
+// openPlace makes a volume of the hold with which take has got a place.
+func (m *Manager) openPlace(ctx context.Context, name string, o OpenOptions, take func() (client.Kept, error)) (*Volume, error) {
 	var place *client.SandboxWriter
 	v, err := m.open(ctx, name, "", o, func() (*chain, error) {
-		kept, err := m.holds.openSandbox(ctx, sandbox, takeOver, o.Grant)
+		kept, err := take()
 		if err != nil {
 			return nil, err
 		}

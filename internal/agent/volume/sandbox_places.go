@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -30,9 +31,7 @@ const placePollInterval = 5 * time.Millisecond
 
 // openSandbox takes a place, and returns the hold that has it.
 func (h *holds) openSandbox(ctx context.Context, sandbox string, takeOver uint64, grant string) (client.Kept, error) {
-	ctx, cancel := within(ctx, h.tasks.ctx)
-	defer cancel()
-	open := func(ctx context.Context, host *client.Host) (kept client.Kept, err error) {
+	return h.takePlace(ctx, grant, func(ctx context.Context, host *client.Host) (kept client.Kept, err error) {
 		id := host.GrantedSandbox()
 		if grant == "" {
 			id, err = host.Client().SandboxID(ctx, sandbox)
@@ -45,7 +44,25 @@ func (h *holds) openSandbox(ctx context.Context, sandbox string, takeOver uint64
 			kept.Hold, err = host.OpenSandbox(ctx, sandbox, takeOver)
 		}
 		return kept, err
-	}
+	})
+}
+
+// openNewSandbox is openSandbox for one that it creates.
+func (h *holds) openNewSandbox(ctx context.Context, name string, from client.SandboxOptions, grant string) (client.Kept, error) {
+	return h.takePlace(ctx, grant, func(ctx context.Context, host *client.Host) (kept client.Kept, err error) {
+		granted, _ := host.Grant()
+		err = h.awaitOwnPlaces(ctx, cmp.Or(granted.NewSandbox, name))
+		if err == nil {
+			kept.Hold, err = host.OpenNewSandbox(ctx, name, from)
+		}
+		return kept, err
+	})
+}
+
+// takePlace gives open a host that journals its request, and that has the grant if there is one.
+func (h *holds) takePlace(ctx context.Context, grant string, open func(context.Context, *client.Host) (client.Kept, error)) (client.Kept, error) {
+	ctx, cancel := within(ctx, h.tasks.ctx)
+	defer cancel()
 	if grant != "" {
 		kept, err := h.claimWith(ctx, grant, open)
 		if err == nil && placeOf(kept) == nil { // An earlier call has used the grant for something else.

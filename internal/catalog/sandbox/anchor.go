@@ -64,24 +64,32 @@ func place(tx *catalog.Tx, name ids.SandboxName, token ids.Token) error {
 	if err := tx.State.Serving(); err != nil {
 		return err
 	}
-	var pointer schema.Placement
-	found := tx.Get(schema.PlacementKey(name), &pointer)
 	if token.UnixMilli() < tx.State.Horizon {
-		if !found {
+		var pointer schema.Placement
+		if found := tx.Get(schema.PlacementKey(name), &pointer); !found {
 			tx.RestsOnItself() // The watermark does not cover the horizon.
 			return schema.TokenExpired
 		}
 		return Elsewhere{Shard: pointer.Shard, OnlyRetry: true}
 	}
-	if !found {
+	if to := chooseShard(tx, name, token); to != tx.Shard {
+		return Elsewhere{Shard: to}
+	}
+	return nil
+}
+
+// chooseShard returns the shard for a new creation of one of this anchor's names. If that is another, it writes the pointer.
+func chooseShard(tx *catalog.Tx, name ids.SandboxName, token ids.Token) ids.Shard {
+	var pointer schema.Placement
+	if found := tx.Get(schema.PlacementKey(name), &pointer); !found {
 		pointer.Shard = name.Anchor(max(policy.ShardsInUse(&tx.Tx), int(Anchors(&tx.View).Count)))
 		if pointer.Shard == tx.Shard || !IsVacant(&tx.View, name) {
-			return nil
+			return tx.Shard
 		}
 	}
 	pointer.LatestToken = max(pointer.LatestToken, token.UnixMilli())
 	tx.PutRow(schema.PlacementKey(name), &pointer)
-	return Elsewhere{Shard: pointer.Shard}
+	return pointer.Shard
 }
 
 // OldPointers reads up to limit pointers after a name. It returns the names of those that are old enough

@@ -86,13 +86,18 @@ func Create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (schema.San
 		}
 	}
 	box, err := decideOnce(tx, req.Request, func() (ids.Sandbox, error) { return create(tx, req, answer) })
-	_, pending := errors.AsType[catalog.NeedLink](err)
+	proposeLink(tx, req, answer, err)
+	return box, err
+}
+
+// proposeLink follows the decision of a creation, which may not have used the link that it has made.
+func proposeLink(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer, decided error) {
+	_, pending := errors.AsType[catalog.NeedLink](decided)
 	if askedForLink := answer.Token != (ids.Token{}); askedForLink && !pending {
 		if link, found := tx.LinkTo(req.Source.Layer); found {
-			tx.ProposeRow(link.ID.Serial, schema.Reason{}, tx.Env.Now) // The request may not have used the link that it made.
+			tx.ProposeRow(link.ID.Serial, schema.Reason{}, tx.Env.Now)
 		}
 	}
-	return box, err
 }
 
 func create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (ids.Sandbox, error) {

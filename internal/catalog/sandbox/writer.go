@@ -40,32 +40,42 @@ func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		box, err := Live(&tx.View, req.Sandbox, req.Access)
-		if err != nil {
-			return schema.TokenRecord{}, err
-		}
-		if err := checkName(box, req.Name); err != nil {
-			return schema.TokenRecord{}, err
-		}
-		if HasWriter(&tx.View, box) && req.TakeOver != box.Generation {
-			return schema.TokenRecord{}, taken(box)
-		}
-		rec, err := holdHead(tx, req.Request, box)
-		if err != nil {
-			return schema.TokenRecord{}, err
-		}
-		rec.Opening.Generation = tx.NewSerial()
-		rec.Opening.Writer = req.Holder.String()
-		tx.GivePlace(box, rec.Opening)
-		return rec, nil
+		return takePlace(tx, req)
 	})
 	if err != nil {
 		return Opened{}, err
 	}
+	return openedBy(tx, req, rec)
+}
+
+// takePlace decides an open whose holder is admitted.
+func takePlace(tx *catalog.Tx, req OpenRequest) (schema.TokenRecord, error) {
+	box, err := Live(&tx.View, req.Sandbox, req.Access)
+	if err != nil {
+		return schema.TokenRecord{}, err
+	}
+	if err := checkName(box, req.Name); err != nil {
+		return schema.TokenRecord{}, err
+	}
+	if HasWriter(&tx.View, box) && req.TakeOver != box.Generation {
+		return schema.TokenRecord{}, taken(box)
+	}
+	rec, err := holdHead(tx, req.Request, box)
+	if err != nil {
+		return schema.TokenRecord{}, err
+	}
+	rec.Opening.Generation = tx.NewSerial()
+	rec.Opening.Writer = req.Holder.String()
+	tx.GivePlace(box, rec.Opening)
+	return rec, nil
+}
+
+// openedBy turns the record of an open into its answer.
+func openedBy(tx *catalog.Tx, req OpenRequest, rec schema.TokenRecord) (_ Opened, err error) {
 	if rec.Opening.Generation == 0 {
 		return Opened{}, schema.TokenMismatch
 	}
-	box, _ := tx.Sandbox(req.Sandbox.Serial)
+	box, _ := tx.Sandbox(rec.Opening.Sandbox)
 	tx.RestsOn(rec.Opening.Generation) // That covers the sequence which the answer shows too (S3).
 	opened := Opened{Opening: rec.Opening, Name: box.Name}
 	opened.Ended = !isWriter(box, req.Holder, rec.Opening.Generation)

@@ -1,6 +1,7 @@
 package apikey
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -29,6 +30,11 @@ type Grant struct {
 	// Sandbox is the ID of one to open, in place of a snapshot. TakeOver is the generation that may be deposed.
 	Sandbox  string `json:"sandbox,omitempty"`
 	TakeOver uint64 `json:"take_over,omitempty,string"`
+
+	// NewSandbox is the name of one to create from Source, which is an ID, and to open. It expires after TTLMs, if that is set.
+	NewSandbox string `json:"new_sandbox,omitempty"`
+	Source     string `json:"source,omitempty"`
+	TTLMs      int64  `json:"ttl_ms,omitempty"`
 }
 
 // GrantID returns the ID under which the grant with this token is revoked.
@@ -45,7 +51,7 @@ func (g *Grant) Check(key *Claims) error {
 			return fmt.Errorf("snapshot: give its ID, and resolve a name first: %w", err)
 		}
 	}
-	if err := g.checkSandbox(); err != nil {
+	if err := cmp.Or(g.checkSandbox(), g.checkNewSandbox()); err != nil {
 		return err
 	}
 	switch {
@@ -74,6 +80,27 @@ func (g *Grant) checkSandbox() error {
 	}
 	if g.Snapshot != "" || g.Namespace == "" {
 		return errors.New("a grant for a sandbox has that sandbox's namespace, and no snapshot")
+	}
+	return nil
+}
+
+func (g *Grant) checkNewSandbox() error {
+	if g.NewSandbox == "" && g.Source == "" && g.TTLMs == 0 {
+		return nil
+	}
+	name, err := ids.ParseSandboxName(g.NewSandbox)
+	if err != nil {
+		return fmt.Errorf("new_sandbox: %w", err)
+	}
+	_, notSnapshot := ids.ParseSnapshot(g.Source)
+	_, notSandbox := ids.ParseSandbox(g.Source)
+	switch {
+	case notSnapshot != nil && notSandbox != nil:
+		return errors.New("source: give the ID of a snapshot or of a sandbox, and resolve a name first")
+	case g.TTLMs < 0:
+		return errors.New("ttl_ms: it cannot be negative")
+	case g.Snapshot != "" || g.Sandbox != "" || g.Namespace != name.Namespace:
+		return errors.New("a grant for a new sandbox has that sandbox's namespace, and no snapshot or other sandbox")
 	}
 	return nil
 }

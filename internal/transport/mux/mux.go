@@ -62,6 +62,7 @@ const (
 	lookUpSource
 	lookUpHold
 	lookUpAge
+	openNewSandbox
 	methods
 )
 

@@ -52,3 +52,7 @@ func (c *Client) LookUpHold(ctx context.Context, req *api.LookUpHoldRequest) (*a
 func (c *Client) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	return call(ctx, c, lookUpAge, req, c.PeerServiceClient.LookUpAge)
 }
+
+func (c *Client) OpenNewSandbox(ctx context.Context, req *api.OpenNewSandboxRequest) (*api.PinResponse, error) {
+	return call(ctx, c, openNewSandbox, req, c.PeerServiceClient.OpenNewSandbox)
+}

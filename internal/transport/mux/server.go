@@ -111,6 +111,7 @@ func NewHandler(s Services, wrap Wrapper) *Handler {
 		findSandbox:    serve(api.PeerServiceFindSandboxProcedure, s.FindSandbox),
 		lookUpSource:   serve(api.PeerServiceLookUpSourceProcedure, s.LookUpSource),
 		lookUpHold:     serve(api.PeerServiceLookUpHoldProcedure, s.LookUpHold),
+		openNewSandbox: serve(api.PeerServiceOpenNewSandboxProcedure, s.OpenNewSandbox),
 		lookUpAge:      serve(api.PeerServiceLookUpAgeProcedure, s.LookUpAge),
 	}}
 }

@@ -360,7 +360,8 @@ export class Cluster {
     if (this.#apiKey === undefined) throw new ConfigurationError("signing a grant takes an API key; give apiKey, or set TIDEMARK_API_KEY");
     const snapshot = options.snapshot && (await this.resolve(options.snapshot, options));
     const sandbox = typeof options.sandbox === "string" ? await this.sandboxes.get(options.sandbox, options) : options.sandbox;
-    return signGrant(this.#apiKey, { ...options, snapshot, sandbox });
+    const source = options.source && (await this.sandboxes.sourceId(options.source, options));
+    return signGrant(this.#apiKey, { ...options, snapshot, sandbox, source });
   }
 
   /** Says who the nodes take this client for. */

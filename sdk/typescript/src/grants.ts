@@ -16,6 +16,12 @@ export interface GrantOptions {
   sandbox?: Pick<Sandbox, "id" | "namespace">;
   /** The generation of the sandbox's writer, which the host may depose. */
   takeOver?: bigint;
+  /** The name of a sandbox that the host may create and open, in place of those. */
+  newSandbox?: string;
+  /** The ID of the snapshot or sandbox that the new sandbox starts from. */
+  source?: string;
+  /** Has the cluster delete the new sandbox after this long, once it has no writer. */
+  ttlMs?: number;
   /** Where the host may checkpoint. */
   namespace?: string;
   /** Every checkpoint gets these. */
@@ -40,7 +46,8 @@ export function splitKey(apiKey: string): { claims: string; secret: Uint8Array }
 /** Lets one host open or create one volume. It makes no call, and the grant does not reveal the key. */
 export function signGrant(apiKey: string, options: GrantOptions): string {
   const { host, snapshot, sandbox, takeOver, labels, hostLabels, validForMs = dayMs, token = newToken() } = options;
-  const namespace = options.namespace ?? sandbox?.namespace;
+  const creates = newSandboxIn(options);
+  const namespace = options.namespace ?? sandbox?.namespace ?? creates.new_sandbox?.slice(0, creates.new_sandbox.lastIndexOf("/"));
   if (sandbox && snapshot) throw new TypeError("a grant names a snapshot or a sandbox, and not both");
   if (takeOver && !sandbox) throw new TypeError("takeOver needs a sandbox");
   if (!snapshot && !namespace) throw new TypeError("a grant needs a snapshot, a namespace or both");
@@ -49,8 +56,17 @@ export function signGrant(apiKey: string, options: GrantOptions): string {
   checkComplete("labels", labels ?? {});
   const deadline = namespace ? Date.now() + milliseconds(validForMs) : undefined;
   const opens = { sandbox: sandbox?.id, take_over: takeOver ? String(takeOver) : undefined };
-  const text = JSON.stringify({ host, token, snapshot, namespace, labels, host_labels: hostLabels, deadline_unix_ms: deadline, ...opens });
+  const text = JSON.stringify({ host, token, snapshot, namespace, labels, host_labels: hostLabels, deadline_unix_ms: deadline, ...opens, ...creates });
   return sign(apiKey, "tmg1", Buffer.from(text).toString("base64url"));
+}
+
+function newSandboxIn({ newSandbox, source, ttlMs, snapshot, sandbox }: GrantOptions): { new_sandbox?: string; source?: string; ttl_ms?: number } {
+  if (!newSandbox && !source && !ttlMs) return {};
+  if (!newSandbox || !source || snapshot || sandbox) {
+    throw new TypeError("a grant for a new sandbox has its name and its source, and no snapshot or other sandbox");
+  }
+  if (/[:/]/.test(source)) throw new TypeError(`a grant needs its source's ID, and "${source}" is a name; Cluster.signGrant finds the ID`);
+  return { new_sandbox: newSandbox, source, ttl_ms: milliseconds(ttlMs) };
 }
 
 /** Returns what to send in a key's place to a server whose certificate has this serial number. */

@@ -1140,6 +1140,14 @@ export interface Namespace {
   leastTrashMs: number;
 }
 
+/** These are as in CreateSandboxRequest. A grant for the request names all three. */
+export interface NewSandbox {
+  name: string;
+  /** required */
+  source: string;
+  ttlMs: number;
+}
+
 /** Leaves the saved VM out, so that the snapshot is one to boot from. Its memory file is all zeros,
  * and none of its layers has the earlier bytes. */
 export interface NoVm {
@@ -1179,6 +1187,11 @@ export interface OpenVolumeRequest {
   sandbox: string;
   /** the generation of the sandbox's present writer, to depose it */
   takeOver: bigint;
+  /** A snapshot or a sandbox, by its ID or its name. `sandbox` is then a name, and is first created from this, as by
+   * CreateSandbox. That takes half as long as the two calls. This field and the next may be left out if the grant has them. */
+  source: string;
+  /** only with `source`; as in CreateSandboxRequest */
+  ttlMs: number;
   /** Answers only once the place is promised. After `unavailable`, the volume may be open, so repeat the call or close it.
    * For why it is off, see --durable in internal/cli/volume_open.go. */
   durable: boolean;
@@ -1204,6 +1217,8 @@ export interface OpenedSandbox {
   settlement?: Settlement;
   /** only from an agent: it has learnt that the volume is no longer the writer */
   deposed: boolean;
+  /** only for `new_sandbox`; as in SandboxResponse */
+  anchors: number;
 }
 
 /** A chain of sealed layers in a quarter of the bytes, root first. The Go SDK unpacks it. */
@@ -1245,6 +1260,8 @@ export interface PinRequest {
   layer?: string;
   /** The ID of a sandbox. The holder becomes its writer, and the hold is on its head. See sandbox.proto. */
   sandbox?: string;
+  /** As CreateSandbox and then `sandbox`, with one write to the bucket for both. If the open is refused, the sandbox may exist. */
+  newSandbox?: NewSandbox;
   /** the generation of the sandbox's present writer, to depose it */
   takeOver: bigint;
   /** if set, the sandbox is not found unless it has this name */

@@ -63,6 +63,12 @@ export class Sandboxes {
     return present((await this.service.createSandbox({ token, name, source, sourceName, ttlMs: milliseconds(ttlMs) }, options)).sandbox);
   }
 
+  /** Returns the ID of a snapshot or a sandbox that may be given by its name. */
+  async sourceId(source: string, options?: CallOptions): Promise<string> {
+    if (source.includes(":")) return this.#resolve(source, options);
+    return source.includes("/") ? (await this.get(source, options)).id : source;
+  }
+
   /** Takes a name or an ID. Only its ID finds a sandbox that is in the trash. */
   async get(sandbox: string, options?: CallOptions): Promise<Sandbox> {
     return present((await this.service.getSandbox({ sandbox }, options)).sandbox);

@@ -907,6 +907,11 @@ const schema: Schema = {
     retention: { type: "RetentionRule", shape: "optional" },
     leastTrashMs: { type: "number" },
   },
+  NewSandbox: {
+    name: { type: "string" },
+    source: { type: "string" },
+    ttlMs: { type: "number" },
+  },
   NoVm: {
   },
   OpenVolumeRequest: {
@@ -922,6 +927,8 @@ const schema: Schema = {
     startedUnixMs: { type: "number" },
     sandbox: { type: "string" },
     takeOver: { type: "bigint" },
+    source: { type: "string" },
+    ttlMs: { type: "number" },
     durable: { type: "boolean" },
   },
   OpenVolumeResponse: {
@@ -937,6 +944,7 @@ const schema: Schema = {
     receipt: { type: "Uint8Array" },
     settlement: { type: "Settlement", shape: "optional" },
     deposed: { type: "boolean" },
+    anchors: { type: "number" },
   },
   PackedChain: {
     repository: { type: "string" },
@@ -961,6 +969,7 @@ const schema: Schema = {
     snapshot: { type: "string", shape: "optional" },
     layer: { type: "string", shape: "optional" },
     sandbox: { type: "string", shape: "optional" },
+    newSandbox: { type: "NewSandbox", shape: "optional" },
     takeOver: { type: "bigint" },
     sandboxName: { type: "string" },
     receipt: { type: "Uint8Array" },

@@ -25,6 +25,10 @@ volume.extend(cluster.sign_grant(host, sandbox=rescued))
 saved = volume.checkpoint(save_as=rescued.name)
 volume.close()
 assert [checkpoint.id for checkpoint in sandboxes.log(rescued)] == [saved.id]
+volume = Agent().open_volume("vm", grant=cluster.sign_grant(host, new_sandbox="acme/new", source=rescued.name, ttl=hour))
+assert (volume.path / "disk").read_text().startswith("unsaved")
+assert sandboxes.get("acme/new").expires_unix_ms > 0
+volume.close()
 for box in list(sandboxes.list("acme")):
     sandboxes.delete(sandboxes.delete(box, trash_for=hour), purge=True)
 assert not list(sandboxes.list("acme", deleted=True))

@@ -53,6 +53,12 @@ const deleted = await sandboxes.delete(await sandboxes.setExpiry(back, 3600_000)
 assert.deepEqual(await all(sandboxes.list("acme", { deleted: true })), [deleted]);
 assert.ok((await sandboxes.undelete(deleted)).expiresUnixMs > Date.now());
 
+const started = await agent.openVolume("new", { grant: await cluster.signGrant({ host, newSandbox: "acme/new", source: fork.name, ttlMs: 60_000 }) });
+assert.equal(readFileSync(started.path("disk"), "utf8"), "two");
+await started.close();
+assert.ok((await sandboxes.get("acme/new")).expiresUnixMs > 0);
+await sandboxes.delete(await sandboxes.get("acme/new"));
+
 for (const [sandbox, text] of [[created, "one"], [fork, "two"], [rescued, "stale"]] as const) {
   const volume = await open("last", sandbox);
   assert.equal(readFileSync(volume.path("disk"), "utf8"), text);

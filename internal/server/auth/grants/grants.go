@@ -78,7 +78,7 @@ func ForLostHold(req *api.PinRequest) Permit {
 }
 
 func (c *Checker) pinOnGrant(ctx context.Context, catalog Catalog, req *api.PinRequest) (Permit, error) {
-	terms, key, err := c.verifyGrant(req.Caller, req.Grant, req.Token)
+	terms, grant, err := c.verifyGrant(req.Caller, req.Grant, req.Token)
 	if err != nil {
 		return Permit{}, err
 	}
@@ -86,10 +86,10 @@ func (c *Checker) pinOnGrant(ctx context.Context, catalog Catalog, req *api.PinR
 		return Permit{}, notGranted("a pin needs a grant that names its snapshot")
 	}
 	absent := errNotForGrant
-	if key.MayRead("*") { // nothing is hidden from such a key
+	if grant.key.MayRead("*") { // nothing is hidden from such a key
 		absent = api.UnknownSnapshot.Errorf(api.NotFound, "no such snapshot; it never existed here, or was deleted long ago")
 	}
-	if _, err := find(ctx, catalog, terms.Snapshot, absent, key.MayRead); err != nil {
+	if _, err := find(ctx, catalog, terms.Snapshot, absent, grant.key.MayRead); err != nil {
 		return Permit{}, err
 	}
 	return Permit{Terms: terms}, nil
@@ -109,7 +109,7 @@ func (c *Checker) authorityToAdd(ctx context.Context, catalog Catalog, req *api.
 	if req.Grant == "" {
 		return c.authority(ctx, catalog, req.Caller, req.CitedHolds, req.Parent)
 	}
-	terms, _, err := c.verifyGrant(req.Caller, req.Grant, req.Token)
+	terms, grant, err := c.verifyGrant(req.Caller, req.Grant, req.Token)
 	if err != nil {
 		return authority{}, err
 	}
@@ -117,6 +117,9 @@ func (c *Checker) authorityToAdd(ctx context.Context, catalog Catalog, req *api.
 	// conditions ensure that every use of a grant goes to the same shard.
 	if terms.Snapshot != "" || req.Parent != "" {
 		return authority{}, notGranted("a grant adds layers only if it names no snapshot, and they have no parent; otherwise cite a hold")
+	}
+	if grant.NewSandbox != "" {
+		return authority{}, notGranted("a grant for a new sandbox allows only its open; cite the hold of that")
 	}
 	if req.Beside != terms.Sandbox {
 		return authority{}, notGranted("a grant adds layers beside the sandbox that it names, and beside nothing else")
@@ -211,9 +214,14 @@ func (c *Checker) ReadSnapshot(ctx context.Context, catalog Catalog, caller *api
 	return a.reachesSnapshot(ctx, snapshot)
 }
 
+type signedGrant struct {
+	*apikey.Grant
+	key *apikey.Claims
+}
+
 // verifyGrant checks that a grant is genuine, and is for this caller and this token. It returns the
-// grant's terms, and the key that signed it.
-func (c *Checker) verifyGrant(caller *api.Caller, text, token string) (*api.Terms, *apikey.Claims, error) {
+// grant's terms, and the grant itself.
+func (c *Checker) verifyGrant(caller *api.Caller, text, token string) (*api.Terms, *signedGrant, error) {
 	if c == nil {
 		return nil, nil, errNoKeys
 	}
@@ -241,7 +249,7 @@ func (c *Checker) verifyGrant(caller *api.Caller, text, token string) (*api.Term
 		Sandbox: grant.Sandbox, TakeOver: grant.TakeOver,
 		DeadlineUnixMs: min(grant.DeadlineMs, key.ExpiresMs),
 	}
-	return terms, key, c.checkRevocation(terms)
+	return terms, &signedGrant{grant, key}, c.checkRevocation(terms)
 }
 
 func (c *Checker) checkRevocation(terms *api.Terms) error {

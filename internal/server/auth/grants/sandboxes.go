@@ -32,6 +32,26 @@ func (c *Checker) OpenSandbox(req *api.PinRequest) (Permit, error) {
 	return Permit{Terms: terms}, c.CheckWriting(terms)
 }
 
+// OpenNewSandbox decides whether the caller may create a sandbox in a namespace, and open it.
+// If so, it also says which namespaces the source may be in.
+func (c *Checker) OpenNewSandbox(req *api.PinRequest, namespace string) (_ Permit, mayRead func(namespace string) bool, _ error) {
+	if req.Grant == "" {
+		if !MayWrite(req.Caller, namespace) {
+			return Permit{}, nil, notGranted("%s may write only to the namespaces %q", req.Caller.Credential, req.Caller.Write)
+		}
+		return Permit{}, func(namespace string) bool { return MayRead(req.Caller, namespace) }, c.WithoutGrant(req.Caller)
+	}
+	terms, grant, err := c.verifyGrant(req.Caller, req.Grant, req.Token)
+	if err != nil {
+		return Permit{}, nil, err
+	}
+	asked := req.GetNewSandbox()
+	if grant.NewSandbox != asked.Name || grant.Source != asked.Source || grant.TTLMs != asked.TtlMs {
+		return Permit{}, nil, notGranted("creating a sandbox needs a grant that names it, its source and its lifetime")
+	}
+	return Permit{Terms: terms}, grant.key.MayRead, c.CheckWriting(terms)
+}
+
 // WithoutGrant returns an error if the caller is a host that reaches sandboxes only by grants.
 func (c *Checker) WithoutGrant(caller *api.Caller) error {
 	if c != nil && c.Required && certs.Role(caller.GetRole()) == certs.Host {

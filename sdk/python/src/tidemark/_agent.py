@@ -73,6 +73,8 @@ class Agent:
         *,
         sandbox: str = "",
         take_over: int = 0,
+        source: str = "",
+        ttl: timedelta | None = None,
         grant: str = "",
         memory: str | None = None,
         vmm: str = "",
@@ -85,6 +87,7 @@ class Agent:
 
         With `sandbox` in place of a snapshot, the volume starts from that sandbox's head and becomes its one writer.
         `take_over` is the generation of the writer to depose. A grant has both, so they may then be left out too.
+        With `source`, it first creates that sandbox from a snapshot or another sandbox, to be deleted after `ttl`.
         With `durable`, it returns only once that place is promised, and no longer `provisional`.
 
         A VM that does not fit this CPU, or a `vmm` such as "firecracker/1.15.0", is refused unless `force` is set.
@@ -95,6 +98,8 @@ class Agent:
             snapshot=snapshot,
             sandbox=sandbox,
             take_over=take_over,
+            source=source,
+            ttl_ms=milliseconds(ttl),
             grant=grant,
             memory=memory,
             vmm=vmm,

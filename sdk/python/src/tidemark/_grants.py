@@ -31,6 +31,9 @@ def sign_grant(
     snapshot: str | None = None,
     sandbox: Sandbox | None = None,
     take_over: int = 0,
+    new_sandbox: str | None = None,
+    source: str | None = None,
+    ttl: timedelta | None = None,
     namespace: str | None = None,
     labels: Mapping[str, str] | None = None,
     host_labels: Sequence[str] = (),
@@ -46,7 +49,16 @@ def sign_grant(
 
     With `sandbox` in place of a snapshot, the host may open that and checkpoint in its
     namespace. It may depose the writer whose generation is `take_over`.
+
+    With `new_sandbox`, which is a name, the host may create that sandbox and open it. It starts from
+    `source`, which is the ID of a snapshot or a sandbox, and is deleted after `ttl`.
     """
+    if new_sandbox or source or ttl:
+        if not new_sandbox or not source or snapshot or sandbox:
+            raise ValueError("a grant for a new sandbox has its name and its source, and no snapshot or other sandbox")
+        if ":" in source or "/" in source:
+            raise ValueError(f"a grant needs its source's ID, and {source!r} is a name; Cluster.sign_grant finds the ID")
+        namespace = namespace or new_sandbox.rpartition("/")[0]
     if sandbox and snapshot:
         raise ValueError("a grant names a snapshot or a sandbox, and not both")
     if take_over and not sandbox:
@@ -71,6 +83,9 @@ def sign_grant(
         "deadline_unix_ms": time.time_ns() // 1_000_000 + milliseconds(valid_for) if namespace else None,
         "sandbox": sandbox and sandbox.id,
         "take_over": take_over and str(take_over),
+        "new_sandbox": new_sandbox,
+        "source": source,
+        "ttl_ms": milliseconds(ttl),
     }
     text = json.dumps({name: value for name, value in fields.items() if value}, separators=(",", ":"))
     return _sign(api_key, "tmg1", _base64(text.encode()))

@@ -51,6 +51,12 @@ class Sandboxes:
         )
         return present(self.service.create_sandbox(request).sandbox)
 
+    def source_id(self, source: str) -> str:
+        """Returns the ID of a snapshot or a sandbox that may be given by its name."""
+        if ":" in source:
+            return self._resolve(source)
+        return self.get(source).id if "/" in source else source
+
     def get(self, sandbox: str) -> messages.Sandbox:
         """Takes a name or an ID. Only its ID finds a sandbox that is in the trash."""
         return present(self.service.get_sandbox(messages.GetSandboxRequest(sandbox=sandbox)).sandbox)

@@ -1221,6 +1221,15 @@ class Namespace:
 
 
 @dataclass(frozen=True, kw_only=True)
+class NewSandbox:
+    """These are as in CreateSandboxRequest. A grant for the request names all three."""
+    name: str = ""
+    source: str = ""
+    """required"""
+    ttl_ms: int = 0
+
+
+@dataclass(frozen=True, kw_only=True)
 class NoVm:
     """Leaves the saved VM out, so that the snapshot is one to boot from. Its memory file is all zeros,
     and none of its layers has the earlier bytes."""
@@ -1261,6 +1270,11 @@ class OpenVolumeRequest:
     The request needs a token. This field and the next may be left out if the grant has them."""
     take_over: int = 0
     """the generation of the sandbox's present writer, to depose it"""
+    source: str = ""
+    """A snapshot or a sandbox, by its ID or its name. `sandbox` is then a name, and is first created from this, as by
+    CreateSandbox. That takes half as long as the two calls. This field and the next may be left out if the grant has them."""
+    ttl_ms: int = 0
+    """only with `source`; as in CreateSandboxRequest"""
     durable: bool = False
     """Answers only once the place is promised. After `unavailable`, the volume may be open, so repeat the call or close it.
     For why it is off, see --durable in internal/cli/volume_open.go."""
@@ -1288,6 +1302,8 @@ class OpenedSandbox:
     """of the place; only with a ticket"""
     deposed: bool = False
     """only from an agent: it has learnt that the volume is no longer the writer"""
+    anchors: int = 0
+    """only for `new_sandbox`; as in SandboxResponse"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1332,6 +1348,8 @@ class PinRequest:
     layer: str | None = None
     sandbox: str | None = None
     """The ID of a sandbox. The holder becomes its writer, and the hold is on its head. See sandbox.proto."""
+    new_sandbox: NewSandbox | None = None
+    """As CreateSandbox and then `sandbox`, with one write to the bucket for both. If the open is refused, the sandbox may exist."""
     take_over: int = 0
     """the generation of the sandbox's present writer, to depose it"""
     sandbox_name: str = ""
