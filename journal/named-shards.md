@@ -19,7 +19,7 @@ The record exists only because the choice is made after the request. If the requ
 
 Links' tokens were UUIDv8 already, and callers must not be able to send one. Bit 61 of the serial tells the two apart.
 
-The model `link` passes with one named request beside a forwarded one (`named`, 196,612 states), and gives one token two results if a retry may name another shard (`shardNotInToken`).
+The model `link` passes with one named request beside a forwarded one (196,612 states), and gives one token two results if a retry may name another shard (`shardNotInToken`).
 In the simulation, a third of the adds that could name a shard do.
 
 ## What the host must know

@@ -73,7 +73,7 @@ func linkNext(s link, emit step[link]) {
 }
 
 // namesShard reports whether a request goes straight to shard B, so that shard A never hears of its token.
-func namesShard(t int) bool { return t == 0 && (is("named") || is("shardNotInToken")) }
+func namesShard(t int) bool { return t == 0 && (is("one is named") || is("shardNotInToken")) }
 
 // requests offers the steps of each request, from its arrival at shard A to the deletion of the
 // child that it made.

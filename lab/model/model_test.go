@@ -34,7 +34,7 @@ var cases = []struct {
 	{"core", "noReconciler", "leak", 0},
 	{"core", "fenceDoesNotRefuse", "leak", 0},
 	{"link", "", "", 269576},
-	{"link", "named", "", 196612},
+	{"link", "one is named", "", 196612},
 	{"link", "shardNotInToken", "one token, two results", 0},
 	{"link", "forwardExpiresAlone", "one token, two results", 0},
 	{"link", "releaseWithoutTombstone", "leak", 0},
