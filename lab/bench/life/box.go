@@ -78,6 +78,28 @@ func (r *run) open(ctx context.Context, b *box) error {
 	})
 }
 
+// openNew is fork and open in one call, which the host makes.
+func (r *run) openNew(ctx context.Context, from source) (*box, error) {
+	b := &box{chain: from.chain, host: pick(r.hosts)}
+	name := fmt.Sprint(tenant, "/b", r.forks.Add(1))
+	return b, r.timed(ctx, "open-new", func(ctx context.Context) error {
+		h, err := r.granted(b.host, client.Grant{NewSandbox: name, Source: from.id, Namespace: tenant})
+		if err != nil {
+			return err
+		}
+		b.hold, err = h.OpenNewSandbox(ctx, name, client.SandboxOptions{Source: from.id})
+		if err != nil {
+			return err
+		}
+		b.writer = *b.hold.Writer()
+		if b.writer.Name != name || b.writer.Sequence != 0 {
+			return wrongAnswer("the new sandbox %s was opened as %+v", name, b.writer)
+		}
+		b.Sandbox = &api.Sandbox{Id: b.writer.ID, Name: name, Generation: b.writer.Generation}
+		return checkChain(b.Id, b.hold.Chain(), b.chain)
+	})
+}
+
 func (r *run) checkpoint(ctx context.Context, b *box) error {
 	return r.timed(ctx, "checkpoint", func(ctx context.Context) error {
 		cited, parent, below := b.hold.ID(), b.hold.Head(), b.chain

@@ -14,7 +14,10 @@ import (
 
 // loads has what one arrival of each load does. It records the outcome too.
 var loads = map[string]func(r *run, ctx context.Context, due time.Time){
-	"life":       func(r *run, ctx context.Context, due time.Time) { _ = r.live(ctx, pick(r.templates), due) },
+	"life": func(r *run, ctx context.Context, due time.Time) { _ = r.live(ctx, pick(r.templates), due) },
+	"start": func(r *run, ctx context.Context, due time.Time) {
+		_ = r.liveFrom(ctx, pick(r.templates), due, r.openNew)
+	},
 	"fork":       (*run).forkAndDelete,
 	"checkpoint": (*run).checkpointAnOpenBox,
 	"name":       (*run).setName,
@@ -59,19 +62,27 @@ func (r *run) offer(ctx context.Context, load string) {
 const keptLives = 50
 
 // live forks a sandbox, and opens, checkpoints, closes and deletes it.
-func (r *run) live(ctx context.Context, from source, due time.Time) (err error) {
+func (r *run) live(ctx context.Context, from source, due time.Time) error {
+	return r.liveFrom(ctx, from, due, func(ctx context.Context, from source) (*box, error) {
+		b, err := r.fork(ctx, from)
+		if err != nil {
+			return b, err
+		}
+		return b, r.open(ctx, b)
+	})
+}
+
+// liveFrom is live, given the way to fork and open.
+func (r *run) liveFrom(ctx context.Context, from source, due time.Time, start func(context.Context, source) (*box, error)) (err error) {
 	defer func() {
 		if err != nil {
 			err = errUnfinished // The call that failed has been recorded.
 		}
 		r.record.note("life", due, err)
 	}()
-	b, err := r.fork(ctx, from)
-	if err != nil {
-		return err
-	}
+	b, err := start(ctx, from)
 	defer r.abandon(b)
-	if err := r.open(ctx, b); err != nil {
+	if err != nil {
 		return err
 	}
 	r.record.note("life.running", due, nil)
