@@ -76,7 +76,8 @@ const (
 	// limit also counts releases, and the requests that the SDK goes on retrying after a timeout.
 	maxGoroutines = 50_000
 	// setupCalls is how many calls it makes at once before and after the run.
-	setupCalls = 64
+	setupCalls  = 64
+	tidyTimeout = 90 * time.Second
 )
 
 var errShed = errors.New("too many are in flight")
@@ -156,7 +157,7 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 	}
 	endRun()
 	if w.Tidy {
-		return w.tidy(ctx)
+		w.tidyOrSayWhy(ctx)
 	}
 	return ctx.Err()
 }
@@ -396,6 +397,15 @@ func (w *worker) returnTickets(ctx context.Context) {
 		_ = w.clients[i].Close(ctx) // status names any holder that is left
 		return nil
 	})
+}
+
+// tidyOrSayWhy does not fail, because a run that has overloaded its cluster must still give its result.
+func (w *worker) tidyOrSayWhy(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
+	if err := w.tidy(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "worker %d leaves things behind, which later runs will carry: %v\n", w.Index+1, err)
+	}
 }
 
 // tidy deletes the snapshots that were doomed, and ends all holds by fencing.
