@@ -224,6 +224,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [Earlier runs of the audit](earlier-audits.md)
 - The former pages of evidence: [the torture test](evidence/torture.md), [the audit](evidence/audit.md) and [the planted bugs](evidence/mutants.md)
 - [The grid of faults on one machine](grid-of-faults.md)
+- [Where the time goes](where-the-time-goes.md)
 - [How the benchmark measures](benchmark-method.md)
 - [A benchmark that can show ten times the capacity](cheap-benchmark.md)
 - [Documents that a newcomer can use](documents.md)

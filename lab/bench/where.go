@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -77,10 +79,6 @@ type Machine struct {
 // SampleMachine writes a line of JSON each second, until ctx ends.
 func SampleMachine(ctx context.Context, m Machine, out io.Writer) (err error) {
 	subject := meter.Subject{Role: "load", Sources: []meter.Source{meter.Machine(m.Device)}}
-	subject.Name, err = os.Hostname()
-	if err != nil {
-		return err
-	}
 	if m.PID != 0 {
 		subject.Sources = append(subject.Sources, meter.Process(m.PID))
 	}
@@ -111,7 +109,7 @@ func SampleMachine(ctx context.Context, m Machine, out io.Writer) (err error) {
 	return err
 }
 
-// ReadSamples reads files of SampleMachine, each of which may end in the middle of a line.
+// ReadSamples reads files of SampleMachine, each of which may end in the middle of a line. A file's name is its machine's.
 func ReadSamples(paths []string) (samples []meter.Sample, _ error) {
 	for _, path := range paths {
 		file, err := os.Open(path)
@@ -121,6 +119,7 @@ func ReadSamples(paths []string) (samples []meter.Sample, _ error) {
 		for lines := json.NewDecoder(file); err == nil; {
 			var s meter.Sample
 			if err = lines.Decode(&s); err == nil {
+				s.Name = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
 				samples = append(samples, s)
 			}
 		}
