@@ -50,6 +50,8 @@ type Input struct {
 	// from is set in a merge, where the content comes from this file of an existing chain instead
 	// of from Data.
 	from *Image
+	// common is how many of that chain's first layers the new layer's parent has too.
+	common int
 }
 
 func (in *Input) check() error {

@@ -23,27 +23,37 @@ func (b Builder) Merge(ctx context.Context, chain *Chain, from int) (*Object, er
 		return nil, fmt.Errorf("a chain of %d layers cannot be merged from layer %d", chain.Depth(), from)
 	}
 	b.Parent = chain.Prefix(from)
+	return b.MergeOnto(ctx, chain, from)
+}
+
+// MergeOnto is Merge for a layer that lies on b.Parent. That must have the same files as the layers [:from] of
+// the chain, as an earlier merge of those does. It keeps the pointers to the layers that both chains have.
+func (b Builder) MergeOnto(ctx context.Context, chain *Chain, from int) (*Object, error) {
 	b.Replaced = 0
 	b.Workers = cmp.Or(b.Workers, mergeWorkers)
 	b.Encrypt = b.Encrypt || chain.indexes[chain.Depth()-1].encrypted
-	return b.Build(ctx, mergeInputs(chain, b.Parent)...)
+	return b.Build(ctx, mergeInputs(chain, from, b.Parent)...)
 }
 
 // MergeSize returns the total number of bytes that Merge will report to Progress.
 func MergeSize(chain *Chain, from int) int64 {
-	return DataSize(mergeInputs(chain, chain.Prefix(from)))
+	return DataSize(mergeInputs(chain, from, chain.Prefix(from)))
 }
 
-func mergeInputs(chain, below *Chain) []Input {
+func mergeInputs(chain *Chain, from int, below *Chain) []Input {
+	common := 0
+	for common < min(from, below.Depth()) && chain.indexes[common].tailSum == below.indexes[common].tailSum {
+		common++
+	}
 	var inputs []Input
 	for _, m := range chain.Images() {
-		if m.versions[len(m.versions)-1].index.depth < below.Depth() {
+		if m.versions[len(m.versions)-1].index.depth < from {
 			continue
 		}
 		base := below.Image(m.Name)
 		inputs = append(inputs, Input{
-			Name: m.Name, Size: m.Size, Extents: decidedAbove(m, below.Depth()), Whole: base == nil, Base: base,
-			Hot: hotAbove(m, below.Depth()), Gather: true, from: m,
+			Name: m.Name, Size: m.Size, Extents: decidedAbove(m, from), Whole: base == nil, Base: base,
+			Hot: hotAbove(m, from), Gather: true, from: m, common: common,
 		})
 	}
 	for _, m := range below.Images() {

@@ -101,6 +101,35 @@ func TestMergesAndExtendedChainsReadAsTheirModel(t *testing.T) {
 	}
 }
 
+func TestAMergeOntoAnEarlierMergeReadsAsItsModel(t *testing.T) {
+	for seed := range uint64(8) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		original := &stack{encrypt: seed%2 == 1}
+		model := map[string][]byte{}
+		grow := func(layers int) {
+			for range layers {
+				b := newBuilder(t)
+				b.Parent, b.Encrypt = original.open(t), original.encrypt
+				var inputs []Input
+				for _, name := range []string{"a", "b", "memory"}[r.IntN(3):] {
+					inputs = append(inputs, change(r, model, name, b.Parent))
+				}
+				original.addObject(must(b.Build(t.Context(), inputs...)))
+			}
+		}
+		grow(5)
+		copied, _ := original.merged(t, r.IntN(4))
+		for range 4 {
+			from := len(original.layers)
+			grow(1 + r.IntN(3))
+			b := newBuilder(t)
+			b.Parent = copied.open(t)
+			copied.addObject(must(b.MergeOnto(t.Context(), original.open(t), from)))
+			wantFiles(t, copied.open(t), model)
+		}
+	}
+}
+
 func TestIdenticalBlocksAreStoredOnce(t *testing.T) {
 	memory := noise(2*batchSize + 5*BlockSize)
 	disk := slices.Concat(noise(BlockSize), memory[batchSize:], memory[:7*BlockSize], memory[:7*BlockSize])

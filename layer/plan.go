@@ -27,9 +27,9 @@ type mergePolicy struct {
 var defaultPolicy = mergePolicy{maxWaste: 1.5, ownDepth: 16, dwarfs: 0.5}
 
 const (
-	// crowdedDepth is the depth at which shared layers are merged too. It leaves
+	// CrowdedDepth is the depth at which shared layers are merged too. It leaves
 	// a background merge time to finish before the chain is full.
-	crowdedDepth = 40
+	CrowdedDepth = 40
 	// fewestMerged is the fewest layers that a merge combines, which keeps merges from following
 	// each other too closely. A sandbox's previous checkpoint still uses the layers that its last
 	// merge replaced, and needs time to be deleted.
@@ -62,11 +62,16 @@ func (p mergePolicy) plan(usage []Usage, shared int) (from int, ok bool) {
 		return from, true
 	case len(usage)-shared > p.ownDepth:
 		return p.topTier(usage, shared, fewestMerged), true
-	case len(usage) >= crowdedDepth:
-		return p.topTier(usage, 1, p.ownDepth/2), true
+	case len(usage) >= CrowdedDepth:
+		return p.crowdedTier(usage), true
 	}
 	return 0, false
 }
+
+// PlanSharedMerge returns the first layer of a merge that shortens a chain of which all layers are shared.
+func PlanSharedMerge(chain *Chain) (from int) { return defaultPolicy.crowdedTier(chain.Usage()) }
+
+func (p mergePolicy) crowdedTier(usage []Usage) (from int) { return p.topTier(usage, 1, p.ownDepth/2) }
 
 // mostWasteful returns the top layers whose merge frees the most for each byte
 // that it uploads, if the sandbox's own layers store too much.

@@ -130,7 +130,7 @@ func TestMergingBoundsDeadBytesUploadsAndDepth(t *testing.T) {
 func TestASandboxThatKeepsEveryCheckpointIsMergedOnlyForDepth(t *testing.T) {
 	for _, pattern := range writePatterns {
 		o := simulate(pattern, defaultPolicy.plan, func(depth int) int { return max(1, depth-2) })
-		if o.uploads > 5 || o.worstDepth > crowdedDepth {
+		if o.uploads > 5 || o.worstDepth > CrowdedDepth {
 			t.Errorf("%s: %+v", pattern.name, o)
 		}
 	}

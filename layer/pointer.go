@@ -80,17 +80,17 @@ func (o *Object) Reach() int {
 // findPointers looks for the worker's blocks in the ancestors.
 func (w *worker) findPointers(in *Input) {
 	if in.from != nil {
-		w.keepPointers(in.from)
+		w.keepPointers(in)
 	}
 	w.job.known.point(w.blocks)
 }
 
 // keepPointers leaves a merged file's blocks where they are, if that is below the merged layers. So a merge does not
 // grow by what its layers point to, even if it cannot read the ancestors. It has no other copy of those blocks.
-func (w *worker) keepPointers(from *Image) {
+func (w *worker) keepPointers(in *Input) {
 	for i := range w.blocks {
 		b := &w.blocks[i]
-		if kept := from.pointerAt(b.offset, BlockSize, w.job.index.depth); kept != 0 {
+		if kept := in.from.pointerAt(b.offset, BlockSize, in.common); kept != 0 {
 			b.isHole = b.isHole && b.pointer == kept
 			b.pointer, b.isConfirmed = kept, true
 		}

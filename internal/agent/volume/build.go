@@ -36,6 +36,8 @@ type parent struct {
 	replaces int64
 	// withoutLast leaves out the chain's last layer. The others are the base's own.
 	withoutLast bool
+	// isShared marks a copy that other forks use too. More than its last layer may be merged ones.
+	isShared bool
 }
 
 // uploadOn makes and stores the layer that turns a parent's files into a content.

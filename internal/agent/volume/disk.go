@@ -101,6 +101,8 @@ type volumeRecord struct {
 	Image    uint64   `json:"image,omitempty"`
 	Snapshot string   `json:"snapshot,omitempty"` // the one that was opened, or the last checkpoint
 	Base     position `json:"base"`
+	// Inherited is how many of the base's first layers the volume was opened on.
+	Inherited int `json:"inherited,omitempty"`
 	// Memory is the name of the file that the image shows.
 	Memory string `json:"memory,omitempty"`
 	// Rebooted is set if the volume has been recovered; see reboot.go.

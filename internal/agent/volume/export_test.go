@@ -48,6 +48,9 @@ func (v *Volume) AwaitMerge() {
 	}
 }
 
+// OutliveSharedMerges ends those that no volume uses, as the passing of time would.
+func (m *Manager) OutliveSharedMerges() { m.ancestors.DropUnused() }
+
 // NoteRelease records that a hold has been released.
 func (m *Manager) NoteRelease(hold string) { m.holds.noteRelease(hold) }
 

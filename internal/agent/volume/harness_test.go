@@ -246,6 +246,7 @@ func (h *host) held() map[string]int {
 func (h *host) awaitClean() {
 	h.t.Helper()
 	h.OutliveClosedReceipts()
+	h.OutliveSharedMerges()
 	eventually(h.t, func() error {
 		if held := h.held(); len(held) > 0 {
 			return fmt.Errorf("holds are left on %v", held)

@@ -444,6 +444,8 @@ func (m *Manager) ReturnTicketsIfIdle() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
 	defer cancel()
+	m.ancestors.DropUnused()
+	_ = h.awaitReleases(ctx) // the next Manager releases what is left
 	if err := h.journal.ReturnTickets(ctx); err != nil {
 		h.log.Warn("the host is still enrolled for roll calls", "error", err)
 	}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/ancestors"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/agent/room"
@@ -109,6 +110,7 @@ type Manager struct {
 	memory  *memory
 	tasks   *tasks
 
+	ancestors       *ancestors.Table[*chain]
 	overlays        overlay.Pool
 	sawSavingMemory atomic.Pointer[time.Time] // see wasJustSavingMemory
 	roundTimeout    backoff.Timeout           // for checkHolds
@@ -145,6 +147,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 		volumes: map[string]*Volume{},
 		images:  map[uint64]*Image{},
 	}
+	m.ancestors = ancestors.NewTable[*chain](m.tasks.ctx, m.tasks.start)
 	m.overlays.Disk = room.NewDisk(o.Dir, o.Cache)
 	m.holds = newHolds(o, m.tasks, m.log)
 	m.holds.isWriting = m.isWriting
@@ -211,12 +214,14 @@ func (m *Manager) open(ctx context.Context, name, snapshot string, o OpenOptions
 		}
 		record := volumeRecord{Name: name, Origin: cmp.Or(snapshot, id), Snapshot: id, Terms: base.pinned.Terms(), Borrowed: o.ForkOf != nil, Writer: writer}
 		record.Sandbox = base.pinned.Writer()
+		record.Inherited = base.depth()
 		record.AdmittedIndexes = base.opened.Load().Layers().PoolCost()
 		v, err := m.newVolume(record, base, nil, o)
 		if err != nil {
 			return nil, err
 		}
 		v.prefetchSums(base)
+		v.prepareAncestors()
 		return v, nil
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/agent/ancestors"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -18,27 +19,48 @@ const maxDepth = 60
 //
 // The caller of any method of Volume in this file must hold the lock Volume.publishing.
 type merge struct {
-	covers int // the depth of the base when it began
+	covers int // how many of the base's first layers it stands for
 	cancel context.CancelFunc
+	shared *ancestors.Copy[*chain] // set if the host's other forks may use its result too; see merge_ancestors.go
 
 	done   chan struct{} // closed once merged and err are set
 	merged *chain        // nil if it failed, or the chain needed no merge
 	err    error
 }
 
+// A mergeJob is what a merge needs to know of its volume.
+type mergeJob struct {
+	placement
+	extension, base *chain
+	urgency         layer.Urgency
+}
+
 // startMerge merges the base if it needs that.
 func (v *Volume) startMerge(urgency layer.Urgency) {
-	base := v.base
-	where := v.placement
-	extension := v.extension
+	if v.isCrowdedByAncestors() {
+		v.joinAncestors(urgency)
+		return
+	}
+	v.startOwnMerge(urgency, v.inherited())
+}
+
+// startOwnMerge starts a merge that no other volume uses. For inherited, see planMerge.
+func (v *Volume) startOwnMerge(urgency layer.Urgency, inherited int) {
+	job := mergeJob{placement: v.placement, extension: v.extension, base: v.base, urgency: urgency}
+	v.runMerge(&merge{covers: v.base.depth()}, func(ctx context.Context) (*chain, error) { return v.m.merge(ctx, job, inherited) })
+}
+
+// runMerge makes m the volume's merge, and does its work in the background.
+func (v *Volume) runMerge(m *merge, work func(context.Context) (*chain, error)) {
 	ctx, cancel := context.WithCancel(v.ctx)
-	m := &merge{covers: base.depth(), cancel: cancel, done: make(chan struct{})}
+	m.cancel, m.done = cancel, make(chan struct{})
 	v.merge = m
+	base := v.base
 	base.Retain()
 	started := v.m.tasks.start(func() {
 		defer close(m.done)
 		defer base.Release()
-		m.merged, m.err = v.m.merge(ctx, where, extension, base, urgency)
+		m.merged, m.err = work(ctx)
 		if m.err != nil && ctx.Err() == nil {
 			v.m.log.Warn("a merge failed, and will be tried again after the next checkpoint", "volume", v.name, "error", m.err)
 		}
@@ -50,12 +72,12 @@ func (v *Volume) startMerge(urgency layer.Urgency) {
 }
 
 // merge returns a shorter chain with the same files, or nil if that is not worth making.
-func (m *Manager) merge(ctx context.Context, where placement, extension, base *chain, urgency layer.Urgency) (*chain, error) {
-	indexes, err := base.indexes(ctx)
+func (m *Manager) merge(ctx context.Context, job mergeJob, inherited int) (*chain, error) {
+	indexes, err := job.base.indexes(ctx)
 	if indexes == nil {
 		return nil, err
 	}
-	from, worthwhile, err := planMerge(ctx, base, indexes, urgency)
+	from, worthwhile, err := planMerge(ctx, job.base, indexes, job.urgency, inherited)
 	if err != nil {
 		return nil, err
 	}
@@ -65,42 +87,58 @@ func (m *Manager) merge(ctx context.Context, where placement, extension, base *c
 	if !worthwhile {
 		return nil, nil
 	}
-	cited, err := holdsOf(ctx, extension, base)
+	return m.storeMerge(ctx, job, indexes, parent{chain: job.base, covers: from}, from)
+}
+
+// storeMerge makes a sealed chain with the files of merged, which is the job's base or its first layers. The
+// new layer lies on the first layers of a parent's chain, and above is the number of those.
+func (m *Manager) storeMerge(ctx context.Context, job mergeJob, merged *layer.Chain, p parent, above int) (*chain, error) {
+	below, err := p.chain.indexes(ctx)
 	if err != nil {
 		return nil, err
 	}
-	data := layer.MergeSize(indexes, from)
+	cited, err := holdsOf(ctx, job.extension, job.base, p.chain)
+	if err != nil {
+		return nil, err
+	}
+	sizes := map[string]int64{}
+	for _, image := range merged.Images() {
+		sizes[image.Name] = image.Size
+	}
+	data := layer.MergeSize(merged, p.covers)
 	memory := m.memory.merges
-	if urgency != layer.Background && data <= shortMerge {
+	if job.urgency != layer.Background && data <= shortMerge {
 		memory = m.memory.checkpoints
 	}
-	merged, err := m.store(ctx, newLayer{
-		placement: where,
+	result, err := m.store(ctx, newLayer{
+		placement: job.placement,
 		cited:     cited,
-		relative:  base,
-		above:     from,
-		sizes:     base.Sizes(),
+		relative:  p.chain,
+		above:     above,
+		sizes:     sizes,
 		data:      data,
-		replaces:  base.storedAbove(from),
+		replaces:  job.base.storedAbove(p.covers) - job.base.storedAbove(merged.Depth()),
 		memory:    memory,
 		perWorker: mergeWorkerMemory,
 		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
-			return b.Merge(ctx, indexes, from)
+			b.Parent = below.Prefix(above)
+			return b.MergeOnto(ctx, merged, p.covers)
 		},
 	})
 	if err != nil {
 		return nil, err
 	}
 	// Seal it now. That saves the next checkpoint the work, and lets its bytes be read.
-	if err := merged.seal(ctx); err != nil {
-		merged.Release()
+	if err := result.seal(ctx); err != nil {
+		result.Release()
 		return nil, err
 	}
-	return merged, nil
+	return result, nil
 }
 
-// planMerge is layer.PlanMerge, and asks the catalog which layers are shared if that matters.
-func planMerge(ctx context.Context, base *chain, indexes *layer.Chain, urgency layer.Urgency) (from int, worthwhile bool, _ error) {
+// planMerge is layer.PlanMerge, and asks the catalog which layers are shared if that matters. It leaves out the shared
+// layers among the first inherited, since each fork would store those again.
+func planMerge(ctx context.Context, base *chain, indexes *layer.Chain, urgency layer.Urgency, inherited int) (from int, worthwhile bool, _ error) {
 	if !mayNeedMerge(indexes, urgency) {
 		return 0, false, nil
 	}
@@ -110,7 +148,7 @@ func planMerge(ctx context.Context, base *chain, indexes *layer.Chain, urgency l
 		return 0, false, fmt.Errorf("asking which layers are shared: %w", err)
 	}
 	from, worthwhile = layer.PlanMerge(indexes, shared, urgency)
-	return from, worthwhile, nil
+	return max(from, min(shared, inherited)), worthwhile, nil
 }
 
 // mayNeedMerge reports whether it is worth asking which layers are shared. It tries each answer,
@@ -153,6 +191,9 @@ func (v *Volume) dropMerge() {
 	if m.merged != nil {
 		m.merged.Release()
 	}
+	if m.shared != nil {
+		m.shared.Leave()
+	}
 }
 
 // mergeInBackground starts a merge unless one is running, or waits to be used.
@@ -164,14 +205,17 @@ func (v *Volume) mergeInBackground() {
 }
 
 // chooseParent returns the merged chain if one is ready, and otherwise the base. It
-// waits for a merge only if the volume is leaving, or the chain has no room.
+// waits for a merge only if that is brief, the volume is leaving, or the chain has no room.
 func (v *Volume) chooseParent(ctx context.Context, urgency layer.Urgency) (parent, error) {
 	switch {
 	case urgency == layer.Forced:
 		v.dropMerge() // any earlier merge has not made enough room, or has not been used
+		v.startOwnMerge(layer.Forced, 0)
 		return v.mergeOrFail(ctx)
 	case v.base.depth() >= maxDepth:
 		return v.mergeOrFail(ctx)
+	case v.isCrowdedByAncestors():
+		v.awaitAncestors(ctx, urgency)
 	case urgency == layer.Leaving:
 		// The checkpoint matters more than the merge, so the merge gets only half of the remaining
 		// time.
@@ -180,7 +224,7 @@ func (v *Volume) chooseParent(ctx context.Context, urgency layer.Urgency) (paren
 		_ = v.awaitMerge(ctx, layer.Leaving) // a failure is logged, and the next host tries again
 	}
 	if m := v.merge; m != nil && isClosed(m.done) && m.merged != nil {
-		return parent{chain: m.merged, covers: m.covers}, nil
+		return m.parent(), nil
 	}
 	return parent{chain: v.base, covers: v.base.depth()}, nil
 }
@@ -193,7 +237,11 @@ func (v *Volume) mergeOrFail(ctx context.Context) (parent, error) {
 	if v.merge.merged == nil {
 		return parent{}, errors.New("the chain is full, and no merge can make room")
 	}
-	return parent{chain: v.merge.merged, covers: v.merge.covers}, nil
+	return v.merge.parent(), nil
+}
+
+func (m *merge) parent() parent {
+	return parent{chain: m.merged, covers: m.covers, isShared: m.shared != nil}
 }
 
 // awaitMerge waits for the merge that is running. If that yields nothing, it starts

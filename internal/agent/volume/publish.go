@@ -64,7 +64,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if err != nil {
 		return nil, err
 	}
-	v.placeLayers(placement{namespace: to.namespace, sandbox: to.checkpoint.GetSandbox()})
+	v.placeLayers(to.placement())
 	isFork := v.record.Borrowed // as it was when the labels were checked
 	next, omits, isRenewed, err := v.uploadThroughRenewals(ctx, generation, o)
 	if err != nil {
@@ -300,6 +300,7 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	record := v.recordWithOutcome(snapshot)
 	record.Snapshot = snapshot.GetId()
 	record.Base = *record.Next
+	record.Inherited = min(record.Inherited, commonDepth(v.base.record.Layers, next.chain.record.Layers))
 	record.Next = nil
 	record.Published = nil
 	if !record.Base.HasOlderTerms {

@@ -27,7 +27,7 @@ func (v *Volume) rewritesLastLayer(ctx context.Context, p parent, view *overlay.
 		return false // That would cancel the merge, and so would each later checkpoint.
 	}
 	depth := p.chain.depth()
-	if depth == 0 || p.chain.storedAbove(depth-1) < layer.SmallWaste {
+	if depth == 0 || p.isShared || p.chain.storedAbove(depth-1) < layer.SmallWaste {
 		return false
 	}
 	indexes, err := p.chain.indexes(ctx)

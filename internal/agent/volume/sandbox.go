@@ -54,6 +54,10 @@ type destination struct {
 	checkpoint *api.SandboxCheckpoint // nil for a plain snapshot
 }
 
+func (d destination) placement() placement {
+	return placement{namespace: d.namespace, sandbox: d.checkpoint.GetSandbox()}
+}
+
 // destinationOf needs the lock Volume.publishing.
 func (v *Volume) destinationOf(ctx context.Context, o PublishOptions) (destination, error) {
 	place := v.record.Sandbox

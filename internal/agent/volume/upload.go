@@ -33,13 +33,17 @@ func (v *Volume) uploadContent(ctx context.Context, c content, last bool) (*chai
 		if errors.Is(err, api.QuotaExceeded) {
 			next, err = v.uploadSmaller(ctx, c, err)
 		}
-		// NotGranted can also mean that the base is lost, because a request that cites a lost hold
-		// is refused before its layer is looked up.
-		if !errors.Is(err, api.NotGranted) && !errors.Is(err, api.NotFound) && !errors.Is(err, api.LayerCondemned) {
+		if !isOutOfReach(err) {
 			return next, err
 		}
 	}
 	return v.uploadOnSurvivors(ctx, c)
+}
+
+// isOutOfReach reports whether a layer may have been refused because its parent is lost. NotGranted can mean
+// that too, because a request that cites a lost hold is refused before its layer is looked up.
+func isOutOfReach(err error) bool {
+	return errors.Is(err, api.NotGranted) || errors.Is(err, api.NotFound) || errors.Is(err, api.LayerCondemned)
 }
 
 // uploadOnHeldChain puts the layer on the base, on a merged copy of it, or on as much of it as the content allows.
@@ -59,6 +63,9 @@ func (v *Volume) uploadOnHeldChain(ctx context.Context, c content, last bool) (*
 		}
 		parent.withoutLast = v.rewritesLastLayer(ctx, parent, c.view)
 		next, err := v.uploadOn(ctx, parent, c)
+		if parent.isShared && isOutOfReach(err) {
+			v.merge.shared.Forget()
+		}
 		if !errors.Is(err, errNoRoomForIndex) || urgency == layer.Forced {
 			return next, err
 		}

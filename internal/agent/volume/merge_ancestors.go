@@ -1,0 +1,110 @@
+package volume
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/ancestors"
+	"github.com/tidemark/tidemark/layer"
+)
+
+// A chain that is crowded mostly with the layers on which its volume was opened is so for each fork of that snapshot.
+// The volume then takes the copy of those layers that the host's forks share, and merges nothing itself.
+// The caller of any method of Volume in this file must hold the lock Volume.publishing.
+
+const (
+	// A checkpoint waits up to briefWait for a copy that lacks at most briefMerge bytes. Forks that save only
+	// once would otherwise never use one, since each generation needs the last one's layer added.
+	briefMerge = 8 << 20
+	briefWait  = time.Second
+	// overdueDepth is the depth from which a volume that leaves waits for the copy. A sandbox that
+	// never stays on a host for long gets no other.
+	overdueDepth = 48
+)
+
+func (v *Volume) inherited() int { return min(v.record.Inherited, v.base.depth()) }
+
+func (v *Volume) isCrowdedByAncestors() bool {
+	return v.base.depth() >= layer.CrowdedDepth && 2*v.inherited() > v.base.depth()
+}
+
+func (v *Volume) mergeScope() ancestors.Scope {
+	return ancestors.Scope{Namespace: v.placement.namespace, GrantedNamespace: v.record.Terms.GetNamespace()}
+}
+
+// prepareAncestors starts on the copy that a sandbox's new writer will need. Other volumes may never
+// save, and name their namespace only when they do. The volume must be unknown to others, and so needs no lock.
+func (v *Volume) prepareAncestors() {
+	if v.record.Sandbox == nil || !v.isCrowdedByAncestors() {
+		return
+	}
+	if to, err := v.destinationOf(v.ctx, PublishOptions{}); err == nil {
+		v.placeLayers(to.placement())
+		v.mergeInBackground()
+	}
+}
+
+// awaitAncestors starts on the copy, and waits for it if that is brief or overdue. After a failure the checkpoint does without.
+func (v *Volume) awaitAncestors(ctx context.Context, urgency layer.Urgency) {
+	covered := v.m.ancestors.Covered(v.mergeScope(), v.base.record.Layers[:v.inherited()])
+	lacking := v.base.storedAbove(covered) - v.base.storedAbove(v.inherited())
+	ctx, cancel := withHalfTheTime(ctx)
+	defer cancel()
+	switch {
+	case urgency == layer.Leaving && v.base.depth() >= overdueDepth:
+		_ = v.awaitMerge(ctx, urgency)
+	case lacking <= briefMerge:
+		ctx, cancel := context.WithTimeout(ctx, briefWait)
+		defer cancel()
+		_ = v.awaitMerge(ctx, layer.Leaving)
+	default:
+		v.mergeInBackground()
+	}
+}
+
+// joinAncestors starts a merge whose result is the shared copy.
+func (v *Volume) joinAncestors(urgency layer.Urgency) {
+	job := mergeJob{placement: v.placement, extension: v.extension, base: v.base, urgency: urgency}
+	m := &merge{covers: v.inherited()}
+	m.shared = v.m.ancestors.Join(ancestors.Request[*chain]{
+		Scope: v.mergeScope(), Original: v.base, Layers: v.base.record.Layers[:m.covers],
+		Merge: func(ctx context.Context, depth int, onto *ancestors.Copy[*chain]) (*chain, error) {
+			return v.m.copyAncestors(ctx, job, depth, onto)
+		},
+	})
+	v.runMerge(m, func(ctx context.Context) (*chain, error) {
+		if err := m.shared.Await(ctx); err != nil {
+			return nil, err
+		}
+		m.shared.Chain.Retain()
+		return m.shared.Chain, nil
+	})
+}
+
+// copyAncestors is ancestors.Request.Merge.
+func (m *Manager) copyAncestors(ctx context.Context, job mergeJob, depth int, onto *ancestors.Copy[*chain]) (*chain, error) {
+	indexes, err := job.base.indexes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	copied := indexes.Prefix(depth)
+	if onto == nil {
+		from := layer.PlanSharedMerge(copied)
+		return m.storeMerge(ctx, job, copied, parent{chain: job.base, covers: from}, from)
+	}
+	merged, err := m.storeMerge(ctx, job, copied, parent{chain: onto.Chain, covers: onto.Covers}, onto.Chain.depth())
+	if isOutOfReach(err) {
+		onto.Forget()
+	}
+	return merged, err
+}
+
+// commonDepth returns how many first layers two chains have in common.
+func commonDepth(a, b []*api.Layer) int {
+	depth := 0
+	for depth < min(len(a), len(b)) && a[depth].Id == b[depth].Id {
+		depth++
+	}
+	return depth
+}
