@@ -131,6 +131,12 @@ type Builder struct {
 	// is lost. Turn it on unless the data is public, as packages files and volume do. See
 	// journal/layer-format-2.md and journal/encryption-keys.md.
 	Encrypt bool
+	// ConfirmLater, if set, lets the build go on before the store has shown the blocks that it leaves to
+	// ancestors. Its Object must not be sealed unless ConfirmLater.Wait returns nil.
+	//
+	// A small layer is then built and uploaded without a wait for the store's reads. It is off because the caller must
+	// build again after ErrUnconfirmed. Set it if the inputs can be read twice. See journal/durable-sooner.md.
+	ConfirmLater *Confirmation
 
 	chunkSize int // if set, it overrides chunkSizeFor
 }
@@ -151,6 +157,7 @@ func (b Builder) Build(ctx context.Context, inputs ...Input) (*Object, error) {
 		}
 	}
 	job := b.begin(DataSize(inputs))
+	job.ctx = ctx
 	defer job.release()
 	if b.NewSpareScratch != nil {
 		job.remaker = newRemaker(ctx, job, inputs)
@@ -198,6 +205,7 @@ func chunkSizeFor(dataSize int64) int {
 // A buildJob is the state of one call of Build.
 type buildJob struct {
 	Builder
+	ctx      context.Context // of Build, for the reads that outlast a batch
 	object   *Object
 	index    *index
 	workers  []*worker

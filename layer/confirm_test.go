@@ -2,6 +2,7 @@ package layer
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -35,6 +36,31 @@ func TestBlocksThatAreWrittenAgainDoNotRestOnADamagedCopy(t *testing.T) {
 				merged := must(newBuilder(t).Merge(t.Context(), chain, 1))
 				wantFiles(t, s.with(1, merged).open(t), map[string][]byte{name: data})
 			})
+		}
+	}
+}
+
+func TestALaterConfirmationRefusesOnlyALayerThatRestsOnABadCopy(t *testing.T) {
+	data := noise(40*ChunkSize + 100)
+	sound, damaged := &stack{}, &stack{}
+	sound.push(t, all(data, nil))
+	damaged.push(t, all(data, nil))
+	damaged.objects[0][30*ChunkSize] ^= 1
+	for _, c := range []struct {
+		stack *stack
+		data  []byte
+		want  error
+	}{{sound, data, nil}, {damaged, data, ErrUnconfirmed}, {lyingStack(t, data[:BlockSize]), data[:BlockSize], ErrUnconfirmed}} {
+		for _, name := range []string{"f", "other"} {
+			b := newBuilder(t)
+			b.Parent, b.ConfirmLater = c.stack.open(t), NewConfirmation()
+			built, err := b.Build(t.Context(), writtenAgain(b.Parent, name, c.data)...)
+			if err = cmp.Or(err, b.ConfirmLater.Wait()); !errors.Is(err, c.want) {
+				t.Fatalf("the file %s ended with %v, want %v", name, err, c.want)
+			}
+			if err == nil {
+				wantFiles(t, c.stack.with(1, built).open(t), map[string][]byte{name: c.data})
+			}
 		}
 	}
 }

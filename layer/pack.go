@@ -75,7 +75,10 @@ func (w *worker) pack(ctx context.Context, s *batch) error {
 	}
 	if !s.gathers {
 		w.findPointers(s.in)
-		w.confirmCopies(ctx, s.in)
+		err = w.confirmCopies(ctx, s.in)
+		if err != nil {
+			return err
+		}
 	}
 	w.job.numberInOrder(s, w)
 	select {

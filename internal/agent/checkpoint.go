@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/agentclient"
+	"github.com/tidemark/tidemark/internal/agent/pipeline"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
@@ -84,7 +85,7 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	}
 	options.Omit = c.omit
 	options.KeepsOldMemory = c.keepsOldMemory
-	options.WorkingSet = volume.WorkingSet{Pages: a.prefetcher.WorkingSet(v), Gather: req.Template}
+	options.WorkingSet = pipeline.WorkingSet{Pages: a.prefetcher.WorkingSet(v), Gather: req.Template}
 	snapshot, err := c.checkpoint.Publish(ctx, options)
 	if err != nil {
 		return nil, err

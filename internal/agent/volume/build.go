@@ -4,24 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/pipeline"
 	"github.com/tidemark/tidemark/layer"
-	"github.com/tidemark/tidemark/volume/cache"
 )
-
-// Building and storing a layer may take leastTime, plus a second for each slowestRate bytes.
-const (
-	leastTime   = 15 * time.Minute
-	slowestRate = 256 << 10
-)
-
-// wrongBytesPatience is how long work that holds memory which all volumes share waits for a corrupt
-// layer to come right. It then fails, and may be tried again.
-const wrongBytesPatience = 5 * time.Second
 
 // errNoRoomForIndex refuses a chain that no reader could open, or that this host has no room for.
 var errNoRoomForIndex = fmt.Errorf("with its new layer: %w", layer.ErrIndexTooLarge)
@@ -66,9 +54,9 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, err
 	if err != nil {
 		return nil, err
 	}
-	difference := difference{view: c.view, base: base, parent: below, covers: p.covers, omit: c.omit, omitted: omitted}
+	difference := pipeline.Difference{View: c.view, Base: base, Parent: below, Covers: p.covers, Omit: c.omit, Omitted: omitted}
 	if memory := v.Mapped(); memory != nil && memory.Name() != c.omit {
-		difference.hotFile, difference.hot = memory.Name(), c.hot
+		difference.HotFile, difference.Hot = memory.Name(), c.hot
 	}
 	next, err := v.m.store(ctx, newLayer{
 		placement: v.placement,
@@ -77,14 +65,12 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, err
 		above:     above,
 		sizes:     c.view.Sizes(),
 		replaces:  p.replaces,
-		data:      layer.DataSize(difference.inputs(ctx)),
-		memory:    v.m.memory.checkpoints,
-		perWorker: buildWorkerMemory,
+		data:      layer.DataSize(difference.Inputs(ctx)),
 		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
 			b.Parent = below
 			// The layer may have the data of encrypted layers that the catalog has lost.
 			b.Encrypt = b.Encrypt || len(v.base.record.Key) > 0
-			object, err := b.Build(ctx, difference.inputs(ctx)...)
+			object, err := b.Build(ctx, difference.Inputs(ctx)...)
 			if err != nil {
 				return nil, err
 			}
@@ -146,56 +132,37 @@ type newLayer struct {
 	relative *chain
 	above    int
 	sizes    map[string]int64 // of the new chain's files
-	data     int64            // about how many bytes it is made from
-	memory   pool
 	// replaces, if set, is the size of the layers that the volume will release for this one. If it is no larger, it may exceed the quota.
-	replaces  int64
-	perWorker int64 // how much of the memory each worker takes
-	build     func(context.Context, layer.Builder) (*layer.Object, error)
+	replaces int64
+
+	// These are as in pipeline.Layer.
+	purpose pipeline.Purpose
+	data    int64
+	build   func(context.Context, layer.Builder) (*layer.Object, error)
 }
 
-// store builds a layer, adds it to the catalog, and puts it in the store and the
-// cache. It returns the new chain, which is not sealed yet and must be released.
+// store takes a layer through the pipeline. It returns the new chain, which is not sealed yet and must be released.
 func (m *Manager) store(ctx context.Context, l newLayer) (*chain, error) {
-	workers, bytes := l.memory.plan(l.data, l.perWorker)
-	release, err := l.memory.take(ctx, bytes)
-	if err != nil {
-		return nil, fmt.Errorf("waiting for memory: %w", err)
-	}
-	defer release()
-	// A layer that can never be read or stored must not keep its memory from the others for ever.
-	ctx, cancel := context.WithTimeout(ctx, leastTime+time.Duration(l.data/slowestRate)*time.Second)
-	defer cancel()
-	ctx = cache.GivingUpOnWrongBytes(ctx, wrongBytesPatience)
-	scratch := &scratch{disk: m.disk, room: m.Room()}
-	defer scratch.close()
-	object, err := l.build(ctx, layer.Builder{
-		NewScratch: scratch.add, NewSpareScratch: scratch.addSpare, Workers: workers, Encrypt: !m.options.NoEncryption,
+	below := l.relative.record.Layers[:l.above]
+	stored, err := m.pipeline.Store(ctx, pipeline.Layer{
+		Purpose: l.purpose, Data: l.data, Below: below, Build: l.build,
+		Add: func(ctx context.Context, source client.Source) (pipeline.Draft, error) {
+			c, err := m.holds.addLayer(ctx, l, below, source)
+			return draftChain{c, l.relative}, err
+		},
 	})
 	if err != nil {
 		return nil, err
 	}
-	below := l.relative.record.Layers[:l.above]
-	if err := object.CheckAncestors(layer.Kinds(below)); err != nil {
-		return nil, err
-	}
-	source, err := client.SplitAbove(ctx, object.Kind, object, object.Size, client.QuickPartSize(object.Size))
-	if err != nil {
-		return nil, err
-	}
-	source.Spec.Spread = true
-	source.Key = object.Key.Bytes()
-	c, err := m.holds.addLayer(ctx, l, below, source)
-	if err != nil {
-		return nil, err
-	}
-	var seeding sync.WaitGroup
-	seeding.Go(func() { c.seed(ctx, l.relative, object) })
-	err = c.draft.Upload(ctx)
-	seeding.Wait()
-	if err != nil {
-		c.Release()
-		return nil, err
-	}
-	return c, nil
+	return stored.(draftChain).chain, nil
 }
+
+// A draftChain is a chain as a pipeline.Draft. All but its last layer are the first ones of relative.
+type draftChain struct {
+	*chain
+	relative *chain
+}
+
+func (d draftChain) Upload(ctx context.Context) error { return d.draft.Upload(ctx) }
+
+func (d draftChain) Seed(ctx context.Context, object *layer.Object) { d.seed(ctx, d.relative, object) }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/internal/agent/pipeline"
 	"github.com/tidemark/tidemark/internal/base/waits"
 	"github.com/tidemark/tidemark/layer"
 )
@@ -136,7 +137,7 @@ type PublishOptions struct {
 	// KeepsOldMemory lets a recovered volume's snapshot have the memory file of the checkpoint before. No VM must be able to resume from it.
 	KeepsOldMemory bool
 	// WorkingSet says how to arrange the memory file's pages in the layer.
-	WorkingSet WorkingSet
+	WorkingSet pipeline.WorkingSet
 	// SaveAs, if set, names a new sandbox. This is its first checkpoint, and the volume writes it from then on.
 	SaveAs string
 	// Suspends has the effect of Volume.MarkSuspended, even if the snapshot appears only after its caller has gone.

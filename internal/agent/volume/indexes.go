@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/agent/pipeline"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume/cache"
 )
@@ -22,7 +23,7 @@ func (c *chain) admit(ctx context.Context) (*cache.Chain, error) {
 	if err := await(ctx, c.holds.adoptedCounted); err != nil {
 		return nil, err
 	}
-	return c.openWith(cache.GivingUpOnWrongBytes(ctx, wrongBytesPatience), layer.OpenOptions{})
+	return c.openWith(cache.GivingUpOnWrongBytes(ctx, pipeline.WrongBytesPatience), layer.OpenOptions{})
 }
 
 // openAdopted opens the adopted chains in the background. Otherwise each restart would find

@@ -25,6 +25,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/ancestors"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/internal/agent/pipeline"
 	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/agent/room"
 	"github.com/tidemark/tidemark/internal/agent/witness"
@@ -102,13 +103,13 @@ type Options struct {
 
 // A Manager has the volumes of one host. It is safe for concurrent use.
 type Manager struct {
-	options Options
-	log     *slog.Logger
-	lock    *os.File
-	disk    *disk
-	holds   *holds
-	memory  *memory
-	tasks   *tasks
+	options  Options
+	log      *slog.Logger
+	lock     *os.File
+	disk     *disk
+	holds    *holds
+	pipeline *pipeline.Pipeline
+	tasks    *tasks
 
 	ancestors       *ancestors.Table[*chain]
 	overlays        overlay.Pool
@@ -142,13 +143,16 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 		options: o,
 		log:     cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		lock:    lock,
-		memory:  newMemory(cmp.Or(o.MemoryBytes, DefaultMemoryBytes)),
 		tasks:   newTasks(context.WithoutCancel(ctx)),
 		volumes: map[string]*Volume{},
 		images:  map[uint64]*Image{},
 	}
 	m.ancestors = ancestors.NewTable[*chain](m.tasks.ctx, m.tasks.start)
 	m.overlays.Disk = room.NewDisk(o.Dir, o.Cache)
+	m.pipeline = pipeline.New(pipeline.Options{
+		MemoryBytes: cmp.Or(o.MemoryBytes, DefaultMemoryBytes), Encrypt: !o.NoEncryption,
+		ScratchDir: filepath.Join(o.Dir, scratchDir), Room: m.Room(), Fault: o.fault,
+	})
 	m.holds = newHolds(o, m.tasks, m.log)
 	m.holds.isWriting = m.isWriting
 	m.holds.check = m.checkHolds

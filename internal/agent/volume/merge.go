@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/agent/ancestors"
+	"github.com/tidemark/tidemark/internal/agent/pipeline"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -105,10 +106,9 @@ func (m *Manager) storeMerge(ctx context.Context, job mergeJob, merged *layer.Ch
 	for _, image := range merged.Images() {
 		sizes[image.Name] = image.Size
 	}
-	data := layer.MergeSize(merged, p.covers)
-	memory := m.memory.merges
-	if job.urgency != layer.Background && data <= shortMerge {
-		memory = m.memory.checkpoints
+	purpose := pipeline.AwaitedMerge
+	if job.urgency == layer.Background {
+		purpose = pipeline.BackgroundMerge
 	}
 	result, err := m.store(ctx, newLayer{
 		placement: job.placement,
@@ -116,10 +116,9 @@ func (m *Manager) storeMerge(ctx context.Context, job mergeJob, merged *layer.Ch
 		relative:  p.chain,
 		above:     above,
 		sizes:     sizes,
-		data:      data,
+		data:      layer.MergeSize(merged, p.covers),
 		replaces:  job.base.storedAbove(p.covers) - job.base.storedAbove(merged.Depth()),
-		memory:    memory,
-		perWorker: mergeWorkerMemory,
+		purpose:   purpose,
 		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
 			b.Parent = below.Prefix(above)
 			return b.MergeOnto(ctx, merged, p.covers)

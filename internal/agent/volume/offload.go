@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/internal/agent/pipeline"
 	"github.com/tidemark/tidemark/internal/agent/room"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/layer"
@@ -301,8 +302,7 @@ func (v *Volume) tryStore(ctx context.Context, namespace string) error {
 		placement: placement{namespace: namespace},
 		cited:     cited,
 		relative:  v.m.holds.empty(),
-		memory:    newPool(buildWorkerMemory), // it has no data, and must not wait for other volumes' uploads
-		perWorker: buildWorkerMemory,
+		purpose:   pipeline.Trial,
 		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
 			return b.Build(ctx, layer.Input{Name: v.image.file, Whole: true})
 		},
@@ -332,9 +332,9 @@ func (v *Volume) storeMemory(ctx context.Context, generation uint64, namespace s
 	if err != nil {
 		return nil, err
 	}
-	changes := difference{view: view, base: below, parent: below, covers: parent.depth()}
+	changes := pipeline.Difference{View: view, Base: below, Parent: below, Covers: parent.depth()}
 	if parent.depth() >= maxDepth {
-		parent, changes.parent, changes.covers = v.m.holds.empty(), nil, 0
+		parent, changes.Parent, changes.Covers = v.m.holds.empty(), nil, 0
 	}
 	sizes := withSize(parent.Sizes(), name, v.image.size)
 	memory, err := v.m.store(ctx, newLayer{
@@ -343,17 +343,15 @@ func (v *Volume) storeMemory(ctx context.Context, generation uint64, namespace s
 		relative:  parent,
 		above:     parent.depth(),
 		sizes:     sizes,
-		data:      layer.DataSize([]layer.Input{changes.input(ctx, name, v.image.size)}),
-		memory:    v.m.memory.checkpoints,
-		perWorker: buildWorkerMemory,
+		data:      layer.DataSize([]layer.Input{changes.Input(ctx, name, v.image.size)}),
 		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
-			b.Parent = changes.parent
+			b.Parent = changes.Parent
 			b.Encrypt = b.Encrypt || len(v.base.record.Key) > 0
-			object, err := b.Build(ctx, changes.input(ctx, name, v.image.size))
+			object, err := b.Build(ctx, changes.Input(ctx, name, v.image.size))
 			if err != nil {
 				return nil, err
 			}
-			return object, cmp.Or(v.checkIndexRoom(changes.parent, object), v.overlay.Check())
+			return object, cmp.Or(v.checkIndexRoom(changes.Parent, object), v.overlay.Check())
 		},
 	})
 	if err != nil {

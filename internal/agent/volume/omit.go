@@ -5,6 +5,7 @@ import (
 	"maps"
 
 	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/internal/agent/pipeline"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -74,7 +75,7 @@ func withSize(sizes map[string]int64, file string, size int64) map[string]int64 
 type content struct {
 	view *overlay.View
 	omit string // as in PublishOptions
-	hot  WorkingSet
+	hot  pipeline.WorkingSet
 	// usable is how many of the base's first layers the checkpoint may lie on.
 	usable int
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/internal/agent/pipeline"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume/cache"
 )
@@ -46,7 +47,7 @@ func (v *Volume) rewritesLastLayer(ctx context.Context, p parent, view *overlay.
 		}
 	}
 	// A VM's mapped memory reports every page that it has ever written, so only the content shows what has changed.
-	ctx = cache.GivingUpOnWrongBytes(ctx, wrongBytesPatience)
+	ctx = cache.GivingUpOnWrongBytes(ctx, pipeline.WrongBytesPatience)
 	for name, blocks := range written {
 		if unchanged > mostUnchanged {
 			break

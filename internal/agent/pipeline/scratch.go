@@ -1,9 +1,8 @@
-package volume
+package pipeline
 
 import (
 	"io"
 	"os"
-	"path/filepath"
 
 	"github.com/tidemark/tidemark/internal/agent/room"
 	"github.com/tidemark/tidemark/internal/base/shortage"
@@ -12,8 +11,7 @@ import (
 
 // scratch is the temporary files of one layer.
 type scratch struct {
-	disk  *disk
-	room  *room.Disk
+	Options
 	files []io.Closer
 }
 
@@ -24,7 +22,7 @@ func (s *scratch) add() (layer.Scratch, error) {
 		return nil, err
 	}
 	s.files = append(s.files, file)
-	return neededScratch{file, s.room}, nil
+	return neededScratch{file, s.Room}, nil
 }
 
 // addSpare is a layer.Builder's NewSpareScratch.
@@ -33,23 +31,22 @@ func (s *scratch) addSpare() (layer.Scratch, error) {
 	if err != nil && !shortage.Caused(err) {
 		return nil, err
 	}
-	spare := s.room.NewScratch(file)
+	spare := s.Room.NewScratch(file)
 	s.files = append(s.files, spare)
 	return spare, nil
 }
 
 // create returns a file that has no name.
 func (s *scratch) create() (*os.File, error) {
-	if err := s.disk.fault("make a scratch file"); err != nil {
+	if err := s.Fault("make a scratch file"); err != nil {
 		return nil, err
 	}
-	dir := filepath.Join(s.disk.dir, scratchDir)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := os.MkdirAll(s.ScratchDir, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.CreateTemp(dir, "")
+	file, err := os.CreateTemp(s.ScratchDir, "")
 	if err == nil {
-		_ = os.Remove(file.Name()) // the next Manager removes what is left
+		_ = os.Remove(file.Name()) // the next process removes what is left
 	}
 	return file, err
 }

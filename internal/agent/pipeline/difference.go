@@ -1,4 +1,4 @@
-package volume
+package pipeline
 
 import (
 	"context"
@@ -8,19 +8,20 @@ import (
 	"github.com/tidemark/tidemark/layer"
 )
 
-// A difference describes where a view's files may differ from a parent's. That is all changes in
+// A Difference describes where a view's files may differ from a parent's. That is all changes in
 // the overlay, and everything that is set by the base's layers above those that the parent covers.
-type difference struct {
-	view         *overlay.View
-	base, parent *layer.Chain // nil if they have no layers
-	covers       int
-	// omit names a file to leave as zeros. The parent has no bytes of it.
-	omit string
-	// omitted, if set, is what the view inherits of a file that is zeros in the base.
-	omitted *layer.Image
-	// hot is the working set of the file hotFile, which must not be the omitted one.
-	hotFile string
-	hot     WorkingSet
+type Difference struct {
+	View         *overlay.View
+	Base, Parent *layer.Chain // nil if they have no layers
+	// Covers is how many of the base's first layers have the same files as the parent.
+	Covers int
+	// Omit names a file to leave as zeros. The parent has no bytes of it.
+	Omit string
+	// Omitted, if set, is what the view inherits of a file that is zeros in the base.
+	Omitted *layer.Image
+	// Hot is the working set of the file HotFile, which must not be the omitted one.
+	HotFile string
+	Hot     WorkingSet
 }
 
 // A WorkingSet has the pages of a volume's memory file that a resumed VM is likely to need.
@@ -35,13 +36,13 @@ func (w WorkingSet) within(size int64) []layer.Extent {
 	return slices.DeleteFunc(slices.Clone(w.Pages), func(e layer.Extent) bool { return e.Offset+e.Length > size })
 }
 
-// inputs describes the new layer, whose reads end with ctx.
-func (d difference) inputs(ctx context.Context) (inputs []layer.Input) {
-	sizes := d.view.Sizes()
+// Inputs describes the new layer, whose reads end with ctx.
+func (d Difference) Inputs(ctx context.Context) (inputs []layer.Input) {
+	sizes := d.View.Sizes()
 	for name, size := range sizes {
-		input := d.input(ctx, name, size)
-		if name == d.hotFile {
-			input.Hot, input.Gather = d.hot.within(size), d.hot.Gather
+		input := d.Input(ctx, name, size)
+		if name == d.HotFile {
+			input.Hot, input.Gather = d.Hot.within(size), d.Hot.Gather
 			input.Cumulative = true
 		}
 		isUnchanged := !input.Whole && input.Base.Size == size && len(input.Extents) == 0
@@ -50,8 +51,8 @@ func (d difference) inputs(ctx context.Context) (inputs []layer.Input) {
 		}
 		inputs = append(inputs, input)
 	}
-	if d.parent != nil {
-		for _, image := range d.parent.Images() {
+	if d.Parent != nil {
+		for _, image := range d.Parent.Images() {
 			if _, exists := sizes[image.Name]; !exists {
 				inputs = append(inputs, layer.Input{Name: image.Name, Removed: true})
 			}
@@ -60,33 +61,33 @@ func (d difference) inputs(ctx context.Context) (inputs []layer.Input) {
 	return inputs
 }
 
-// input describes one file of the new layer.
-func (d difference) input(ctx context.Context, name string, size int64) layer.Input {
-	input := layer.Input{Name: name, Size: size, Data: d.view.File(ctx, name), Extents: d.extents(name, size)}
-	if d.parent != nil {
-		input.Base = d.parent.Image(name)
+// Input describes one file of the new layer.
+func (d Difference) Input(ctx context.Context, name string, size int64) layer.Input {
+	input := layer.Input{Name: name, Size: size, Data: d.View.File(ctx, name), Extents: d.extents(name, size)}
+	if d.Parent != nil {
+		input.Base = d.Parent.Image(name)
 	}
 	input.Whole = input.Base == nil
 	return input
 }
 
 // extents returns the blocks of a file that may differ from the parent's.
-func (d difference) extents(name string, size int64) []layer.Extent {
-	if name == d.omit {
+func (d Difference) extents(name string, size int64) []layer.Extent {
+	if name == d.Omit {
 		return nil
 	}
 	list := extentList{size: size}
-	for piece := range d.view.Pieces(name, 0, size) {
+	for piece := range d.View.Pieces(name, 0, size) {
 		switch {
 		case piece.Kind != overlay.Inherited:
 			list.add(piece.From, piece.To, piece.Kind == overlay.Zeros)
-		case d.omitted != nil && d.omitted.Name == name:
-			for p := range d.omitted.Pieces(piece.From, piece.To-piece.From) {
+		case d.Omitted != nil && d.Omitted.Name == name:
+			for p := range d.Omitted.Pieces(piece.From, piece.To-piece.From) {
 				list.add(p.Offset, p.Offset+p.Length, p.Chunk == nil)
 			}
-		case d.covers < d.base.Depth():
-			for p := range d.base.Image(name).Pieces(piece.From, piece.To-piece.From) {
-				if p.Layer >= d.covers {
+		case d.Covers < d.Base.Depth():
+			for p := range d.Base.Image(name).Pieces(piece.From, piece.To-piece.From) {
+				if p.Layer >= d.Covers {
 					list.add(p.Offset, p.Offset+p.Length, p.Chunk == nil)
 				}
 			}
