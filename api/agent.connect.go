@@ -52,6 +52,12 @@ const (
 	// AgentServiceCheckpointVolumeProcedure is the fully-qualified name of the AgentService's
 	// CheckpointVolume RPC.
 	AgentServiceCheckpointVolumeProcedure = "/tidemark.v1.AgentService/CheckpointVolume"
+	// AgentServiceCaptureVolumeProcedure is the fully-qualified name of the AgentService's
+	// CaptureVolume RPC.
+	AgentServiceCaptureVolumeProcedure = "/tidemark.v1.AgentService/CaptureVolume"
+	// AgentServiceAwaitCaptureProcedure is the fully-qualified name of the AgentService's AwaitCapture
+	// RPC.
+	AgentServiceAwaitCaptureProcedure = "/tidemark.v1.AgentService/AwaitCapture"
 	// AgentServiceScheduleCheckpointsProcedure is the fully-qualified name of the AgentService's
 	// ScheduleCheckpoints RPC.
 	AgentServiceScheduleCheckpointsProcedure = "/tidemark.v1.AgentService/ScheduleCheckpoints"
@@ -88,6 +94,8 @@ type AgentServiceClient interface {
 	PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error)
 	AttachFirecracker(context.Context, *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
+	CaptureVolume(context.Context, *CaptureVolumeRequest) (*CaptureVolumeResponse, error)
+	AwaitCapture(context.Context, *AwaitCaptureRequest) (*AwaitCaptureResponse, error)
 	ScheduleCheckpoints(context.Context, *ScheduleCheckpointsRequest) (*ScheduleCheckpointsResponse, error)
 	SuspendVolume(context.Context, *SuspendVolumeRequest) (*SuspendVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
@@ -144,6 +152,18 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceCheckpointVolumeProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("CheckpointVolume")),
+			connect.WithClientOptions(opts...),
+		),
+		captureVolume: connect.NewClient[CaptureVolumeRequest, CaptureVolumeResponse](
+			httpClient,
+			baseURL+AgentServiceCaptureVolumeProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("CaptureVolume")),
+			connect.WithClientOptions(opts...),
+		),
+		awaitCapture: connect.NewClient[AwaitCaptureRequest, AwaitCaptureResponse](
+			httpClient,
+			baseURL+AgentServiceAwaitCaptureProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("AwaitCapture")),
 			connect.WithClientOptions(opts...),
 		),
 		scheduleCheckpoints: connect.NewClient[ScheduleCheckpointsRequest, ScheduleCheckpointsResponse](
@@ -211,6 +231,8 @@ type agentServiceClient struct {
 	prepareQemu         *connect.Client[PrepareQemuRequest, PrepareQemuResponse]
 	attachFirecracker   *connect.Client[AttachFirecrackerRequest, AttachFirecrackerResponse]
 	checkpointVolume    *connect.Client[CheckpointVolumeRequest, CheckpointVolumeResponse]
+	captureVolume       *connect.Client[CaptureVolumeRequest, CaptureVolumeResponse]
+	awaitCapture        *connect.Client[AwaitCaptureRequest, AwaitCaptureResponse]
 	scheduleCheckpoints *connect.Client[ScheduleCheckpointsRequest, ScheduleCheckpointsResponse]
 	suspendVolume       *connect.Client[SuspendVolumeRequest, SuspendVolumeResponse]
 	closeVolume         *connect.Client[CloseVolumeRequest, CloseVolumeResponse]
@@ -270,6 +292,24 @@ func (c *agentServiceClient) AttachFirecracker(ctx context.Context, req *AttachF
 // CheckpointVolume calls tidemark.v1.AgentService.CheckpointVolume.
 func (c *agentServiceClient) CheckpointVolume(ctx context.Context, req *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error) {
 	response, err := c.checkpointVolume.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CaptureVolume calls tidemark.v1.AgentService.CaptureVolume.
+func (c *agentServiceClient) CaptureVolume(ctx context.Context, req *CaptureVolumeRequest) (*CaptureVolumeResponse, error) {
+	response, err := c.captureVolume.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AwaitCapture calls tidemark.v1.AgentService.AwaitCapture.
+func (c *agentServiceClient) AwaitCapture(ctx context.Context, req *AwaitCaptureRequest) (*AwaitCaptureResponse, error) {
+	response, err := c.awaitCapture.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -365,6 +405,8 @@ type AgentServiceHandler interface {
 	PrepareQemu(context.Context, *PrepareQemuRequest) (*PrepareQemuResponse, error)
 	AttachFirecracker(context.Context, *AttachFirecrackerRequest) (*AttachFirecrackerResponse, error)
 	CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error)
+	CaptureVolume(context.Context, *CaptureVolumeRequest) (*CaptureVolumeResponse, error)
+	AwaitCapture(context.Context, *AwaitCaptureRequest) (*AwaitCaptureResponse, error)
 	ScheduleCheckpoints(context.Context, *ScheduleCheckpointsRequest) (*ScheduleCheckpointsResponse, error)
 	SuspendVolume(context.Context, *SuspendVolumeRequest) (*SuspendVolumeResponse, error)
 	CloseVolume(context.Context, *CloseVolumeRequest) (*CloseVolumeResponse, error)
@@ -417,6 +459,18 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceCheckpointVolumeProcedure,
 		svc.CheckpointVolume,
 		connect.WithSchema(agentServiceMethods.ByName("CheckpointVolume")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceCaptureVolumeHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceCaptureVolumeProcedure,
+		svc.CaptureVolume,
+		connect.WithSchema(agentServiceMethods.ByName("CaptureVolume")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceAwaitCaptureHandler := connect.NewUnaryHandlerSimple(
+		AgentServiceAwaitCaptureProcedure,
+		svc.AwaitCapture,
+		connect.WithSchema(agentServiceMethods.ByName("AwaitCapture")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceScheduleCheckpointsHandler := connect.NewUnaryHandlerSimple(
@@ -487,6 +541,10 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceAttachFirecrackerHandler.ServeHTTP(w, r)
 		case AgentServiceCheckpointVolumeProcedure:
 			agentServiceCheckpointVolumeHandler.ServeHTTP(w, r)
+		case AgentServiceCaptureVolumeProcedure:
+			agentServiceCaptureVolumeHandler.ServeHTTP(w, r)
+		case AgentServiceAwaitCaptureProcedure:
+			agentServiceAwaitCaptureHandler.ServeHTTP(w, r)
 		case AgentServiceScheduleCheckpointsProcedure:
 			agentServiceScheduleCheckpointsHandler.ServeHTTP(w, r)
 		case AgentServiceSuspendVolumeProcedure:
@@ -536,6 +594,14 @@ func (UnimplementedAgentServiceHandler) AttachFirecracker(context.Context, *Atta
 
 func (UnimplementedAgentServiceHandler) CheckpointVolume(context.Context, *CheckpointVolumeRequest) (*CheckpointVolumeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.CheckpointVolume is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) CaptureVolume(context.Context, *CaptureVolumeRequest) (*CaptureVolumeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.CaptureVolume is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) AwaitCapture(context.Context, *AwaitCaptureRequest) (*AwaitCaptureResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.AgentService.AwaitCapture is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) ScheduleCheckpoints(context.Context, *ScheduleCheckpointsRequest) (*ScheduleCheckpointsResponse, error) {

@@ -43,9 +43,10 @@ type Volume struct {
 	CheckpointEveryMs int64                  `protobuf:"varint,360,opt,name=checkpoint_every_ms,json=checkpointEveryMs,proto3" json:"checkpoint_every_ms,omitempty"`                      // see ScheduleCheckpoints; 0 if it has no schedule
 	Recovered         bool                   `protobuf:"varint,361,opt,name=recovered,proto3" json:"recovered,omitempty"`                                                                 // it has what a reboot has left of its work, and can only be saved and closed
 	// A recovered volume's file `state` may be data, or a whole VM's. Save it with `as_is`, since `no_vm` drops that file.
-	KeepsState    bool `protobuf:"varint,362,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepsState      bool  `protobuf:"varint,362,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
+	WaitingCaptures int32 `protobuf:"varint,370,opt,name=waiting_captures,json=waitingCaptures,proto3" json:"waiting_captures,omitempty"` // those that are not durable yet; see CaptureVolume
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -188,6 +189,13 @@ func (x *Volume) GetKeepsState() bool {
 		return x.KeepsState
 	}
 	return false
+}
+
+func (x *Volume) GetWaitingCaptures() int32 {
+	if x != nil {
+		return x.WaitingCaptures
+	}
+	return 0
 }
 
 // Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
@@ -1219,6 +1227,231 @@ func (x *CheckpointVolumeResponse) GetDirtyMemoryBytes() int64 {
 	return 0
 }
 
+// Takes a checkpoint, and answers as soon as later writes cannot get into it. The agent then makes it durable, in order
+// with the volume's other checkpoints, through outages and its own restarts. It is not saved until AwaitCapture
+// has its snapshot: a crash of the machine, or a close with `discard`, loses it.
+//
+// The call waits for the bucket only if 256 of the volume's captures are waiting, or the host's take half of its free disk,
+// or it must read bytes that the host lacks. If a capture has failed and nobody has heard of that, the next call fails in its place, once.
+type CaptureVolumeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It needs a `token`, and has no `last`, `template`, `accept_loss` or `save_as`. A repeat captures nothing more.
+	Checkpoint    *CheckpointVolumeRequest `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureVolumeRequest) Reset() {
+	*x = CaptureVolumeRequest{}
+	mi := &file_agent_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureVolumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureVolumeRequest) ProtoMessage() {}
+
+func (x *CaptureVolumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureVolumeRequest.ProtoReflect.Descriptor instead.
+func (*CaptureVolumeRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CaptureVolumeRequest) GetCheckpoint() *CheckpointVolumeRequest {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+type CaptureVolumeResponse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Id               uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                                       // the volume's
+	Token            string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`                                                  // as in the request
+	PauseUs          int64                  `protobuf:"varint,3,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`                              // as in CheckpointVolumeResponse
+	DirtyMemoryBytes int64                  `protobuf:"varint,4,opt,name=dirty_memory_bytes,json=dirtyMemoryBytes,proto3" json:"dirty_memory_bytes,omitempty"` // as in CheckpointVolumeResponse
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CaptureVolumeResponse) Reset() {
+	*x = CaptureVolumeResponse{}
+	mi := &file_agent_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureVolumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureVolumeResponse) ProtoMessage() {}
+
+func (x *CaptureVolumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureVolumeResponse.ProtoReflect.Descriptor instead.
+func (*CaptureVolumeResponse) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CaptureVolumeResponse) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CaptureVolumeResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *CaptureVolumeResponse) GetPauseUs() int64 {
+	if x != nil {
+		return x.PauseUs
+	}
+	return 0
+}
+
+func (x *CaptureVolumeResponse) GetDirtyMemoryBytes() int64 {
+	if x != nil {
+		return x.DirtyMemoryBytes
+	}
+	return 0
+}
+
+// Answers once a capture is durable, or with the reason why it has failed. After a failure, the volume's next checkpoint has
+// the same changes. The volume may be closed. A token is remembered as a checkpoint's is, and an unknown one gets `not_found`.
+type AwaitCaptureRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"` // the volume's; by default, that of the last volume with the name
+	Token         string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitCaptureRequest) Reset() {
+	*x = AwaitCaptureRequest{}
+	mi := &file_agent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitCaptureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitCaptureRequest) ProtoMessage() {}
+
+func (x *AwaitCaptureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitCaptureRequest.ProtoReflect.Descriptor instead.
+func (*AwaitCaptureRequest) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AwaitCaptureRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AwaitCaptureRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AwaitCaptureRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type AwaitCaptureResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitCaptureResponse) Reset() {
+	*x = AwaitCaptureResponse{}
+	mi := &file_agent_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitCaptureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitCaptureResponse) ProtoMessage() {}
+
+func (x *AwaitCaptureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitCaptureResponse.ProtoReflect.Descriptor instead.
+func (*AwaitCaptureResponse) Descriptor() ([]byte, []int) {
+	return file_agent_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AwaitCaptureResponse) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
 // Has the agent take checkpoints by itself, through its restarts, until the volume is closed. It skips one if the
 // volume has no VMM, and all its changes are in a snapshot that will not expire.
 // A failure shows among the agent's problems until a later checkpoint succeeds.
@@ -1233,7 +1466,7 @@ type ScheduleCheckpointsRequest struct {
 
 func (x *ScheduleCheckpointsRequest) Reset() {
 	*x = ScheduleCheckpointsRequest{}
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1478,7 @@ func (x *ScheduleCheckpointsRequest) String() string {
 func (*ScheduleCheckpointsRequest) ProtoMessage() {}
 
 func (x *ScheduleCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[13]
+	mi := &file_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1491,7 @@ func (x *ScheduleCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*ScheduleCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{13}
+	return file_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScheduleCheckpointsRequest) GetCheckpoint() *CheckpointVolumeRequest {
@@ -1283,7 +1516,7 @@ type ScheduleCheckpointsResponse struct {
 
 func (x *ScheduleCheckpointsResponse) Reset() {
 	*x = ScheduleCheckpointsResponse{}
-	mi := &file_agent_proto_msgTypes[14]
+	mi := &file_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1528,7 @@ func (x *ScheduleCheckpointsResponse) String() string {
 func (*ScheduleCheckpointsResponse) ProtoMessage() {}
 
 func (x *ScheduleCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[14]
+	mi := &file_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1541,7 @@ func (x *ScheduleCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*ScheduleCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{14}
+	return file_agent_proto_rawDescGZIP(), []int{18}
 }
 
 // Pauses a volume's VM, takes its last checkpoint, kills its VMM once that is durable, and closes the volume.
@@ -1325,7 +1558,7 @@ type SuspendVolumeRequest struct {
 
 func (x *SuspendVolumeRequest) Reset() {
 	*x = SuspendVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[15]
+	mi := &file_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1570,7 @@ func (x *SuspendVolumeRequest) String() string {
 func (*SuspendVolumeRequest) ProtoMessage() {}
 
 func (x *SuspendVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[15]
+	mi := &file_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1583,7 @@ func (x *SuspendVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendVolumeRequest.ProtoReflect.Descriptor instead.
 func (*SuspendVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{15}
+	return file_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SuspendVolumeRequest) GetCheckpoint() *CheckpointVolumeRequest {
@@ -1370,7 +1603,7 @@ type SuspendVolumeResponse struct {
 
 func (x *SuspendVolumeResponse) Reset() {
 	*x = SuspendVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[16]
+	mi := &file_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1615,7 @@ func (x *SuspendVolumeResponse) String() string {
 func (*SuspendVolumeResponse) ProtoMessage() {}
 
 func (x *SuspendVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[16]
+	mi := &file_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1628,7 @@ func (x *SuspendVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspendVolumeResponse.ProtoReflect.Descriptor instead.
 func (*SuspendVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{16}
+	return file_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SuspendVolumeResponse) GetSnapshot() string {
@@ -1416,7 +1649,7 @@ type SetCordonRequest struct {
 
 func (x *SetCordonRequest) Reset() {
 	*x = SetCordonRequest{}
-	mi := &file_agent_proto_msgTypes[17]
+	mi := &file_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1661,7 @@ func (x *SetCordonRequest) String() string {
 func (*SetCordonRequest) ProtoMessage() {}
 
 func (x *SetCordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[17]
+	mi := &file_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1674,7 @@ func (x *SetCordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCordonRequest.ProtoReflect.Descriptor instead.
 func (*SetCordonRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{17}
+	return file_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetCordonRequest) GetCordoned() bool {
@@ -1459,7 +1692,7 @@ type SetCordonResponse struct {
 
 func (x *SetCordonResponse) Reset() {
 	*x = SetCordonResponse{}
-	mi := &file_agent_proto_msgTypes[18]
+	mi := &file_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1704,7 @@ func (x *SetCordonResponse) String() string {
 func (*SetCordonResponse) ProtoMessage() {}
 
 func (x *SetCordonResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[18]
+	mi := &file_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1717,7 @@ func (x *SetCordonResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCordonResponse.ProtoReflect.Descriptor instead.
 func (*SetCordonResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{18}
+	return file_agent_proto_rawDescGZIP(), []int{22}
 }
 
 // A running QEMU that maps the volume's memory file with share=off.
@@ -1497,7 +1730,7 @@ type Qemu struct {
 
 func (x *Qemu) Reset() {
 	*x = Qemu{}
-	mi := &file_agent_proto_msgTypes[19]
+	mi := &file_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1742,7 @@ func (x *Qemu) String() string {
 func (*Qemu) ProtoMessage() {}
 
 func (x *Qemu) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[19]
+	mi := &file_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1755,7 @@ func (x *Qemu) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qemu.ProtoReflect.Descriptor instead.
 func (*Qemu) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{19}
+	return file_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Qemu) GetSocket() string {
@@ -1542,7 +1775,7 @@ type NoVm struct {
 
 func (x *NoVm) Reset() {
 	*x = NoVm{}
-	mi := &file_agent_proto_msgTypes[20]
+	mi := &file_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1787,7 @@ func (x *NoVm) String() string {
 func (*NoVm) ProtoMessage() {}
 
 func (x *NoVm) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[20]
+	mi := &file_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1800,7 @@ func (x *NoVm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoVm.ProtoReflect.Descriptor instead.
 func (*NoVm) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{20}
+	return file_agent_proto_rawDescGZIP(), []int{24}
 }
 
 // A running Firecracker, of version 1.15.0 or later, with `track_dirty_pages` on.
@@ -1581,7 +1814,7 @@ type Firecracker struct {
 
 func (x *Firecracker) Reset() {
 	*x = Firecracker{}
-	mi := &file_agent_proto_msgTypes[21]
+	mi := &file_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1826,7 @@ func (x *Firecracker) String() string {
 func (*Firecracker) ProtoMessage() {}
 
 func (x *Firecracker) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[21]
+	mi := &file_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1839,7 @@ func (x *Firecracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Firecracker.ProtoReflect.Descriptor instead.
 func (*Firecracker) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{21}
+	return file_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Firecracker) GetSocket() string {
@@ -1640,7 +1873,7 @@ type CloseVolumeRequest struct {
 
 func (x *CloseVolumeRequest) Reset() {
 	*x = CloseVolumeRequest{}
-	mi := &file_agent_proto_msgTypes[22]
+	mi := &file_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1885,7 @@ func (x *CloseVolumeRequest) String() string {
 func (*CloseVolumeRequest) ProtoMessage() {}
 
 func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[22]
+	mi := &file_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1898,7 @@ func (x *CloseVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CloseVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{22}
+	return file_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CloseVolumeRequest) GetName() string {
@@ -1698,7 +1931,7 @@ type CloseVolumeResponse struct {
 
 func (x *CloseVolumeResponse) Reset() {
 	*x = CloseVolumeResponse{}
-	mi := &file_agent_proto_msgTypes[23]
+	mi := &file_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1943,7 @@ func (x *CloseVolumeResponse) String() string {
 func (*CloseVolumeResponse) ProtoMessage() {}
 
 func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[23]
+	mi := &file_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1956,7 @@ func (x *CloseVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseVolumeResponse.ProtoReflect.Descriptor instead.
 func (*CloseVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{23}
+	return file_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CloseVolumeResponse) GetWasOpen() bool {
@@ -1745,7 +1978,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_agent_proto_msgTypes[24]
+	mi := &file_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1990,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[24]
+	mi := &file_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +2003,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{24}
+	return file_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListVolumesRequest) GetStartedUnixMs() int64 {
@@ -1789,7 +2022,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_agent_proto_msgTypes[25]
+	mi := &file_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +2034,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[25]
+	mi := &file_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +2047,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{25}
+	return file_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -1838,7 +2071,7 @@ type WarmSnapshotRequest struct {
 
 func (x *WarmSnapshotRequest) Reset() {
 	*x = WarmSnapshotRequest{}
-	mi := &file_agent_proto_msgTypes[26]
+	mi := &file_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2083,7 @@ func (x *WarmSnapshotRequest) String() string {
 func (*WarmSnapshotRequest) ProtoMessage() {}
 
 func (x *WarmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[26]
+	mi := &file_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2096,7 @@ func (x *WarmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*WarmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{26}
+	return file_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WarmSnapshotRequest) GetSnapshot() string {
@@ -1904,7 +2137,7 @@ type WarmSnapshotResponse struct {
 
 func (x *WarmSnapshotResponse) Reset() {
 	*x = WarmSnapshotResponse{}
-	mi := &file_agent_proto_msgTypes[27]
+	mi := &file_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2149,7 @@ func (x *WarmSnapshotResponse) String() string {
 func (*WarmSnapshotResponse) ProtoMessage() {}
 
 func (x *WarmSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[27]
+	mi := &file_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2162,7 @@ func (x *WarmSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*WarmSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{27}
+	return file_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WarmSnapshotResponse) GetFetchedBytes() int64 {
@@ -1954,7 +2187,7 @@ type GetAgentStatusRequest struct {
 
 func (x *GetAgentStatusRequest) Reset() {
 	*x = GetAgentStatusRequest{}
-	mi := &file_agent_proto_msgTypes[28]
+	mi := &file_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2199,7 @@ func (x *GetAgentStatusRequest) String() string {
 func (*GetAgentStatusRequest) ProtoMessage() {}
 
 func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[28]
+	mi := &file_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2212,7 @@ func (x *GetAgentStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusRequest) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{28}
+	return file_agent_proto_rawDescGZIP(), []int{32}
 }
 
 type GetAgentStatusResponse struct {
@@ -2000,7 +2233,7 @@ type GetAgentStatusResponse struct {
 
 func (x *GetAgentStatusResponse) Reset() {
 	*x = GetAgentStatusResponse{}
-	mi := &file_agent_proto_msgTypes[29]
+	mi := &file_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2245,7 @@ func (x *GetAgentStatusResponse) String() string {
 func (*GetAgentStatusResponse) ProtoMessage() {}
 
 func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[29]
+	mi := &file_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2258,7 @@ func (x *GetAgentStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAgentStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetAgentStatusResponse) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{29}
+	return file_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetAgentStatusResponse) GetVersion() string {
@@ -2110,7 +2343,7 @@ type AgentWait struct {
 
 func (x *AgentWait) Reset() {
 	*x = AgentWait{}
-	mi := &file_agent_proto_msgTypes[30]
+	mi := &file_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2355,7 @@ func (x *AgentWait) String() string {
 func (*AgentWait) ProtoMessage() {}
 
 func (x *AgentWait) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_proto_msgTypes[30]
+	mi := &file_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2368,7 @@ func (x *AgentWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentWait.ProtoReflect.Descriptor instead.
 func (*AgentWait) Descriptor() ([]byte, []int) {
-	return file_agent_proto_rawDescGZIP(), []int{30}
+	return file_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AgentWait) GetWhat() string {
@@ -2163,7 +2396,7 @@ var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\vtidemark.v1\x1a\vimage.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\xcb\x04\n" +
+	"\vagent.proto\x12\vtidemark.v1\x1a\vimage.proto\x1a\rinsight.proto\x1a\x10repository.proto\"\xf7\x04\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -2183,7 +2416,8 @@ const file_agent_proto_rawDesc = "" +
 	"\x13checkpoint_every_ms\x18\xe8\x02 \x01(\x03R\x11checkpointEveryMs\x12\x1d\n" +
 	"\trecovered\x18\xe9\x02 \x01(\bR\trecovered\x12 \n" +
 	"\vkeeps_state\x18\xea\x02 \x01(\bR\n" +
-	"keepsState\x1a8\n" +
+	"keepsState\x12*\n" +
+	"\x10waiting_captures\x18\xf2\x02 \x01(\x05R\x0fwaitingCaptures\x1a8\n" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2274,7 +2508,22 @@ const file_agent_proto_rawDesc = "" +
 	"\x18CheckpointVolumeResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12\x19\n" +
 	"\bpause_us\x18\x02 \x01(\x03R\apauseUs\x12,\n" +
-	"\x12dirty_memory_bytes\x18\x03 \x01(\x03R\x10dirtyMemoryBytes\"}\n" +
+	"\x12dirty_memory_bytes\x18\x03 \x01(\x03R\x10dirtyMemoryBytes\"\\\n" +
+	"\x14CaptureVolumeRequest\x12D\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2$.tidemark.v1.CheckpointVolumeRequestR\n" +
+	"checkpoint\"\x86\x01\n" +
+	"\x15CaptureVolumeResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x19\n" +
+	"\bpause_us\x18\x03 \x01(\x03R\apauseUs\x12,\n" +
+	"\x12dirty_memory_bytes\x18\x04 \x01(\x03R\x10dirtyMemoryBytes\"O\n" +
+	"\x13AwaitCaptureRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"I\n" +
+	"\x14AwaitCaptureResponse\x121\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"}\n" +
 	"\x1aScheduleCheckpointsRequest\x12D\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2$.tidemark.v1.CheckpointVolumeRequestR\n" +
@@ -2331,8 +2580,7 @@ const file_agent_proto_rawDesc = "" +
 	"\tAgentWait\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
 	"\twaited_ms\x18\x02 \x01(\x03R\bwaitedMs\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause2\xa7\n" +
-	"\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause2\xd4\v\n" +
 	"\fAgentService\x12M\n" +
 	"\n" +
 	"OpenVolume\x12\x1e.tidemark.v1.OpenVolumeRequest\x1a\x1f.tidemark.v1.OpenVolumeResponse\x12S\n" +
@@ -2340,7 +2588,9 @@ const file_agent_proto_rawDesc = "" +
 	"\fExtendVolume\x12 .tidemark.v1.ExtendVolumeRequest\x1a!.tidemark.v1.ExtendVolumeResponse\x12P\n" +
 	"\vPrepareQemu\x12\x1f.tidemark.v1.PrepareQemuRequest\x1a .tidemark.v1.PrepareQemuResponse\x12b\n" +
 	"\x11AttachFirecracker\x12%.tidemark.v1.AttachFirecrackerRequest\x1a&.tidemark.v1.AttachFirecrackerResponse\x12_\n" +
-	"\x10CheckpointVolume\x12$.tidemark.v1.CheckpointVolumeRequest\x1a%.tidemark.v1.CheckpointVolumeResponse\x12h\n" +
+	"\x10CheckpointVolume\x12$.tidemark.v1.CheckpointVolumeRequest\x1a%.tidemark.v1.CheckpointVolumeResponse\x12V\n" +
+	"\rCaptureVolume\x12!.tidemark.v1.CaptureVolumeRequest\x1a\".tidemark.v1.CaptureVolumeResponse\x12S\n" +
+	"\fAwaitCapture\x12 .tidemark.v1.AwaitCaptureRequest\x1a!.tidemark.v1.AwaitCaptureResponse\x12h\n" +
 	"\x13ScheduleCheckpoints\x12'.tidemark.v1.ScheduleCheckpointsRequest\x1a(.tidemark.v1.ScheduleCheckpointsResponse\x12V\n" +
 	"\rSuspendVolume\x12!.tidemark.v1.SuspendVolumeRequest\x1a\".tidemark.v1.SuspendVolumeResponse\x12P\n" +
 	"\vCloseVolume\x12\x1f.tidemark.v1.CloseVolumeRequest\x1a .tidemark.v1.CloseVolumeResponse\x12S\n" +
@@ -2363,7 +2613,7 @@ func file_agent_proto_rawDescGZIP() []byte {
 	return file_agent_proto_rawDescData
 }
 
-var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_agent_proto_goTypes = []any{
 	(*Volume)(nil),                      // 0: tidemark.v1.Volume
 	(*OpenVolumeRequest)(nil),           // 1: tidemark.v1.OpenVolumeRequest
@@ -2378,90 +2628,100 @@ var file_agent_proto_goTypes = []any{
 	(*AttachFirecrackerResponse)(nil),   // 10: tidemark.v1.AttachFirecrackerResponse
 	(*CheckpointVolumeRequest)(nil),     // 11: tidemark.v1.CheckpointVolumeRequest
 	(*CheckpointVolumeResponse)(nil),    // 12: tidemark.v1.CheckpointVolumeResponse
-	(*ScheduleCheckpointsRequest)(nil),  // 13: tidemark.v1.ScheduleCheckpointsRequest
-	(*ScheduleCheckpointsResponse)(nil), // 14: tidemark.v1.ScheduleCheckpointsResponse
-	(*SuspendVolumeRequest)(nil),        // 15: tidemark.v1.SuspendVolumeRequest
-	(*SuspendVolumeResponse)(nil),       // 16: tidemark.v1.SuspendVolumeResponse
-	(*SetCordonRequest)(nil),            // 17: tidemark.v1.SetCordonRequest
-	(*SetCordonResponse)(nil),           // 18: tidemark.v1.SetCordonResponse
-	(*Qemu)(nil),                        // 19: tidemark.v1.Qemu
-	(*NoVm)(nil),                        // 20: tidemark.v1.NoVm
-	(*Firecracker)(nil),                 // 21: tidemark.v1.Firecracker
-	(*CloseVolumeRequest)(nil),          // 22: tidemark.v1.CloseVolumeRequest
-	(*CloseVolumeResponse)(nil),         // 23: tidemark.v1.CloseVolumeResponse
-	(*ListVolumesRequest)(nil),          // 24: tidemark.v1.ListVolumesRequest
-	(*ListVolumesResponse)(nil),         // 25: tidemark.v1.ListVolumesResponse
-	(*WarmSnapshotRequest)(nil),         // 26: tidemark.v1.WarmSnapshotRequest
-	(*WarmSnapshotResponse)(nil),        // 27: tidemark.v1.WarmSnapshotResponse
-	(*GetAgentStatusRequest)(nil),       // 28: tidemark.v1.GetAgentStatusRequest
-	(*GetAgentStatusResponse)(nil),      // 29: tidemark.v1.GetAgentStatusResponse
-	(*AgentWait)(nil),                   // 30: tidemark.v1.AgentWait
-	nil,                                 // 31: tidemark.v1.Volume.FilesEntry
-	nil,                                 // 32: tidemark.v1.CreateVolumeRequest.FilesEntry
-	nil,                                 // 33: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	(*Terms)(nil),                       // 34: tidemark.v1.Terms
-	(*OpenedSandbox)(nil),               // 35: tidemark.v1.OpenedSandbox
-	(*Snapshot)(nil),                    // 36: tidemark.v1.Snapshot
-	(*Problem)(nil),                     // 37: tidemark.v1.Problem
-	(*InspectImageRequest)(nil),         // 38: tidemark.v1.InspectImageRequest
-	(*ImportImageRequest)(nil),          // 39: tidemark.v1.ImportImageRequest
-	(*InspectImageResponse)(nil),        // 40: tidemark.v1.InspectImageResponse
-	(*ImportImageResponse)(nil),         // 41: tidemark.v1.ImportImageResponse
+	(*CaptureVolumeRequest)(nil),        // 13: tidemark.v1.CaptureVolumeRequest
+	(*CaptureVolumeResponse)(nil),       // 14: tidemark.v1.CaptureVolumeResponse
+	(*AwaitCaptureRequest)(nil),         // 15: tidemark.v1.AwaitCaptureRequest
+	(*AwaitCaptureResponse)(nil),        // 16: tidemark.v1.AwaitCaptureResponse
+	(*ScheduleCheckpointsRequest)(nil),  // 17: tidemark.v1.ScheduleCheckpointsRequest
+	(*ScheduleCheckpointsResponse)(nil), // 18: tidemark.v1.ScheduleCheckpointsResponse
+	(*SuspendVolumeRequest)(nil),        // 19: tidemark.v1.SuspendVolumeRequest
+	(*SuspendVolumeResponse)(nil),       // 20: tidemark.v1.SuspendVolumeResponse
+	(*SetCordonRequest)(nil),            // 21: tidemark.v1.SetCordonRequest
+	(*SetCordonResponse)(nil),           // 22: tidemark.v1.SetCordonResponse
+	(*Qemu)(nil),                        // 23: tidemark.v1.Qemu
+	(*NoVm)(nil),                        // 24: tidemark.v1.NoVm
+	(*Firecracker)(nil),                 // 25: tidemark.v1.Firecracker
+	(*CloseVolumeRequest)(nil),          // 26: tidemark.v1.CloseVolumeRequest
+	(*CloseVolumeResponse)(nil),         // 27: tidemark.v1.CloseVolumeResponse
+	(*ListVolumesRequest)(nil),          // 28: tidemark.v1.ListVolumesRequest
+	(*ListVolumesResponse)(nil),         // 29: tidemark.v1.ListVolumesResponse
+	(*WarmSnapshotRequest)(nil),         // 30: tidemark.v1.WarmSnapshotRequest
+	(*WarmSnapshotResponse)(nil),        // 31: tidemark.v1.WarmSnapshotResponse
+	(*GetAgentStatusRequest)(nil),       // 32: tidemark.v1.GetAgentStatusRequest
+	(*GetAgentStatusResponse)(nil),      // 33: tidemark.v1.GetAgentStatusResponse
+	(*AgentWait)(nil),                   // 34: tidemark.v1.AgentWait
+	nil,                                 // 35: tidemark.v1.Volume.FilesEntry
+	nil,                                 // 36: tidemark.v1.CreateVolumeRequest.FilesEntry
+	nil,                                 // 37: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	(*Terms)(nil),                       // 38: tidemark.v1.Terms
+	(*OpenedSandbox)(nil),               // 39: tidemark.v1.OpenedSandbox
+	(*Snapshot)(nil),                    // 40: tidemark.v1.Snapshot
+	(*Problem)(nil),                     // 41: tidemark.v1.Problem
+	(*InspectImageRequest)(nil),         // 42: tidemark.v1.InspectImageRequest
+	(*ImportImageRequest)(nil),          // 43: tidemark.v1.ImportImageRequest
+	(*InspectImageResponse)(nil),        // 44: tidemark.v1.InspectImageResponse
+	(*ImportImageResponse)(nil),         // 45: tidemark.v1.ImportImageResponse
 }
 var file_agent_proto_depIdxs = []int32{
-	31, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
-	34, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
-	35, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
+	35, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
+	38, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
+	39, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
 	0,  // 3: tidemark.v1.OpenVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	32, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
+	36, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
 	0,  // 5: tidemark.v1.CreateVolumeResponse.volume:type_name -> tidemark.v1.Volume
 	0,  // 6: tidemark.v1.ExtendVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	21, // 7: tidemark.v1.AttachFirecrackerRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	33, // 8: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	21, // 9: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	19, // 10: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
-	20, // 11: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
-	36, // 12: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	11, // 13: tidemark.v1.ScheduleCheckpointsRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
-	11, // 14: tidemark.v1.SuspendVolumeRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
-	0,  // 15: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
-	37, // 16: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
-	30, // 17: tidemark.v1.GetAgentStatusResponse.waits:type_name -> tidemark.v1.AgentWait
-	1,  // 18: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
-	3,  // 19: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
-	5,  // 20: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
-	7,  // 21: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
-	9,  // 22: tidemark.v1.AgentService.AttachFirecracker:input_type -> tidemark.v1.AttachFirecrackerRequest
-	11, // 23: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
-	13, // 24: tidemark.v1.AgentService.ScheduleCheckpoints:input_type -> tidemark.v1.ScheduleCheckpointsRequest
-	15, // 25: tidemark.v1.AgentService.SuspendVolume:input_type -> tidemark.v1.SuspendVolumeRequest
-	22, // 26: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
-	26, // 27: tidemark.v1.AgentService.WarmSnapshot:input_type -> tidemark.v1.WarmSnapshotRequest
-	38, // 28: tidemark.v1.AgentService.InspectImage:input_type -> tidemark.v1.InspectImageRequest
-	39, // 29: tidemark.v1.AgentService.ImportImage:input_type -> tidemark.v1.ImportImageRequest
-	24, // 30: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
-	17, // 31: tidemark.v1.AgentService.SetCordon:input_type -> tidemark.v1.SetCordonRequest
-	28, // 32: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
-	2,  // 33: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
-	4,  // 34: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
-	6,  // 35: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
-	8,  // 36: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
-	10, // 37: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
-	12, // 38: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
-	14, // 39: tidemark.v1.AgentService.ScheduleCheckpoints:output_type -> tidemark.v1.ScheduleCheckpointsResponse
-	16, // 40: tidemark.v1.AgentService.SuspendVolume:output_type -> tidemark.v1.SuspendVolumeResponse
-	23, // 41: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
-	27, // 42: tidemark.v1.AgentService.WarmSnapshot:output_type -> tidemark.v1.WarmSnapshotResponse
-	40, // 43: tidemark.v1.AgentService.InspectImage:output_type -> tidemark.v1.InspectImageResponse
-	41, // 44: tidemark.v1.AgentService.ImportImage:output_type -> tidemark.v1.ImportImageResponse
-	25, // 45: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
-	18, // 46: tidemark.v1.AgentService.SetCordon:output_type -> tidemark.v1.SetCordonResponse
-	29, // 47: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
-	33, // [33:48] is the sub-list for method output_type
-	18, // [18:33] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	25, // 7: tidemark.v1.AttachFirecrackerRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	37, // 8: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	25, // 9: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	23, // 10: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
+	24, // 11: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
+	40, // 12: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	11, // 13: tidemark.v1.CaptureVolumeRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
+	40, // 14: tidemark.v1.AwaitCaptureResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	11, // 15: tidemark.v1.ScheduleCheckpointsRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
+	11, // 16: tidemark.v1.SuspendVolumeRequest.checkpoint:type_name -> tidemark.v1.CheckpointVolumeRequest
+	0,  // 17: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
+	41, // 18: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
+	34, // 19: tidemark.v1.GetAgentStatusResponse.waits:type_name -> tidemark.v1.AgentWait
+	1,  // 20: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
+	3,  // 21: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
+	5,  // 22: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
+	7,  // 23: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
+	9,  // 24: tidemark.v1.AgentService.AttachFirecracker:input_type -> tidemark.v1.AttachFirecrackerRequest
+	11, // 25: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
+	13, // 26: tidemark.v1.AgentService.CaptureVolume:input_type -> tidemark.v1.CaptureVolumeRequest
+	15, // 27: tidemark.v1.AgentService.AwaitCapture:input_type -> tidemark.v1.AwaitCaptureRequest
+	17, // 28: tidemark.v1.AgentService.ScheduleCheckpoints:input_type -> tidemark.v1.ScheduleCheckpointsRequest
+	19, // 29: tidemark.v1.AgentService.SuspendVolume:input_type -> tidemark.v1.SuspendVolumeRequest
+	26, // 30: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
+	30, // 31: tidemark.v1.AgentService.WarmSnapshot:input_type -> tidemark.v1.WarmSnapshotRequest
+	42, // 32: tidemark.v1.AgentService.InspectImage:input_type -> tidemark.v1.InspectImageRequest
+	43, // 33: tidemark.v1.AgentService.ImportImage:input_type -> tidemark.v1.ImportImageRequest
+	28, // 34: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
+	21, // 35: tidemark.v1.AgentService.SetCordon:input_type -> tidemark.v1.SetCordonRequest
+	32, // 36: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
+	2,  // 37: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
+	4,  // 38: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
+	6,  // 39: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
+	8,  // 40: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
+	10, // 41: tidemark.v1.AgentService.AttachFirecracker:output_type -> tidemark.v1.AttachFirecrackerResponse
+	12, // 42: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
+	14, // 43: tidemark.v1.AgentService.CaptureVolume:output_type -> tidemark.v1.CaptureVolumeResponse
+	16, // 44: tidemark.v1.AgentService.AwaitCapture:output_type -> tidemark.v1.AwaitCaptureResponse
+	18, // 45: tidemark.v1.AgentService.ScheduleCheckpoints:output_type -> tidemark.v1.ScheduleCheckpointsResponse
+	20, // 46: tidemark.v1.AgentService.SuspendVolume:output_type -> tidemark.v1.SuspendVolumeResponse
+	27, // 47: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
+	31, // 48: tidemark.v1.AgentService.WarmSnapshot:output_type -> tidemark.v1.WarmSnapshotResponse
+	44, // 49: tidemark.v1.AgentService.InspectImage:output_type -> tidemark.v1.InspectImageResponse
+	45, // 50: tidemark.v1.AgentService.ImportImage:output_type -> tidemark.v1.ImportImageResponse
+	29, // 51: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
+	22, // 52: tidemark.v1.AgentService.SetCordon:output_type -> tidemark.v1.SetCordonResponse
+	33, // 53: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
+	37, // [37:54] is the sub-list for method output_type
+	20, // [20:37] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }
@@ -2479,14 +2739,14 @@ func file_agent_proto_init() {
 		(*CheckpointVolumeRequest_Qemu)(nil),
 		(*CheckpointVolumeRequest_NoVm)(nil),
 	}
-	file_agent_proto_msgTypes[26].OneofWrappers = []any{}
+	file_agent_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_proto_rawDesc), len(file_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

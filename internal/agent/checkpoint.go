@@ -76,31 +76,45 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		return nil, err
 	}
 	defer c.checkpoint.Discard()
-	if req.Template {
-		a.prefetcher.AwaitList(ctx, v)
-	}
-	err = a.prefetcher.Record(c.checkpoint)
-	if err != nil {
+	if err := a.complete(ctx, c, req, &options); err != nil {
 		return nil, err
 	}
-	options.Omit = c.omit
-	options.KeepsOldMemory = c.keepsOldMemory
-	options.WorkingSet = pipeline.WorkingSet{Pages: a.prefetcher.WorkingSet(v), Gather: req.Template}
 	snapshot, err := c.checkpoint.Publish(ctx, options)
 	if err != nil {
 		return nil, err
 	}
+	a.afterPublish(ctx, c, req)
+	return &api.CheckpointVolumeResponse{Snapshot: snapshot, PauseUs: c.stats.Pause.Microseconds(), DirtyMemoryBytes: c.stats.DirtyBytes}, nil
+}
+
+// complete adds the VM's working set to a checkpoint, and to its options all that the capture has found.
+func (a *agent) complete(ctx context.Context, c captured, req *api.CheckpointVolumeRequest, options *volume.PublishOptions) error {
+	v := c.checkpoint.Volume()
+	if req.Template {
+		a.prefetcher.AwaitList(ctx, v)
+	}
+	if err := a.prefetcher.Record(c.checkpoint); err != nil {
+		return err
+	}
+	options.Omit = c.omit
+	options.KeepsOldMemory = c.keepsOldMemory
+	options.WorkingSet = pipeline.WorkingSet{Pages: a.prefetcher.WorkingSet(v), Gather: req.Template}
+	return nil
+}
+
+// afterPublish is called once a checkpoint is durable.
+func (a *agent) afterPublish(ctx context.Context, c captured, req *api.CheckpointVolumeRequest) {
+	v := c.checkpoint.Volume()
 	a.resumeAfterNoSpace(ctx, v, req)
 	if req.AcceptLoss {
 		a.fs.ForgetAcceptance(v, req.Token)
 	}
-	if c.leftOut != nil {
-		err = a.dropVM(ctx, v, *c.leftOut)
-		if err != nil {
-			a.Log.Warn("the volume keeps a saved VM that its last checkpoint has left out", "volume", v.Name(), "error", err)
-		}
+	if c.leftOut == nil {
+		return
 	}
-	return &api.CheckpointVolumeResponse{Snapshot: snapshot, PauseUs: c.stats.Pause.Microseconds(), DirtyMemoryBytes: c.stats.DirtyBytes}, nil
+	if err := a.dropVM(ctx, v, *c.leftOut); err != nil {
+		a.Log.Warn("the volume keeps a saved VM that its last checkpoint has left out", "volume", v.Name(), "error", err)
+	}
 }
 
 func optionsOf(req *api.CheckpointVolumeRequest) volume.PublishOptions {
@@ -111,11 +125,11 @@ func optionsOf(req *api.CheckpointVolumeRequest) volume.PublishOptions {
 }
 
 // closedID returns the ID under which to look for the receipts of a request's volume, which is not open.
-func closedID(req *api.CheckpointVolumeRequest) uint64 {
-	if req.Id == agentclient.NoVolume {
+func closedID(asked uint64) uint64 {
+	if asked == agentclient.NoVolume {
 		return 0
 	}
-	return req.Id
+	return asked
 }
 
 func checkTTL(ms int64) error {
@@ -127,7 +141,7 @@ func checkTTL(ms int64) error {
 
 // repeatAfterClose answers a request whose volume is not open. Unless its token has made a snapshot, the error is notOpen.
 func (a *agent) repeatAfterClose(ctx context.Context, req *api.CheckpointVolumeRequest, o volume.PublishOptions, notOpen error) (*api.CheckpointVolumeResponse, error) {
-	earlier, err := a.manager.PublishedBeforeClose(ctx, req.Name, closedID(req), o)
+	earlier, err := a.manager.PublishedBeforeClose(ctx, req.Name, closedID(req.Id), o)
 	if earlier == nil {
 		return nil, cmp.Or(err, notOpen)
 	}

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client/agentclient"
 )
 
 var (
@@ -49,11 +50,20 @@ type sandbox struct {
 	content files  // "memory" is the writable view
 	mapped  []byte // the memory as it was opened
 	mapping *mapping
+
+	// With captures, most checkpoints are waited for only later.
+	captures bool
+	waiting  []waitingCapture
 }
 
 // TestRandomWork compares volumes on two hosts with byte arrays, while the agents and
 // the nodes are killed. No call and no read or write may fail.
-func TestRandomWork(t *testing.T) {
+func TestRandomWork(t *testing.T) { workAtRandom(t, false) }
+
+// TestRandomWorkWithCaptures also requires that each capture becomes a snapshot of just its own files.
+func TestRandomWorkWithCaptures(t *testing.T) { workAtRandom(t, true) }
+
+func workAtRandom(t *testing.T, captures bool) {
 	w := newWorld(t, 3)
 	hosts := []host{w.startHost("--cache-size", "16MiB"), w.startHost()}
 	first := files{"memory": noise(randomFileBytes), "disk": noise(randomFileBytes)}
@@ -63,7 +73,7 @@ func TestRandomWork(t *testing.T) {
 	var stop atomic.Bool
 	var group sync.WaitGroup
 	for i := range sandboxes {
-		s := &sandbox{h: hosts[i%2], name: fmt.Sprint("vm", i), random: rand.New(rand.NewPCG(*seed, uint64(i))), saved: all}
+		s := &sandbox{h: hosts[i%2], name: fmt.Sprint("vm", i), random: rand.New(rand.NewPCG(*seed, uint64(i))), saved: all, captures: captures}
 		group.Go(func() {
 			err := s.fork()
 			for err == nil && !stop.Load() {
@@ -144,6 +154,8 @@ func (s *sandbox) step() error {
 		return s.resize()
 	case choice < 186:
 		return s.replaceState()
+	case choice < 197 && s.captures:
+		return s.capture()
 	case choice < 199:
 		return s.checkpoint()
 	}
@@ -234,16 +246,59 @@ func (f files) clone() files {
 	return copied
 }
 
-// checkpoint also deletes the oldest snapshot, from under whoever has opened it.
+type waitingCapture struct {
+	*agentclient.Capture
+	content files
+}
+
+func (s *sandbox) capture() error {
+	capture, err := s.h.Capture(s.h.w.ctx, &api.CheckpointVolumeRequest{Name: s.name, AsIs: true})
+	if err == nil {
+		s.waiting = append(s.waiting, waitingCapture{capture, s.content.clone()})
+	}
+	return err
+}
+
+// awaitCaptures compares each one's snapshot at once, since few are left at the end.
+func (s *sandbox) awaitCaptures() error {
+	for len(s.waiting) > 0 {
+		capture := s.waiting[0]
+		s.waiting = s.waiting[1:]
+		snapshot, err := capture.Durable(s.h.w.ctx)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(s.compareSnapshot(snapshot.Id, capture.content), s.note(snapshot.Id, capture.content)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sandbox) compareSnapshot(snapshot string, content files) error {
+	name := s.name + "-reader"
+	if _, err := s.h.OpenVolume(s.h.w.ctx, &api.OpenVolumeRequest{Name: name, Snapshot: snapshot}); err != nil {
+		return err
+	}
+	wrong := s.compareVolume(name, snapshot, content)
+	_, err := s.h.CloseVolume(s.h.w.ctx, &api.CloseVolumeRequest{Name: name, Discard: true})
+	return errors.Join(wrong, err)
+}
+
 func (s *sandbox) checkpoint() error {
 	resp, err := s.h.CheckpointVolume(s.h.w.ctx, &api.CheckpointVolumeRequest{Name: s.name, AsIs: true, Last: s.random.IntN(10) == 0})
 	if err != nil {
 		return err
 	}
+	return errors.Join(s.awaitCaptures(), s.note(resp.Snapshot.Id, s.content.clone()))
+}
+
+// note also deletes the oldest snapshot, from under whoever has opened it.
+func (s *sandbox) note(snapshot string, content files) error {
 	s.saved.mu.Lock()
 	defer s.saved.mu.Unlock()
-	s.saved.content[resp.Snapshot.Id] = s.content.clone()
-	s.saved.order = append(s.saved.order, resp.Snapshot.Id)
+	s.saved.content[snapshot] = content
+	s.saved.order = append(s.saved.order, snapshot)
 	if len(s.saved.order) <= keptSnapshots {
 		return nil
 	}
@@ -268,8 +323,12 @@ func (s *sandbox) fork() error {
 	if err != nil {
 		return err
 	}
-	for name, want := range s.content {
-		got, err := os.ReadFile(s.h.Path(s.name, name))
+	return s.compareVolume(s.name, id, s.content)
+}
+
+func (s *sandbox) compareVolume(volume, id string, content files) error {
+	for name, want := range content {
+		got, err := os.ReadFile(s.h.Path(volume, name))
 		if err != nil || !bytes.Equal(got, want) {
 			return fmt.Errorf("wrong bytes in %s of snapshot %s (%v)", name, id, err)
 		}
@@ -279,6 +338,9 @@ func (s *sandbox) fork() error {
 
 // leave closes the volume first, and only then lets go of its memory.
 func (s *sandbox) leave() error {
+	if err := s.awaitCaptures(); err != nil {
+		return err
+	}
 	_, err := s.h.CloseVolume(s.h.w.ctx, &api.CloseVolumeRequest{Name: s.name, Discard: true})
 	if s.mapping == nil {
 		return err

@@ -42,6 +42,9 @@ func (a *agent) SuspendVolume(ctx context.Context, suspend *api.SuspendVolumeReq
 	}
 	req.Id = v.ID()
 	req.Last = true
+	if err := v.AwaitCaptures(ctx); err != nil { // The VM runs on meanwhile.
+		return nil, err
+	}
 	snapshot, err := a.saveForGood(ctx, v, req)
 	if err != nil {
 		return nil, err
@@ -61,7 +64,7 @@ func (a *agent) SuspendVolume(ctx context.Context, suspend *api.SuspendVolumeReq
 
 // suspendedBeforeClose answers a request whose volume is not open. Unless a suspension has ended it, the error is notOpen.
 func (a *agent) suspendedBeforeClose(ctx context.Context, req *api.CheckpointVolumeRequest, notOpen error) (*api.SuspendVolumeResponse, error) {
-	snapshot, err := a.manager.SuspendedBeforeClose(ctx, req.Name, closedID(req), optionsOf(req))
+	snapshot, err := a.manager.SuspendedBeforeClose(ctx, req.Name, closedID(req.Id), optionsOf(req))
 	if snapshot == "" {
 		return nil, cmp.Or(err, notOpen)
 	}

@@ -332,6 +332,7 @@ func (a *agent) describe(v *volume.Volume) *api.Volume {
 		Recovered:    v.IsRecovered(),
 		KeepsState:   v.KeepsState(),
 	}
+	described.WaitingCaptures = int32(status.WaitingCaptures)
 	described.CheckpointEveryMs = a.scheduleOf(v).GetEveryMs()
 	for _, file := range v.Files() {
 		if !volumefs.IsHidden(file.Name()) {

@@ -10,6 +10,7 @@
 package overlay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +70,8 @@ type Options struct {
 	// Frozen is the last generation that the caller may yet pass to Rebase. A generation with no
 	// changes leaves no trace in the directory, and its number must not be used again.
 	Frozen uint64
+	// Captured has the later generations of which the caller may yet ask for a View, even if they have no changes.
+	Captured []uint64
 	// Volatile names a file of which Flush keeps only the size, such as a VM's memory.
 	// Its blocks count as captured; see room.Share.
 	Volatile string
@@ -107,6 +110,12 @@ func openWith(path string, base Base, options Options, load loader) (*Overlay, e
 	generations, used, err := load(dir, list)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	for _, number := range options.Captured {
+		i, found := slices.BinarySearchFunc(generations, number, func(g *generation, n uint64) int { return cmp.Compare(g.number, n) })
+		if !found {
+			generations = slices.Insert(generations, i, newGeneration(dir, number))
+		}
 	}
 	last := max(options.Included, options.Frozen, used)
 	if len(generations) > 0 {
@@ -285,6 +294,19 @@ func (o *Overlay) LastChanged() uint64 {
 	}
 	return 0
 }
+
+// WrittenIn returns the size of the blocks that one generation has written.
+func (o *Overlay) WrittenIn(generation uint64) int64 {
+	v, err := o.view(generation)
+	if err != nil {
+		return 0
+	}
+	defer v.Release()
+	return v.top().written.Load()
+}
+
+// IsShort reports whether the Overlay has used more than half of its memory for maps, or of its descriptors.
+func (o *Overlay) IsShort() bool { return o.dir.budget.isShort() }
 
 // Close leaves the directory as it is. No change is under way once it returns.
 func (o *Overlay) Close() {

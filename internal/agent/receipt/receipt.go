@@ -68,10 +68,10 @@ func (r *Receipt) SetPublish(publish *api.PublishRequest) {
 
 // Wanted is what a call asks of its snapshot.
 type Wanted struct {
-	Namespace string
-	Labels    map[string]string
-	TTL       time.Duration
-	Mode      string
+	Namespace string            `json:"namespace,omitempty"`
+	Labels    map[string]string `json:"labels,omitempty"`
+	TTL       time.Duration     `json:"ttl,omitempty"`
+	Mode      string            `json:"mode,omitempty"`
 }
 
 // Difference says how the receipt's snapshot differs from what is wanted, or returns "". A repeat may leave
@@ -80,18 +80,23 @@ func (r *Receipt) Difference(w Wanted) string {
 	if r.Publish == nil {
 		return ""
 	}
-	lifetime := time.Duration(r.Publish.TtlMs) * time.Millisecond
+	made := Wanted{Namespace: r.Publish.Namespace, Labels: r.Publish.Labels, TTL: time.Duration(r.Publish.TtlMs) * time.Millisecond, Mode: r.Mode}
+	return made.Difference(w)
+}
+
+// Difference is Receipt.Difference for what a first call has wanted.
+func (w Wanted) Difference(repeat Wanted) string {
 	switch {
-	case w.Namespace != "" && w.Namespace != r.Publish.Namespace:
+	case repeat.Namespace != "" && repeat.Namespace != w.Namespace:
 		return "another namespace"
-	case len(w.Labels) > 0 && !maps.Equal(w.Labels, r.Publish.Labels):
+	case len(repeat.Labels) > 0 && !maps.Equal(repeat.Labels, w.Labels):
 		return "other labels"
-	case lifetime == 0 && w.TTL != 0:
+	case w.TTL == 0 && repeat.TTL != 0:
 		return "no lifetime"
-	case (w.TTL - lifetime).Abs() >= time.Millisecond:
-		return fmt.Sprint("a lifetime of ", lifetime)
-	case r.Mode != "" && w.Mode != r.Mode:
-		return fmt.Sprintf("the mode %q, and not %q", r.Mode, w.Mode)
+	case (repeat.TTL - w.TTL).Abs() >= time.Millisecond:
+		return fmt.Sprint("a lifetime of ", w.TTL)
+	case w.Mode != "" && repeat.Mode != w.Mode:
+		return fmt.Sprintf("the mode %q, and not %q", w.Mode, repeat.Mode)
 	}
 	return ""
 }

@@ -69,6 +69,7 @@ func (m *Manager) adopt(journal string) error {
 		if v.next != nil {
 			v.finishInBackground()
 		}
+		v.resumeCaptures()
 		if v.base != nil && v.base.depth() > 0 {
 			v.base.connect()
 		}
@@ -234,6 +235,15 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 	if record.Next != nil {
 		options.Frozen = record.Next.Generation
 	}
+	captures := m.newBacklog(id)
+	if err := captures.Load(record.Base.Generation); unreadable(err) {
+		return err
+	} else if err != nil {
+		m.log.Warn("a volume's captures cannot be read, so its next checkpoint has their changes", "volume", record.Name, "error", err)
+	}
+	for _, c := range captures.Waiting() {
+		options.Captured = append(options.Captured, c.Generation)
+	}
 	base := a.chain(record.Base.Chain)
 	var omitted *chain
 	if record.Omitted != nil {
@@ -253,6 +263,7 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 	}
 	v := m.blankVolume(id, record)
 	v.overlay = changes
+	v.captures = captures
 	v.base = base
 	base.Retain()
 	if omitted != nil {

@@ -20,7 +20,7 @@ import (
 var errEnded = errors.New("the checkpoint has been published or discarded")
 
 // A Checkpoint is the state of all of a volume's files at one instant. Checkpoints
-// are published in the order of Freeze, so each must end in Publish or Discard.
+// are published in the order of Freeze, so each must end in Publish, PublishLater or Discard.
 type Checkpoint struct {
 	v          *Volume
 	generation uint64
@@ -44,9 +44,14 @@ func (v *Volume) Freeze() (*Checkpoint, error) {
 	if err != nil {
 		return nil, err
 	}
+	return v.checkpointOf(generation), nil
+}
+
+// checkpointOf puts a frozen generation's checkpoint after all the others. The caller must hold the lock mu.
+func (v *Volume) checkpointOf(generation uint64) *Checkpoint {
 	c := &Checkpoint{v: v, generation: generation, previous: v.last, done: make(chan struct{})}
 	v.last = c.done
-	return c, nil
+	return c
 }
 
 // UseReserve lets the volume's changes go beyond their budget until done is called. It is for the files
@@ -154,6 +159,11 @@ func (c *Checkpoint) Publish(ctx context.Context, o PublishOptions) (*api.Snapsh
 		return nil, err
 	}
 	defer c.letNextGo()
+	return c.publishAndNote(ctx, o)
+}
+
+// publishAndNote makes one try, and keeps its outcome for Status.
+func (c *Checkpoint) publishAndNote(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
 	snapshot, err := c.publish(ctx, o)
 	if err != nil {
 		err = fmt.Errorf("checkpoint of volume %s: %w", c.v.name, adviseDeposed(explain(err)))

@@ -54,6 +54,7 @@ const (
 	recordFile  = "record"
 	spareFile   = "spare"
 	receiptsDir = "receipts"
+	capturesDir = "captures"
 	idsFile     = "ids"
 	unusedFile  = "unused"
 	// snapshotLink is a symbolic link, because making one is atomic, and takes no block of a full disk.

@@ -37,6 +37,12 @@ func WithIndexBudget(o Options, bytes int64) Options {
 	return o
 }
 
+// WithMostWaiting sets how many of a volume's captures may wait.
+func WithMostWaiting(o Options, captures int) Options {
+	o.mostWaiting = captures
+	return o
+}
+
 // AwaitMerge waits until no merge is running.
 func (v *Volume) AwaitMerge() {
 	if err := v.publishing.take(v.ctx); err != nil {

@@ -99,6 +99,7 @@ type Options struct {
 	fault       overlay.Fault
 	witnessBase string
 	indexBudget int64
+	mostWaiting int
 }
 
 // A Manager has the volumes of one host. It is safe for concurrent use.

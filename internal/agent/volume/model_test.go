@@ -100,6 +100,10 @@ type sandbox struct {
 	mapped  []byte
 	past    []files // as it was at some checkpoints
 	running []*attempt
+	// captured are those that the volume publishes by itself.
+	captured []*attempt
+	// hasMetFullDisk says that the disk has been full while there were some.
+	hasMetFullDisk bool
 }
 
 func (s *sandbox) volume() *volume.Volume { return s.host.Volume(s.name) }
@@ -129,6 +133,7 @@ type model struct {
 	attempts   []*attempt
 	opened     int
 	counts     map[string]int
+	captures   bool // half of the checkpoints use PublishLater
 }
 
 func newModel(t *testing.T, r *repository, seed uint64, hosts int) *model {
@@ -153,11 +158,19 @@ func (m *model) excuse(h *host, what string, err error) {
 	}
 }
 
+func (m *model) emptyDisk(h *host) {
+	if h.fullAt.Swap(0) == 0 {
+		return
+	}
+	m.counts["full disks"]++
+	for _, s := range m.sandboxes {
+		s.hasMetFullDisk = s.hasMetFullDisk || s.host == h && len(s.captured) > 0
+	}
+}
+
 // heal gives a host room on its disk, and a new process if it needs one.
 func (m *model) heal(h *host) {
-	if h.fullAt.Swap(0) != 0 {
-		m.counts["full disks"]++
-	}
+	m.emptyDisk(h)
 	if !h.dead() {
 		return
 	}
@@ -175,6 +188,9 @@ func (m *model) heal(h *host) {
 	for _, s := range m.sandboxes {
 		if s.host == h && (s.volume() == nil || s.volume().ID() != s.id) {
 			m.t.Fatalf("%s was not adopted under its ID", s.name)
+		}
+		if s.host == h {
+			m.counts["captures that outlived their process"] += s.volume().Status().WaitingCaptures
 		}
 	}
 }
@@ -341,6 +357,7 @@ func (m *model) open(h *host, from *attempt) *sandbox {
 func (m *model) close(s *sandbox) {
 	m.t.Helper()
 	m.awaitCheckpoints(s)
+	m.awaitCaptures(s)
 	m.check(s)
 	m.sandboxes = slices.DeleteFunc(m.sandboxes, func(other *sandbox) bool { return other == s })
 	m.retry(s.host, "closing", func() error {
@@ -370,8 +387,12 @@ func (m *model) checkpoint(s *sandbox, p plan) *attempt {
 	}
 	a := &attempt{number: len(m.attempts), sandbox: s, files: s.files, hurried: p.timeout > 0, done: make(chan struct{})}
 	m.attempts = append(m.attempts, a)
-	s.running = append(s.running, a)
 	s.past = append(s.past[max(0, len(s.past)-4):], s.files)
+	if m.captures && m.random.IntN(2) == 0 {
+		m.publishLater(a, checkpoint)
+		return nil
+	}
+	s.running = append(s.running, a)
 	ctx, cancel := context.WithCancel(s.host.ctx())
 	if a.hurried {
 		time.AfterFunc(p.timeout, cancel)
@@ -399,7 +420,7 @@ func (m *model) addPages(s *sandbox, checkpoint *volume.Checkpoint, runs int) bo
 		m.change(s, "added pages", after, func() error {
 			err = checkpoint.Add("memory", []layer.Extent{extent}, bytes.NewReader(after["memory"]))
 			if err != nil {
-				s.host.fullAt.Store(0) // it must refuse even if there is room again
+				m.emptyDisk(s.host) // it must refuse even if there is room again
 				if _, refusal := checkpoint.Publish(s.host.ctx(), volume.PublishOptions{Namespace: m.namespace}); refusal == nil {
 					m.t.Fatal("half a checkpoint was published")
 				}

@@ -24,7 +24,11 @@ var (
 	smallDisk = flag.String("small-disk", "", "an empty file system of under 64 MiB, for a test to fill")
 )
 
-func TestVolumesEqualByteArraysThroughEverything(t *testing.T) {
+func TestVolumesEqualByteArraysThroughEverything(t *testing.T) { runAtRandom(t, false) }
+
+func TestCapturesEqualByteArraysThroughEverything(t *testing.T) { runAtRandom(t, true) }
+
+func runAtRandom(t *testing.T, captures bool) {
 	t.Parallel()
 	r := startRepository(t, 3, 2)
 	stopKilling := killNodes(t, r)
@@ -34,11 +38,15 @@ func TestVolumesEqualByteArraysThroughEverything(t *testing.T) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				m := newModel(t, r, seed, 2)
+				m.captures = captures
 				for range *moves {
 					m.move()
 				}
 				m.finish()
 				t.Log(m.counts)
+				if captures && m.counts["captures that outlived their process"] == 0 {
+					t.Error("no capture has had to outlive its process")
+				}
 				for _, what := range []string{"deaths", "full disks", "checkpoints", "failed checkpoints", "forks", "deletions", "merges"} {
 					if m.counts[what] == 0 {
 						t.Errorf("the run had no %s", what)

@@ -26,11 +26,14 @@ const keptReceipts = 1024
 // It fails with api.SnapshotDeleted if that snapshot is gone, and with api.TokenMismatch if o states
 // another namespace, other labels, another lifetime or another mode than the earlier checkpoint.
 func (v *Volume) Published(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
-	// The record comes first, because a checkpoint files its receipt before it replaces that.
+	return published(ctx, v.receipts(), v.lastRecordedReceipt(), o, v.Confirm)
+}
+
+// lastRecordedReceipt must come before a look at the receipts' files, because a checkpoint files its receipt before it replaces this one.
+func (v *Volume) lastRecordedReceipt() *receipt.Receipt {
 	v.mu.Lock()
-	last := v.record.Last
-	v.mu.Unlock()
-	return published(ctx, v.receipts(), last, o, v.Confirm)
+	defer v.mu.Unlock()
+	return v.record.Last
 }
 
 // AwaitOutcome waits until a token's checkpoint has an outcome, if its Publish may have been sent.
@@ -71,11 +74,7 @@ type confirmer func(context.Context, *receipt.Receipt) (*api.Snapshot, error)
 
 // published is Volume.Published for the receipts in a directory, and for a last one, which may be nil or have no file yet.
 func published(ctx context.Context, receipts receipt.Dir, last *receipt.Receipt, o PublishOptions, confirm confirmer) (*api.Snapshot, error) {
-	r, err := receipts.OfToken(o.Token)
-	isLast := last != nil && o.Token != "" && last.Token == o.Token
-	if r == nil && err == nil && isLast {
-		r = last
-	}
+	r, err := receiptOf(receipts, last, o.Token)
 	if r == nil {
 		return nil, err
 	}
@@ -88,6 +87,16 @@ func published(ctx context.Context, receipts receipt.Dir, last *receipt.Receipt,
 		err = fmt.Errorf("%w; the token %q makes no other, so to save the volume, take a checkpoint with a new token", err, o.Token)
 	}
 	return snapshot, err
+}
+
+// receiptOf returns a token's receipt, or nil.
+func receiptOf(receipts receipt.Dir, last *receipt.Receipt, token string) (*receipt.Receipt, error) {
+	r, err := receipts.OfToken(token)
+	isLast := last != nil && token != "" && last.Token == token
+	if r == nil && err == nil && isLast {
+		return last, nil
+	}
+	return r, err
 }
 
 // Wanted returns what the options ask of a snapshot.

@@ -21,6 +21,7 @@ const closeAdvice = "take a checkpoint first, or close it with --discard"
 
 // StopIfSaved makes the volume refuse every read and change, so that Close drops nothing. If the volume may have
 // changes that no snapshot has, it fails with api.UnsavedWrites and does nothing. It also fails if the catalog does not say.
+// It first waits for the captures so far.
 //
 // A suspension gives its snapshot. That must be the volume's last, and must exist whether it has changes or not.
 // The changes to a file that it has left out are then dropped.
@@ -30,6 +31,9 @@ func (v *Volume) StopIfSaved(ctx context.Context, suspendedIn string) error {
 	}
 	if errors.Is(v.broken, errStoresLost) && v.Suspension() == nil {
 		return nil // it has had no write
+	}
+	if err := v.AwaitCaptures(ctx); err != nil {
+		return err
 	}
 	if err := v.checkUnchanged(suspendedIn); err != nil {
 		return v.staysOpen(err) // this needs no wait

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/backlog"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/internal/agent/receipt"
 	"github.com/tidemark/tidemark/internal/agent/room"
@@ -41,6 +42,7 @@ type Volume struct {
 	leaving          atomic.Bool  // see NoteLeaving
 	refusedWriter    atomic.Int64 // see RefusedWriter
 
+	captures  *backlog.Backlog          // those that are not durable yet; see captures.go
 	offloader atomic.Pointer[offloader] // set during a capture
 
 	ctx    context.Context // ends when the volume or its Manager is closed
@@ -78,6 +80,7 @@ func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
 	close(none)
 	v := &Volume{m: m, id: id, name: record.Name, record: record, rebooted: record.Rebooted, publishing: newTurn(), lent: newTurn(), last: none}
 	v.lent <- struct{}{}
+	v.captures = m.newBacklog(id)
 	now := time.Now()
 	age := now.Sub(time.UnixMicro(record.Made))
 	v.made = now.Add(-max(age, 0)) // the clock may have been set back
@@ -200,6 +203,8 @@ type Status struct {
 	Depth          int
 	// DirtyBytes have been written, zeroed, cut off or removed since the last checkpoint.
 	DirtyBytes int64
+	// WaitingCaptures counts the checkpoints that PublishLater has yet to make durable.
+	WaitingCaptures int
 	// StoredBytes are those of the chain's layers. VisibleBytes is the part of them
 	// that can still be read, or 0 if nothing has been read since a restart.
 	StoredBytes, VisibleBytes int64
@@ -223,6 +228,7 @@ func (v *Volume) Status() Status {
 	v.mu.Lock()
 	status := Status{Origin: v.record.Origin, Err: cmp.Or(v.lastFailure(), v.m.holds.recoveryProblem())}
 	status.Snapshot = v.record.Snapshot
+	status.WaitingCaptures = len(v.captures.Waiting())
 	status.Terms = v.record.Terms
 	status.Sandbox = v.record.Sandbox
 	status.Standing = v.standing()

@@ -21,6 +21,7 @@ export type CreateVolumeOptions = TokenOptions & Init<Omit<messages.CreateVolume
 export type OpenVolumeOptions = TokenOptions & Init<Omit<messages.OpenVolumeRequest, "name" | "token">>;
 export type CheckpointOptions = TokenOptions & Init<Omit<messages.CheckpointVolumeRequest, "name" | "id" | "token">>;
 export type SavingOptions = Omit<CheckpointOptions, "token" | "last" | "acceptLoss" | "saveAs" | "startedUnixMs">;
+export type CaptureOptions = TokenOptions & Omit<SavingOptions, "template">;
 export type AttachFirecrackerOptions = CallOptions & Init<Omit<messages.AttachFirecrackerRequest, "name" | "id">>;
 export type CloseOptions = CallOptions & { discard?: boolean };
 
@@ -87,6 +88,26 @@ export class Agent {
   }
 }
 
+/** A checkpoint that is on its host. Until it is durable, a crash of that machine loses it. */
+export class Capture {
+  readonly #service: AgentService;
+  readonly #volume: string;
+
+  constructor(
+    service: AgentService,
+    volume: string,
+    readonly info: messages.CaptureVolumeResponse,
+  ) {
+    this.#service = service;
+    this.#volume = volume;
+  }
+
+  /** Resolves to the snapshot, or rejects with the reason why there is none. It can be called again, also after the volume is closed. */
+  async durable(options?: CallOptions): Promise<messages.Snapshot> {
+    return present((await this.#service.awaitCapture({ name: this.#volume, id: this.info.id, token: this.info.token }, options)).snapshot);
+  }
+}
+
 /** A directory of writable files. Only a checkpoint makes them durable. `await using` closes it, if it is saved. */
 export class Volume {
   readonly #service: AgentService;
@@ -120,6 +141,17 @@ export class Volume {
   async checkpoint({ timeoutMs, signal, token = newToken(), ttlMs, ...request }: CheckpointOptions = {}): Promise<messages.Snapshot> {
     const whole = { startedUnixMs: Date.now(), ...request, name: this.name, id: this.info.id, token, ttlMs: milliseconds(ttlMs) };
     return present((await this.#service.checkpointVolume(whole, { timeoutMs, signal })).snapshot);
+  }
+
+  /**
+   * Takes a `checkpoint`, and resolves as soon as later writes cannot get into it.
+   * The agent makes it durable by itself, in order. It is not saved until Capture.durable has resolved.
+   * If an earlier capture has failed and nobody has heard of that, this call rejects with its error instead, once.
+   * With the `token` of an earlier call, it resolves to that capture again.
+   */
+  async capture({ timeoutMs, signal, token = newToken(), ttlMs, ...request }: CaptureOptions = {}): Promise<Capture> {
+    const checkpoint = { ...request, name: this.name, id: this.info.id, token, ttlMs: milliseconds(ttlMs) };
+    return new Capture(this.#service, this.name, await this.#service.captureVolume({ checkpoint }, { timeoutMs, signal }));
   }
 
   /** Has the agent call `checkpoint` at an interval, until the volume is closed. Null ends that. Agent.status shows a failure. */

@@ -174,6 +174,19 @@ export interface AttachFirecrackerResponse {
   untracked: string;
 }
 
+/** Answers once a capture is durable, or with the reason why it has failed. After a failure, the volume's next checkpoint has
+ * the same changes. The volume may be closed. A token is remembered as a checkpoint's is, and an unknown one gets `not_found`. */
+export interface AwaitCaptureRequest {
+  name: string;
+  /** the volume's; by default, that of the last volume with the name */
+  id: bigint;
+  token: string;
+}
+
+export interface AwaitCaptureResponse {
+  snapshot?: Snapshot;
+}
+
 /** Call this with the token of a SetName, SetExpiry, SetRetention, SetTrash or SetQuota before you first send that
  * request. The request is then refused with `token_expired` once one that was begun later has changed the
  * same setting, whatever the callers' clocks say. Without this call the request is refused, unless it is a SetName
@@ -223,6 +236,28 @@ export interface CancelPinsRequest {
 export interface CancelPinsResponse {
   /** Each token's live hold, which you must release, or "" if it has none. Repeat the request of a token that is missing here. */
   holds: Record<string, string>;
+}
+
+/** Takes a checkpoint, and answers as soon as later writes cannot get into it. The agent then makes it durable, in order
+ * with the volume's other checkpoints, through outages and its own restarts. It is not saved until AwaitCapture
+ * has its snapshot: a crash of the machine, or a close with `discard`, loses it.
+ * 
+ * The call waits for the bucket only if 256 of the volume's captures are waiting, or the host's take half of its free disk,
+ * or it must read bytes that the host lacks. If a capture has failed and nobody has heard of that, the next call fails in its place, once. */
+export interface CaptureVolumeRequest {
+  /** It needs a `token`, and has no `last`, `template`, `accept_loss` or `save_as`. A repeat captures nothing more. */
+  checkpoint?: CheckpointVolumeRequest;
+}
+
+export interface CaptureVolumeResponse {
+  /** the volume's */
+  id: bigint;
+  /** as in the request */
+  token: string;
+  /** as in CheckpointVolumeResponse */
+  pauseUs: number;
+  /** as in CheckpointVolumeResponse */
+  dirtyMemoryBytes: number;
 }
 
 /** Publishes a volume's files as they are at one instant during the call. The reply comes when the
@@ -2063,6 +2098,8 @@ export interface Volume {
   recovered: boolean;
   /** A recovered volume's file `state` may be data, or a whole VM's. Save it with `as_is`, since `no_vm` drops that file. */
   keepsState: boolean;
+  /** those that are not durable yet; see CaptureVolume */
+  waitingCaptures: number;
 }
 
 /** Fetches a snapshot into the host's cache, and answers when that is done. The working set comes first, and then

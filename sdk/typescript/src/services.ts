@@ -60,6 +60,14 @@ export class AgentService {
     return decode(schema, "CheckpointVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/CheckpointVolume", request, options));
   }
 
+  async captureVolume(request: Init<messages.CaptureVolumeRequest>, options?: CallOptions): Promise<messages.CaptureVolumeResponse> {
+    return decode(schema, "CaptureVolumeResponse", await this.transport.call("/tidemark.v1.AgentService/CaptureVolume", request, options));
+  }
+
+  async awaitCapture(request: Init<messages.AwaitCaptureRequest>, options?: CallOptions): Promise<messages.AwaitCaptureResponse> {
+    return decode(schema, "AwaitCaptureResponse", await this.transport.call("/tidemark.v1.AgentService/AwaitCapture", request, options));
+  }
+
   async scheduleCheckpoints(request: Init<messages.ScheduleCheckpointsRequest>, options?: CallOptions): Promise<messages.ScheduleCheckpointsResponse> {
     return decode(schema, "ScheduleCheckpointsResponse", await this.transport.call("/tidemark.v1.AgentService/ScheduleCheckpoints", request, options));
   }
@@ -376,6 +384,14 @@ const schema: Schema = {
     loaded: { type: "boolean" },
     untracked: { type: "string" },
   },
+  AwaitCaptureRequest: {
+    name: { type: "string" },
+    id: { type: "bigint" },
+    token: { type: "string" },
+  },
+  AwaitCaptureResponse: {
+    snapshot: { type: "Snapshot", shape: "optional" },
+  },
   BeginChangeRequest: {
     token: { type: "string" },
     expiryOf: { type: "string" },
@@ -399,6 +415,15 @@ const schema: Schema = {
   },
   CancelPinsResponse: {
     holds: { type: "string", shape: "map" },
+  },
+  CaptureVolumeRequest: {
+    checkpoint: { type: "CheckpointVolumeRequest", shape: "optional" },
+  },
+  CaptureVolumeResponse: {
+    id: { type: "bigint" },
+    token: { type: "string" },
+    pauseUs: { type: "number" },
+    dirtyMemoryBytes: { type: "number" },
   },
   CheckpointVolumeRequest: {
     name: { type: "string" },
@@ -1382,6 +1407,7 @@ const schema: Schema = {
     checkpointEveryMs: { type: "number" },
     recovered: { type: "boolean" },
     keepsState: { type: "boolean" },
+    waitingCaptures: { type: "number" },
   },
   WarmSnapshotRequest: {
     snapshot: { type: "string" },

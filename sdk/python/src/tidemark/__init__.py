@@ -6,7 +6,7 @@ with, and `messages` has all the types of the API.
 """
 
 from . import errors, messages
-from ._agent import Agent, Volume
+from ._agent import Agent, Capture, Volume
 from ._cluster import Cluster
 from ._failure import ConfigurationError, TidemarkError
 from ._grants import sign_grant
@@ -18,6 +18,7 @@ from .messages import Event, Firecracker, Namespace, NoVm, Qemu, Quota, QuotaSco
 
 __all__ = [
     "Agent",
+    "Capture",
     "Cluster",
     "ConfigurationError",
     "Event",

@@ -131,6 +131,23 @@ class Agent:
         return self.service.get_agent_status(messages.GetAgentStatusRequest())
 
 
+class Capture:
+    """A checkpoint that is on its host. Until it is durable, a crash of that machine loses it."""
+
+    def __init__(self, service: services.AgentService, volume: str, info: messages.CaptureVolumeResponse) -> None:
+        self._service = service
+        self._volume = volume
+        self.info = info
+
+    def __repr__(self) -> str:
+        return f"<Capture {self.info.token!r} of {self._volume!r}>"
+
+    def durable(self) -> messages.Snapshot:
+        """Waits for the snapshot, or raises the reason why there is none. It can be called again, also after the volume is closed."""
+        request = messages.AwaitCaptureRequest(name=self._volume, id=self.info.id, token=self.info.token)
+        return present(self._service.await_capture(request).snapshot)
+
+
 class Volume:
     """A directory of writable files. Only a checkpoint makes them durable. A `with` block closes it, if it is saved."""
 
@@ -187,6 +204,25 @@ class Volume:
             started_unix_ms=_now_ms(),
         )
         return present(self._service.checkpoint_volume(request).snapshot)
+
+    def capture(
+        self,
+        *,
+        namespace: str = "",
+        labels: Mapping[str, str] | None = None,
+        ttl: timedelta | None = None,
+        vmm: _Vmm = None,
+        as_is: bool = False,
+        token: str | None = None,
+    ) -> Capture:
+        """Takes a `checkpoint`, and returns as soon as later writes cannot get into it.
+
+        The agent makes it durable by itself, in order. It is not saved until `Capture.durable` has returned.
+        If an earlier capture has failed and nobody has heard of that, this call raises its error instead, once.
+        With the `token` of an earlier call, it returns that capture again.
+        """
+        checkpoint = replace(self._saving(namespace, labels, ttl, vmm, as_is), token=token or new_token())
+        return Capture(self._service, self.name, self._service.capture_volume(messages.CaptureVolumeRequest(checkpoint=checkpoint)))
 
     def checkpoint_every(
         self,

@@ -158,6 +158,21 @@ class AttachFirecrackerResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class AwaitCaptureRequest:
+    """Answers once a capture is durable, or with the reason why it has failed. After a failure, the volume's next checkpoint has
+    the same changes. The volume may be closed. A token is remembered as a checkpoint's is, and an unknown one gets `not_found`."""
+    name: str = ""
+    id: int = 0
+    """the volume's; by default, that of the last volume with the name"""
+    token: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class AwaitCaptureResponse:
+    snapshot: Snapshot | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
 class BeginChangeRequest:
     """Call this with the token of a SetName, SetExpiry, SetRetention, SetTrash or SetQuota before you first send that
     request. The request is then refused with `token_expired` once one that was begun later has changed the
@@ -212,6 +227,30 @@ class CancelPinsRequest:
 class CancelPinsResponse:
     holds: dict[str, str] = field(default_factory=dict)
     """Each token's live hold, which you must release, or "" if it has none. Repeat the request of a token that is missing here."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class CaptureVolumeRequest:
+    """Takes a checkpoint, and answers as soon as later writes cannot get into it. The agent then makes it durable, in order
+    with the volume's other checkpoints, through outages and its own restarts. It is not saved until AwaitCapture
+    has its snapshot: a crash of the machine, or a close with `discard`, loses it.
+    
+    The call waits for the bucket only if 256 of the volume's captures are waiting, or the host's take half of its free disk,
+    or it must read bytes that the host lacks. If a capture has failed and nobody has heard of that, the next call fails in its place, once."""
+    checkpoint: CheckpointVolumeRequest | None = None
+    """It needs a `token`, and has no `last`, `template`, `accept_loss` or `save_as`. A repeat captures nothing more."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class CaptureVolumeResponse:
+    id: int = 0
+    """the volume's"""
+    token: str = ""
+    """as in the request"""
+    pause_us: int = 0
+    """as in CheckpointVolumeResponse"""
+    dirty_memory_bytes: int = 0
+    """as in CheckpointVolumeResponse"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -2219,6 +2258,8 @@ class Volume:
     """it has what a reboot has left of its work, and can only be saved and closed"""
     keeps_state: bool = False
     """A recovered volume's file `state` may be data, or a whole VM's. Save it with `as_is`, since `no_vm` drops that file."""
+    waiting_captures: int = 0
+    """those that are not durable yet; see CaptureVolume"""
 
 
 @dataclass(frozen=True, kw_only=True)

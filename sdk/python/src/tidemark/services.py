@@ -50,6 +50,12 @@ class AgentService:
     def checkpoint_volume(self, request: messages.CheckpointVolumeRequest, *, timeout: float | None = None) -> messages.CheckpointVolumeResponse:
         return self._transport.call("/tidemark.v1.AgentService/CheckpointVolume", request, messages.CheckpointVolumeResponse, timeout)
 
+    def capture_volume(self, request: messages.CaptureVolumeRequest, *, timeout: float | None = None) -> messages.CaptureVolumeResponse:
+        return self._transport.call("/tidemark.v1.AgentService/CaptureVolume", request, messages.CaptureVolumeResponse, timeout)
+
+    def await_capture(self, request: messages.AwaitCaptureRequest, *, timeout: float | None = None) -> messages.AwaitCaptureResponse:
+        return self._transport.call("/tidemark.v1.AgentService/AwaitCapture", request, messages.AwaitCaptureResponse, timeout)
+
     def schedule_checkpoints(self, request: messages.ScheduleCheckpointsRequest, *, timeout: float | None = None) -> messages.ScheduleCheckpointsResponse:
         return self._transport.call("/tidemark.v1.AgentService/ScheduleCheckpoints", request, messages.ScheduleCheckpointsResponse, timeout)
 
