@@ -135,6 +135,8 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [The overlay: sparse files and a map, in generations](overlay.md)
 - [Checkpoints of a volume, through crashes and merges](checkpoints.md)
 - [When to merge, and what](merge-policy.md)
+- [Merging the ancestors of many forks once](shared-merges.md)
+- [A checkpoint's two moments: captured, and durable](captured-and-durable.md)
 - [Working sets: a list of pages, and no copy of them](working-sets.md)
 - [Crowds, herds and disks alone](crowds-and-herds.md)
 - [Storing a working set together](storing-working-sets-together.md)
