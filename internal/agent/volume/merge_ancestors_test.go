@@ -104,7 +104,12 @@ func TestForksShareTheMergeOfTheirAncestors(t *testing.T) {
 			v := open(t, h, "rewriter", crowded.snapshot)
 			want := crowded.files.written("disk", noise(8*stepBytes), 32*stepBytes)
 			write(t, v, "disk", want["disk"][32*stepBytes:][:8*stepBytes], 32*stepBytes)
-			expectSnapshot(t, r, publish(t, h, v), want)
+			before := h.uploaded.Load()
+			snapshot := publish(t, h, v)
+			if steps := (h.uploaded.Load() - before) / stepBytes; steps > 9 {
+				t.Errorf("a checkpoint of 8 steps has uploaded %d", steps)
+			}
+			expectSnapshot(t, r, snapshot, want)
 		},
 		"ACopyThatWasTakenAwayIsMadeAgain": func(t *testing.T, h *host, trunk node) {
 			crowded := trunk.descend(t, h, 40)
