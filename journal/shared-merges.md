@@ -50,7 +50,7 @@ The lone line got worse, and misses the aim of 2. The upper part of a divided co
 
 - **The catalog's count of shared layers cannot say where to cut.** It counts a head only once a sibling has published, so racing siblings got different answers.
 - **A merge that only starts after a checkpoint is never used** by forks that save once. Each generation lacks the last one's layer. Hence the brief wait.
-- **A checkpoint may not take the place of a shared copy's last layer.** That rule assumed that all other layers were the base's own, so the checkpoint would have stored nearly the whole chain again.
+- **A checkpoint may not take the place of a shared copy's last layer.** That rule assumed that all other layers were the base's own, so the checkpoint would have read nearly the whole chain again.
 
 ## What is left: other hosts, and later visits
 

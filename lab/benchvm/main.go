@@ -25,6 +25,7 @@ type scenario struct {
 var scenarios = []scenario{
 	{"long", false, (*bench).long},
 	{"move", false, (*bench).move},
+	{"turns", true, (*bench).turns},
 	{"tail", true, (*bench).tail},
 	{"resume", true, (*bench).resume},
 	{"template", true, (*bench).template},

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/testbed"
+)
+
+// turns measures how long the caller waits after each turn of a guest's work. It takes checkpoints and captures in turn.
+func (b *bench) turns(ctx context.Context) error {
+	return b.OnNewHost(ctx, func(h *testbed.Host) error {
+		vm, err := h.Run(ctx, volume, b.snapshot)
+		if err != nil {
+			return err
+		}
+		for range b.rounds {
+			for _, save := range []func(context.Context, *testbed.Host) error{b.checkpointTurn, b.captureTurn} {
+				if _, err := vm.Ask("work", b.nextSeed()); err != nil {
+					return err
+				}
+				if err := save(ctx, h); err != nil {
+					return err
+				}
+			}
+		}
+		_, err = vm.Ask("check")
+		return err
+	})
+}
+
+func (b *bench) checkpointTurn(ctx context.Context, h *testbed.Host) error {
+	start, counts := time.Now(), b.Store.Counts()
+	saved, err := h.Checkpoint(ctx, volume)
+	if err != nil {
+		return err
+	}
+	b.results.add("a turn, until durable ms", time.Since(start).Seconds()*1000)
+	b.results.add("a turn, pause ms", float64(saved.PauseUs)/1000)
+	b.results.add("a turn, copied MiB", mebibytes(saved.DirtyMemoryBytes))
+	b.results.add("a turn, uploaded MiB", mebibytes(b.Store.Counts().Since(counts).Uploaded))
+	return nil
+}
+
+func (b *bench) captureTurn(ctx context.Context, h *testbed.Host) error {
+	start := time.Now()
+	capture, err := h.Agent.Capture(ctx, &api.CheckpointVolumeRequest{Name: volume})
+	if err != nil && b.Options.Other != "" { // An earlier release has no captures, and its guest must do the same work.
+		return b.checkpointTurn(ctx, h)
+	}
+	if err != nil {
+		return err
+	}
+	b.results.add("a turn, until captured ms", time.Since(start).Seconds()*1000)
+	_, err = capture.Durable(ctx)
+	return err
+}
