@@ -49,12 +49,8 @@ func (a *agent) CaptureVolume(ctx context.Context, capture *api.CaptureVolumeReq
 	if isRepeat, err := v.PrepareCapture(ctx, options); isRepeat || err != nil {
 		return reply, err
 	}
-	c, err := a.capture(ctx, v, req)
+	c, err := a.take(ctx, v, req, &options)
 	if err != nil {
-		return nil, err
-	}
-	defer c.checkpoint.Discard()
-	if err := a.complete(ctx, c, req, &options); err != nil {
 		return nil, err
 	}
 	reply.PauseUs, reply.DirtyMemoryBytes = c.stats.Pause.Microseconds(), c.stats.DirtyBytes

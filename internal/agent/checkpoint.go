@@ -71,12 +71,8 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 			return nil, err
 		}
 	}
-	c, err := a.capture(ctx, v, req)
+	c, err := a.take(ctx, v, req, &options)
 	if err != nil {
-		return nil, err
-	}
-	defer c.checkpoint.Discard()
-	if err := a.complete(ctx, c, req, &options); err != nil {
 		return nil, err
 	}
 	snapshot, err := c.checkpoint.Publish(ctx, options)
@@ -87,19 +83,28 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	return &api.CheckpointVolumeResponse{Snapshot: snapshot, PauseUs: c.stats.Pause.Microseconds(), DirtyMemoryBytes: c.stats.DirtyBytes}, nil
 }
 
-// complete adds the VM's working set to a checkpoint, and to its options all that the capture has found.
-func (a *agent) complete(ctx context.Context, c captured, req *api.CheckpointVolumeRequest, options *volume.PublishOptions) error {
-	v := c.checkpoint.Volume()
-	if req.Template {
-		a.prefetcher.AwaitList(ctx, v)
+// take captures a checkpoint with its VM's working set, and adds to its options all that the capture has found.
+func (a *agent) take(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest, options *volume.PublishOptions) (captured, error) {
+	review := make(chan func(*volume.Checkpoint) error, 1)
+	go func() { // This takes up to 10 ms, during which the capture mostly waits for its VMM.
+		if req.Template {
+			a.prefetcher.AwaitList(ctx, v)
+		}
+		review <- a.prefetcher.Review(v)
+	}()
+	c, err := a.capture(ctx, v, req)
+	if err != nil {
+		return captured{}, err
 	}
-	if err := a.prefetcher.Record(c.checkpoint); err != nil {
-		return err
+	recordWorkingSet := <-review
+	if err := recordWorkingSet(c.checkpoint); err != nil {
+		c.checkpoint.Discard()
+		return captured{}, err
 	}
 	options.Omit = c.omit
 	options.KeepsOldMemory = c.keepsOldMemory
 	options.WorkingSet = pipeline.WorkingSet{Pages: a.prefetcher.WorkingSet(v), Gather: req.Template}
-	return nil
+	return c, nil
 }
 
 // afterPublish is called once a checkpoint is durable.

@@ -40,8 +40,8 @@ type learner struct {
 	vmm        int // the first of the candidates that mapped the memory file, or 0
 	touched    workingSet
 	isTouched  map[uint32]bool // has the same pages
-	recorded   workingSet      // what Record last wrote, or nil
-	// began is when the VMM was found, and reviewed is when Record last looked at it.
+	recorded   workingSet      // what a Review last wrote, or nil
+	// began is when the VMM was found, and reviewed is when Review last looked at it.
 	began, reviewed time.Time
 }
 
@@ -147,16 +147,17 @@ func (l *learner) add(pid int, pages []uint32) bool {
 	return len(l.touched) < maxPages
 }
 
-// Record writes a new working set into a checkpoint, if the inherited one is out of date. The new
-// set has the pages that the volume's VM has touched, in that order, interleaved with the pages of
-// the inherited set. Record makes no network request.
-func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
-	l := p.learnerOf(checkpoint.Volume())
+// Review looks at a volume's VM, and returns a function that writes a new working set into its next checkpoint, if
+// the present one is out of date. The new set has the pages that the VM has touched, in that order, interleaved
+// with the pages of the inherited set. Neither makes a network request.
+func (p *Prefetcher) Review(v *volume.Volume) (record func(*volume.Checkpoint) error) {
+	keep := func(*volume.Checkpoint) error { return nil }
+	l := p.learnerOf(v)
 	if l == nil || !isClosed(l.memory.listed) || !l.memory.hasData() {
-		return nil
+		return keep
 	}
 	if isDue := l.beginReview(); !isDue {
-		return nil
+		return keep
 	}
 	for _, pid := range l.toScan() {
 		pages, err := l.scan(pid)
@@ -171,16 +172,21 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 	defer l.mu.Unlock()
 	learnt := l.touched.mergedWith(l.memory.set)
 	if l.current().isNearlyAsGoodAs(learnt) {
-		return nil
+		return keep
 	}
-	err := checkpoint.SetFile(ListFile, learnt.encode())
-	if err == nil {
-		l.recorded = learnt
+	list := learnt.encode()
+	return func(checkpoint *volume.Checkpoint) error {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		err := checkpoint.SetFile(ListFile, list)
+		if err == nil {
+			l.recorded = learnt
+		}
+		return err
 	}
-	return err
 }
 
-// beginReview reports whether Record should look at the VM. That takes up to 10 ms, and an old
+// beginReview reports whether Review should look at the VM. That takes up to 10 ms, and an old
 // VM's first touches say little about a resume. So after watchFor it looks ever more rarely.
 func (l *learner) beginReview() bool {
 	l.mu.Lock()

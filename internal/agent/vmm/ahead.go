@@ -57,6 +57,7 @@ func (t *Tracker) CopyAhead(ctx context.Context, v *volume.Volume, o AheadOption
 		add:   func(extents []layer.Extent, data io.ReaderAt) error { return memory.Add(ctx, extents, data) },
 		list:  func(pages pageSet) error { return writeCapturedNow(ctx, v, pages) },
 		image: imageReader{ctx, image},
+		sync:  func() { _ = v.Sync() }, // the VMM's own flush reports an error
 	}, v.Room(), o)
 }
 
@@ -78,7 +79,13 @@ func (r *Rest) copyRounds(to target, o AheadOptions) error {
 	for round := range maxRounds {
 		examined, copied, err := r.tracker.copyRound(to, o.Settle)
 		r.CopiedBytes += copied
-		if err != nil || examined <= fewBytes {
+		// A VMM flushes its disks while it is paused. The first round makes new files, which that flush would
+		// have to sync, and any round may change the list of pages.
+		isLast := examined <= fewBytes
+		if err == nil && to.sync != nil && (round == 0 || isLast) {
+			to.sync()
+		}
+		if err != nil || isLast {
 			return err
 		}
 		isGaining := round == 0 || examined < lastExamined*3/4

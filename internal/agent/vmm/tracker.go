@@ -139,6 +139,8 @@ type target struct {
 	list func(pageSet) error
 	// image is the file that the VM maps.
 	image io.ReaderAt
+	// sync, if set, flushes the volume.
+	sync func()
 }
 
 // copyRound brings a target up to date while the VM runs, and returns how many bytes it has examined and copied.

@@ -38,6 +38,8 @@ import (
 type uploaded struct {
 	chain      *chain
 	generation uint64
+	// isFlushed says that a reboot cannot recover files that are older than the generation; see errNotFlushed.
+	isFlushed bool
 }
 
 // finishRound is the timeout of the first background try at step 3.
@@ -66,6 +68,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	}
 	v.placeLayers(to.placement())
 	isFork := v.record.Borrowed // as it was when the labels were checked
+	awaitFlush := v.flushForReceipt(o)
 	next, omits, isRenewed, err := v.uploadThroughRenewals(ctx, generation, o)
 	if err != nil {
 		return nil, err
@@ -90,7 +93,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 		return nil, err
 	}
 	next.isNext.Store(true)
-	v.setNext(&uploaded{chain: next, generation: generation})
+	v.setNext(&uploaded{chain: next, generation: generation, isFlushed: awaitFlush()})
 
 	v.describeWriter(&options, generation, isFork)
 	if !v.extendsBase(next) && !next.rescued {

@@ -166,6 +166,14 @@ func (v *Volume) flushPublished() error {
 	return nil
 }
 
+// flushForReceipt begins the flush that a token's receipt will need, so that it runs beside the upload. The
+// checkpoint's generation must be complete. After a failure, writeReceipt flushes again.
+func (v *Volume) flushForReceipt(o PublishOptions) (await func() (isFlushed bool)) {
+	outcome := make(chan bool, 1)
+	isStarted := o.Token != "" && v.m.tasks.start(func() { outcome <- v.overlay.FlushAgain() == nil })
+	return func() bool { return isStarted && <-outcome }
+}
+
 // recordWithOutcome returns the volume's record with the receipt of the next checkpoint.
 func (v *Volume) recordWithOutcome(snapshot *api.Snapshot) volumeRecord {
 	next := v.record.Next
@@ -193,8 +201,10 @@ func (v *Volume) writeReceipt(snapshot *api.Snapshot) error {
 		return nil
 	}
 	// After a reboot the receipt acknowledges the checkpoint, even if the record does not have it yet.
-	if err := v.flushPublished(); err != nil {
-		return err
+	if !v.next.isFlushed {
+		if err := v.flushPublished(); err != nil {
+			return err
+		}
 	}
 	v.setRecord(record)
 	if v.receiptsWritten%keptReceipts == 0 {
