@@ -42,10 +42,7 @@ func (a *agent) SuspendVolume(ctx context.Context, suspend *api.SuspendVolumeReq
 	}
 	req.Id = v.ID()
 	req.Last = true
-	if err := v.AwaitCaptures(ctx); err != nil { // The VM runs on meanwhile.
-		return nil, err
-	}
-	snapshot, err := a.saveForGood(ctx, v, req)
+	snapshot, err := a.saveUnlessCutOff(ctx, v, req)
 	if err != nil {
 		return nil, err
 	}
@@ -80,6 +77,9 @@ func (a *agent) lockSaving(ctx context.Context, name string) (unlock func(), err
 func (a *agent) saveForGood(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (string, error) {
 	if v.IsRecovered() {
 		return "", v.Broken()
+	}
+	if err := v.AwaitCaptures(ctx); err != nil { // The VM runs on meanwhile.
+		return "", err
 	}
 	marked := markedFor(v, req)
 	control := a.controlOf(v, req)

@@ -244,7 +244,7 @@ func (v *Volume) offload(ctx context.Context, c *Checkpoint, o PublishOptions) e
 	if err != nil {
 		return err
 	}
-	if err := v.tryStore(ctx, namespace); err != nil {
+	if err := v.tryStoreSoon(ctx, namespace); err != nil {
 		return err
 	}
 	if c == nil {
@@ -283,30 +283,10 @@ func (v *Volume) offload(ctx context.Context, c *Checkpoint, o PublishOptions) e
 	return v.overlay.RebaseFile(ctx, overlayBase(v.base, memory, v.image.file), v.image.file, c.generation)
 }
 
-// tryStore stores an empty layer, and releases it. It takes no lock, because earlier checkpoints keep theirs through an outage.
-func (v *Volume) tryStore(ctx context.Context, namespace string) error {
+func (v *Volume) tryStoreSoon(ctx context.Context, namespace string) error {
 	ctx, cancel := context.WithTimeout(ctx, trialTime)
 	defer cancel()
-	chains, _, err := v.retainChains()
-	if err != nil {
-		return err
-	}
-	for _, c := range chains {
-		defer c.Release()
-	}
-	cited, err := holdsOf(ctx, chains...)
-	if err != nil {
-		return err
-	}
-	trial, err := v.m.store(ctx, newLayer{
-		placement: placement{namespace: namespace},
-		cited:     cited,
-		relative:  v.m.holds.empty(),
-		purpose:   pipeline.Trial,
-		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
-			return b.Build(ctx, layer.Input{Name: v.image.file, Whole: true})
-		},
-	})
+	trial, err := v.storeTrial(ctx, placement{namespace: namespace})
 	if err == nil {
 		trial.Release()
 	}

@@ -41,6 +41,7 @@ type Volume struct {
 	refused          atomic.Bool  // see TakeRefusal
 	leaving          atomic.Bool  // see NoteLeaving
 	refusedWriter    atomic.Int64 // see RefusedWriter
+	isCutOff         atomic.Bool  // see WasCutOff
 
 	captures  *backlog.Backlog          // those that are not durable yet; see captures.go
 	offloader atomic.Pointer[offloader] // set during a capture
@@ -62,6 +63,7 @@ type Volume struct {
 
 	// These limit StopIfSaved, NeedsCheckpoint, IsConfirmedAfterReboot and rescueImage.
 	closeTimeout, scheduleTimeout, rebootTimeout, rescueTimeout backoff.Timeout
+	trialTimeout                                                backoff.Timeout // for CheckSaving
 
 	mu        sync.Mutex
 	record    volumeRecord

@@ -2107,6 +2107,7 @@ class Snapshot:
 @dataclass(frozen=True, kw_only=True)
 class SuspendVolumeRequest:
     """Pauses a volume's VM, takes its last checkpoint, kills its VMM once that is durable, and closes the volume.
+    If the catalog or the bucket takes nothing for about seven seconds, the error is `unavailable`, and repeats pause the VM only once they do.
     If the checkpoint fails or the caller hangs up, the VM runs on. If the agent dies, the VM may stay paused until the call is repeated.
     A repeat finishes the work. It gets the same answer for a day after that, or until another volume has the name.
     Like a checkpoint's repeat, it then gets `snapshot_deleted` if the snapshot is gone, and `token_mismatch` if it asks for another.
