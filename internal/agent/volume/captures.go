@@ -106,7 +106,7 @@ func (v *Volume) takeUnheardFailure() error {
 	if failed == nil || failed.Generation <= saved {
 		return nil
 	}
-	return fmt.Errorf("nothing was captured, because of an earlier capture: %w", v.reportFailure(failed))
+	return fmt.Errorf("this call has done nothing, because an earlier capture has failed: %w", v.reportFailure(failed))
 }
 
 func (v *Volume) reportFailure(c *backlog.Capture) error {

@@ -54,6 +54,7 @@ func TestCaptures(t *testing.T) {
 		"OutlastAnOutageAndADeath":  capturesOutlastAnOutageAndADeath,
 		"AFailureIsReportedAndKept": aCapturesFailureIsReportedAndKept,
 		"AFullBacklogMakesOneWait":  aFullBacklogMakesACaptureWait,
+		"AForkHasTheLatest":         aForkHasTheLatestCapture,
 		"ARebootEndsThem":           aRebootEndsCaptures,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -175,6 +176,17 @@ func aFullBacklogMakesACaptureWait(t *testing.T, h *host) {
 	must(t, v.Close(h.ctx()))
 	_, err := h.CapturedBeforeClose(h.ctx(), "sandbox", v.ID(), "third")
 	must(t, err)
+}
+
+func aForkHasTheLatestCapture(t *testing.T, h *host) {
+	v := create(t, h, "sandbox", map[string]int64{"disk": block})
+	publish(t, h, v)
+	want := files{"disk": noise(block)}
+	write(t, v, "disk", want["disk"], 0)
+	must(t, tryCapture(h.ctx(), v, volume.PublishOptions{Token: "step"}))
+	fork, err := h.Open(h.ctx(), "fork", "", volume.OpenOptions{ForkOf: v})
+	must(t, err)
+	expect(t, fork, want)
 }
 
 // What a reboot leaves of the files may be from after the capture, so it must not get the capture's name.

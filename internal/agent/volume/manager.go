@@ -197,6 +197,14 @@ type OpenOptions struct {
 // Open makes a volume of a snapshot, which is given by its ID or its name. It
 // fetches the chain's indexes, and nothing else before it returns.
 func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions) (*Volume, error) {
+	if snapshot == "" && o.ForkOf != nil { // Its latest checkpoint may be a capture.
+		if err := o.ForkOf.AwaitCaptures(ctx); err != nil {
+			return nil, err
+		}
+		if err := o.ForkOf.takeUnheardFailure(); err != nil {
+			return nil, err
+		}
+	}
 	return m.open(ctx, name, snapshot, o, func() (*chain, error) { return m.holds.pin(ctx, snapshot, o) })
 }
 
