@@ -343,6 +343,7 @@ func (d *delta) writeData(p []byte, offset int64) error {
 	}
 	_, err := d.dir.budget.disk.Disk().WriteAt(d.data, p, offset)
 	d.hasUnflushedData.Store(true)
+	d.sums.expectWrites(d.header.Size)
 	return err
 }
 

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/agent/witness"
+	"github.com/tidemark/tidemark/layer"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	// writesPerRoomCheck is how many writes may pass between two looks at that bound. A new file is
 	// looked at whenever its writes have doubled, because an Overlay can have many.
 	writesPerRoomCheck = 64
+	// writesBeforeWindow spares the files that are hardly written the cost of a mapping.
+	writesBeforeWindow = 64
 )
 
 var (
@@ -39,6 +42,15 @@ type pair struct{ before, after uint32 }
 
 const pairSize = 8
 
+func (p pair) appendTo(encoded []byte) []byte {
+	return binary.BigEndian.AppendUint64(encoded, uint64(p.before)<<32|uint64(p.after))
+}
+
+func decodePair(encoded []byte) pair {
+	both := binary.BigEndian.Uint64(encoded)
+	return pair{before: uint32(both >> 32), after: uint32(both)}
+}
+
 func (p pair) accepts(sum uint32) bool { return sum == p.before || sum == p.after }
 
 // sums is the witness of one delta. It is a sparse file of pairs: one for the header and the map
@@ -50,6 +62,8 @@ type sums struct {
 	file    *os.File // may be nil
 	givenUp atomic.Pointer[error]
 	writes  int
+	// window is opened for the file's size then, and only once.
+	window atomic.Pointer[window]
 	// total is the size of all the Overlay's sums, and counted is this file's part of that.
 	total   *atomic.Int64
 	counted int64
@@ -96,8 +110,24 @@ func openSums(notes witness.Dir, stem string, total *atomic.Int64) (*sums, error
 
 func (s *sums) close() {
 	if s.file != nil {
+		s.mapped().close()
 		s.file.Close()
 		s.count(0)
+	}
+}
+
+// mapped returns the window, which may be empty.
+func (s *sums) mapped() window {
+	if w := s.window.Load(); w != nil {
+		return *w
+	}
+	return nil
+}
+
+// expectWrites opens a window once a file of some size has had enough writes.
+func (s *sums) expectWrites(size int64) {
+	if s.writes >= writesBeforeWindow && s.window.Load() == nil && s.kept() {
+		s.window.Store(new(openWindow(s.file, layer.RoundUp(size)/blockSize-mapPair)))
 	}
 }
 
@@ -111,14 +141,16 @@ func (s *sums) count(bytes int64) {
 func (s *sums) kept() bool { return s.file != nil && s.givenUp.Load() == nil }
 
 func (s *sums) read(first int64, count int) ([]pair, error) {
+	pairs := make([]pair, count)
+	if s.mapped().read(first-mapPair, pairs) {
+		return pairs, nil
+	}
 	encoded := make([]byte, count*pairSize)
 	if _, err := s.file.ReadAt(encoded, (first-mapPair)*pairSize); err != nil && err != io.EOF {
 		return nil, err
 	}
-	pairs := make([]pair, count)
 	for i := range pairs {
-		both := binary.BigEndian.Uint64(encoded[i*pairSize:])
-		pairs[i] = pair{before: uint32(both >> 32), after: uint32(both)}
+		pairs[i] = decodePair(encoded[i*pairSize:])
 	}
 	return pairs, nil
 }
@@ -128,11 +160,10 @@ func (s *sums) write(first int64, pairs ...pair) {
 	if !s.kept() {
 		return
 	}
-	encoded := make([]byte, 0, len(pairs)*pairSize)
-	for _, p := range pairs {
-		encoded = binary.BigEndian.AppendUint64(encoded, uint64(p.before)<<32|uint64(p.after))
+	var err error
+	if !s.mapped().write(first-mapPair, pairs) {
+		err = s.writeFile(first, pairs)
 	}
-	_, err := s.file.WriteAt(encoded, (first-mapPair)*pairSize)
 	s.writes++
 	if err == nil && (s.writes%writesPerRoomCheck == 0 || bits.OnesCount(uint(s.writes)) == 1) {
 		err = s.checkRoom()
@@ -143,6 +174,15 @@ func (s *sums) write(first int64, pairs ...pair) {
 		_ = s.file.Truncate(0)       // this frees its pages, while readers may still have it open
 		s.count(0)
 	}
+}
+
+func (s *sums) writeFile(first int64, pairs []pair) error {
+	encoded := make([]byte, 0, len(pairs)*pairSize)
+	for _, p := range pairs {
+		encoded = p.appendTo(encoded)
+	}
+	_, err := s.file.WriteAt(encoded, (first-mapPair)*pairSize)
+	return err
 }
 
 func (s *sums) checkRoom() error {
