@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/internal/agent/receipt"
+	"github.com/tidemark/tidemark/internal/base/shortage"
 )
 
 // keptFailures is how many of its failed captures a volume remembers.
@@ -73,18 +74,20 @@ func New(dir, boot string, fault overlay.Fault) *Backlog {
 // Load reads what an earlier process has left. The generations up to saved are durable.
 //
 // It forgets a capture whose file is damaged. That loses no write, since the next checkpoint has them all.
+// It fails only if the process is short of something.
 func (b *Backlog) Load(saved uint64) error {
 	entries, err := os.ReadDir(b.dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if shortage.Caused(err) {
+		return err
 	}
 	if err != nil {
-		return err
+		_ = os.RemoveAll(b.dir) // it may not exist; otherwise a later process must not find what this one ignores
+		return nil
 	}
 	for _, entry := range entries {
 		path := filepath.Join(b.dir, entry.Name())
 		text, err := os.ReadFile(path)
-		if err != nil {
+		if shortage.Caused(err) {
 			return err
 		}
 		c := &Capture{ended: make(chan struct{})}

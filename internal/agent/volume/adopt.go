@@ -236,10 +236,8 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		options.Frozen = record.Next.Generation
 	}
 	captures := m.newBacklog(id)
-	if err := captures.Load(record.Base.Generation); unreadable(err) {
+	if err := captures.Load(record.Base.Generation); err != nil {
 		return err
-	} else if err != nil {
-		m.log.Warn("a volume's captures cannot be read, so its next checkpoint has their changes", "volume", record.Name, "error", err)
 	}
 	for _, c := range captures.Waiting() {
 		options.Captured = append(options.Captured, c.Generation)

@@ -3,6 +3,7 @@
 package volume_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"syscall"
@@ -48,6 +49,38 @@ func TestPowerCutLeavesTheLastCheckpointsName(t *testing.T) {
 		}
 		rebooted.kill()
 	}
+}
+
+// The durable capture keeps its snapshot. The other gets none, although its file and some of its bytes may be on the disk.
+func TestAPowerCutEndsOnlyTheCapturesThatWait(t *testing.T) {
+	r := startRepository(t, 1, 1)
+	image := loopdisk.Create(t, "1G")
+	h := newHostIn(t, r, mountImage(t, image))
+	v := create(t, h, "sandbox", map[string]int64{"disk": block})
+	write(t, v, "disk", noise(block), 0)
+	must(t, tryCapture(h.ctx(), v, volume.PublishOptions{Token: "durable"}))
+	saved, err := v.AwaitCapture(h.ctx(), "durable")
+	must(t, err)
+	h.refuseUploads()
+	write(t, v, "disk", noise(block), 0)
+	must(t, tryCapture(h.ctx(), v, volume.PublishOptions{Token: "waiting"}))
+	want := files{"disk": noise(block)}
+	write(t, v, "disk", want["disk"], 0)
+	must(t, v.Sync())
+
+	rebooted := &host{t: t, repository: r, dir: mountImage(t, loopdisk.Copy(t, image))}
+	rebooted.options.BootID = "second"
+	rebooted.register()
+	rebooted.start()
+	defer rebooted.kill()
+	found := rebooted.Volume("sandbox")
+	if snapshot, err := found.AwaitCapture(rebooted.ctx(), "durable"); snapshot.GetId() != saved.Id {
+		t.Errorf("the durable capture has %v and %v", snapshot, err)
+	}
+	if _, err := found.AwaitCapture(rebooted.ctx(), "waiting"); !errors.Is(err, volume.ErrUnknownCapture) {
+		t.Errorf("the waiting capture has %v", err)
+	}
+	expect(t, found, want)
 }
 
 func TestAPowerCutSoonAfterAnOpenLeavesNoDamagedVolume(t *testing.T) {
