@@ -36,17 +36,41 @@ type Piece struct {
 func (m *Image) Pieces(offset, length int64) iter.Seq[Piece] {
 	return func(yield func(Piece) bool) {
 		if offset >= 0 && offset < m.Size && length > 0 {
-			m.resolve(len(m.versions)-1, offset, offset+min(length, m.Size-offset), yield)
+			w := walk{Image: m}
+			w.resolve(len(m.versions)-1, offset, offset+min(length, m.Size-offset), yield)
 		}
 	}
 }
 
+// A walk goes through a range of an Image. It only moves forward, so it remembers how many extents of each version lie
+// behind it. In a deep chain most holes then need no search.
+type walk struct {
+	*Image
+	passed [64]int32 // by version; those of a deeper chain are searched
+}
+
+// extentsFrom returns the extents of version i that end after an offset.
+func (m *walk) extentsFrom(i int, offset int64) []extent {
+	all := m.versions[i].extents
+	rest := all
+	if i < len(m.passed) {
+		rest = all[m.passed[i]:]
+	}
+	if len(rest) == 0 || rest[0].end > offset {
+		return rest
+	}
+	rest = rest[sort.Search(len(rest), func(n int) bool { return rest[n].end > offset }):]
+	if i < len(m.passed) {
+		m.passed[i] = int32(len(all) - len(rest))
+	}
+	return rest
+}
+
 // resolve yields the pieces of a range that lies within version i, and takes its holes from the
 // older versions. It returns false as soon as yield returns false.
-func (m *Image) resolve(i int, from, to int64, yield func(Piece) bool) bool {
+func (m *walk) resolve(i int, from, to int64, yield func(Piece) bool) bool {
 	v := m.versions[i]
-	first := sort.Search(len(v.extents), func(n int) bool { return v.extents[n].end > from })
-	for _, e := range v.extents[first:] {
+	for _, e := range m.extentsFrom(i, from) {
 		if e.start >= to {
 			break
 		}
@@ -63,7 +87,7 @@ func (m *Image) resolve(i int, from, to int64, yield func(Piece) bool) bool {
 
 // inherit yields the pieces for a hole of version i, from the previous version. Any part beyond the
 // end of that version is zeros.
-func (m *Image) inherit(i int, from, to int64, yield func(Piece) bool) bool {
+func (m *walk) inherit(i int, from, to int64, yield func(Piece) bool) bool {
 	if i > 0 {
 		i--
 		if end := min(to, m.versions[i].size); from < end {

@@ -104,6 +104,7 @@ type agent struct {
 	importing chan struct{} // has a value for each running import
 	captures  *vmm.Allowance
 	trackers  vmm.Trackers
+	cores     *resume.IdleMeter
 	kinds     atomic.Pointer[[]string] // the kinds of the present problems, for heartbeats
 
 	importRoom importRoom
@@ -173,6 +174,7 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 		return err
 	}
 	a := &agent{Options: o, began: time.Now(), captures: vmm.NewAllowance(captureBytes), ready: make(chan struct{})}
+	a.cores = resume.NewIdleMeter()
 	a.importing = make(chan struct{}, importsAtOnce)
 	stopCalls, err := a.listen()
 	if err != nil {
@@ -303,7 +305,8 @@ func (a *agent) adoptVolumes(ctx context.Context, from supervisor.Inheritance, h
 	defer a.health.Clear(key)
 	var err error
 	a.layers, err = cache.Open(a.Cache, cache.Options{
-		DiskBytes: a.CacheBytes, MemoryBytes: a.MemoryBytes / 8, IndexBytes: a.MemoryBytes / 8, Log: a.Log,
+		DiskBytes: a.CacheBytes, MemoryBytes: a.MemoryBytes / 8, IndexBytes: a.MemoryBytes / 8,
+		IsBusy: a.cores.IsBusy, Log: a.Log,
 	})
 	if err != nil {
 		return fmt.Errorf("opening the cache: %w", err)

@@ -24,6 +24,7 @@ func (a *agent) newPrefetcher() *resume.Prefetcher {
 		FillRate:  a.FillRate,
 		// A fill that took more would evict much of what other VMs are using.
 		FillLimit: a.CacheBytes / 4,
+		Cores:     a.cores,
 		Log:       a.Log,
 	})
 }

@@ -84,6 +84,28 @@ func TestAWorkingSetIsInheritedAndPushesThePresentBytes(t *testing.T) {
 	vm.want("the memory", memory)
 }
 
+func TestAnOpenWithNoVMFetchesOnlyWhatWakesOneAndPushesNothing(t *testing.T) {
+	w := newWorld(t, 1)
+	memory := noise(24 * mib)
+	var hot []int
+	for offset := 0; offset < 16*mib; offset += page {
+		hot = append(hot, offset)
+	}
+	snapshot := w.startHost(noFill).learn(w.push(files{"memory": memory, "state": noise(100)}), hot...)
+	h := w.startHost()
+	h.open("vm", snapshot)
+	vm := w.mapMemory(h.Path("vm", "memory"))
+	w.eventually("the first stage is fetched", func() bool { return h.cachedBytes() >= 4*mib })
+	time.Sleep(moment)
+	if h.cachedBytes() > 6*mib || vm.isCached(0) {
+		t.Errorf("the cache has %d bytes, or a page was pushed", h.cachedBytes())
+	}
+	_, err := os.ReadFile(h.Path("vm", "state"))
+	w.check(err)
+	w.eventually("the working set is in the page cache", func() bool { return vm.isCached(hot...) })
+	vm.want("the memory", memory)
+}
+
 func TestATemplateHasItsWorkingSetInItsOwnLayer(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost(noFill)
@@ -196,15 +218,20 @@ func TestTheFillFetchesTheMemoryOnceForAllForksUnlessItIsOff(t *testing.T) {
 	memory := noise(24 * mib)
 	snapshot := w.push(files{"memory": memory, "state": noise(100)})
 	off := w.startHost(noFill)
-	off.open("vm", snapshot)
+	off.resumeVM("vm", snapshot)
+	unused := w.startHost()
+	unused.open("vm", snapshot)
 	h := w.startHost()
 	for i := range 10 {
-		h.open(strconv.Itoa(i), snapshot)
+		h.resumeVM(strconv.Itoa(i), snapshot)
 	}
 	w.eventually("the cache is filled", func() bool { return h.cachedBytes() >= int64(len(memory)) })
 	time.Sleep(moment)
 	if off.cachedBytes() > mib {
 		t.Errorf("with the fill off, %d bytes were fetched", off.cachedBytes())
+	}
+	if unused.cachedBytes() > mib {
+		t.Errorf("for a volume that no process has used, %d bytes were fetched", unused.cachedBytes())
 	}
 	if w.downloaded.Load() < int64(len(memory)) || w.downloaded.Load() > int64(len(memory))*3/2 {
 		t.Errorf("ten forks fetched %d bytes", w.downloaded.Load())

@@ -55,11 +55,18 @@ func (c *Chain) readAhead(f *file, offset, length int64) {
 	f.streams.Lock()
 	defer f.streams.Unlock()
 	s, advanced := f.streams.follow(offset, length)
+	if !advanced {
+		return
+	}
+	// What lies ahead when a stream ends is wasted.
 	ahead := min(4*s.read, limit)
+	if c.cache.fetcher.isStrained() {
+		ahead = min(s.read/2, limit)
+	}
 	from := max(s.fetched, s.end)
 	to := s.end + ahead
 	// Waiting until a quarter of the distance is due lets neighbours share a request.
-	if !advanced || ahead <= 0 || to-from < ahead/4 {
+	if ahead <= 0 || to-from < ahead/4 || !c.cache.fetcher.mayGuess() {
 		return
 	}
 	// In a deep chain each block can need a different chunk, so limit the bytes of the chunks too.
@@ -84,7 +91,10 @@ func (c *Chain) readAhead(f *file, offset, length int64) {
 	s.fetched = to
 	go func() {
 		defer func() { <-c.cache.readingAhead }()
-		// If the read-ahead fails, the read that needs these bytes will fetch them itself.
-		_ = c.request(c.cache.fetcher.ctx, layer.SortChunks(slices.Collect(maps.Keys(chunks))), Soon)
+		var wants []want
+		for run := range layer.Runs(layer.SortChunks(slices.Collect(maps.Keys(chunks))), maxRun, 0) {
+			wants = append(wants, c.wantRun(run, Soon))
+		}
+		c.cache.guess(c.cache.fetcher.ctx, wants)
 	}()
 }

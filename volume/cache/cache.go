@@ -62,7 +62,9 @@ type Options struct {
 	// real store. It is off because a guest would wait for each slow request. Turn it on where no guest waits, as
 	// in a push, or to count requests exactly. See journal/host-cache.md.
 	NoHedging bool
-	Log       *slog.Logger
+	// IsBusy reports whether the host's cores are full, and must be quick. The default says no.
+	IsBusy func() bool
+	Log    *slog.Logger
 }
 
 // A Cache is safe for concurrent use.
@@ -85,6 +87,9 @@ func Open(dir string, o Options) (*Cache, error) {
 	o.Log = cmp.Or(o.Log, slog.Default())
 	o.MemoryBytes = max(0, cmp.Or(o.MemoryBytes, DefaultMemoryBytes))
 	o.ReadAhead = cmp.Or(o.ReadAhead, DefaultReadAhead)
+	if o.IsBusy == nil {
+		o.IsBusy = func() bool { return false }
+	}
 	c := &Cache{readingAhead: make(chan struct{}, maxReadingAhead)}
 	// With a disk, fetched ranges are needed in memory only when it fails.
 	fetchedBytes := o.MemoryBytes / 4
@@ -95,7 +100,7 @@ func Open(dir string, o Options) (*Cache, error) {
 		c.disk = openDisk(dir, o.DiskBytes, o.Log)
 	}
 	c.options = o
-	c.fetcher = newFetcher(c.disk, fetchedBytes, !o.NoHedging)
+	c.fetcher = newFetcher(c.disk, fetchedBytes, o)
 	c.decoded = newChunkCache(o.MemoryBytes - fetchedBytes)
 	c.ring = newRing(c.disk)
 	c.indexes = layer.NewIndexPool(cmp.Or(o.IndexBytes, layer.DefaultIndexBudget))

@@ -106,7 +106,9 @@ func (s *source) ReadRange(ctx context.Context, i int, p []byte, offset int64) e
 
 // ReadVerified implements layer.RetryingSource.
 func (s *source) ReadVerified(ctx context.Context, i int, p []byte, offset int64, verify func() error) error {
-	return s.cache.getWithRetries(ctx, s.want(i, span{offset, offset + int64(len(p))}, needed), p, verify)
+	w := s.want(i, span{offset, offset + int64(len(p))}, needed)
+	s.cache.fetcher.guesses.reading(w.object.id, w.span)
+	return s.cache.getWithRetries(ctx, w, p, verify)
 }
 
 // widened returns the aligned units that a span touches, up to a limit.
@@ -122,6 +124,7 @@ func (s *source) want(i int, wanted span, priority Priority) want {
 	}
 	size := w.object.size
 	w.around = wanted.widened(window, size)
+	w.guessed = wanted.end != size
 	// Reading the index of a small layer fetches all of the layer with it. For a large layer it
 	// fetches no chunks.
 	if wanted.end == size && size > window {

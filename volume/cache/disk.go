@@ -61,6 +61,8 @@ type disk struct {
 	lastUsed int64
 	lastErr  error
 	failedAt time.Time
+	// crowdedAt is when a file that was in use last had to go.
+	crowdedAt time.Time
 }
 
 // openDisk succeeds even if the directory cannot be made. Reads then go to the store, and each

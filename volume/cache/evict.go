@@ -129,5 +129,23 @@ func (d *disk) evict(files []segmentFile, target int64) {
 		if err == nil || errors.Is(err, fs.ErrNotExist) {
 			d.used -= f.size
 		}
+		if time.Since(f.lastRead) < 2*touchEvery {
+			d.mu.Lock()
+			d.crowdedAt = time.Now()
+			d.mu.Unlock()
+		}
 	}
+}
+
+// crowdedFor is how long the disk counts as crowded after a file that was in use has had to go.
+const crowdedFor = 30 * time.Second
+
+// isCrowded reports whether what is fetched now would push out bytes that are in use.
+func (d *disk) isCrowded() bool {
+	if d == nil {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Since(d.crowdedAt) < crowdedFor
 }

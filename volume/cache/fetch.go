@@ -32,6 +32,9 @@ func (p Priority) requestSize() int64 {
 // errStalled ends a request that has taken too long, since a connection can stall without breaking.
 var errStalled = errors.New("the store did not answer in time")
 
+// errNoGuess ends a guess that the host cannot afford.
+var errNoGuess = errors.New("the host is too strained to guess")
+
 // An object is a layer, and the hold through which it can be read.
 type object struct {
 	id    objectID
@@ -51,10 +54,20 @@ type want struct {
 	longest  int64
 	priority Priority
 	timeout  time.Duration // the timeout of the requests that it causes
+	// guessed means that the bytes which no reader waits for are a guess, and are left out if the host cannot afford one.
+	guessed bool
 	// fresh means not to use the bytes that are already cached, because they have proved wrong.
 	fresh bool
 	// alone means not to wait for another chain's request, because one of those has failed.
 	alone bool
+}
+
+// awaited returns the bytes that a reader is waiting for, if any.
+func (w want) awaited() span {
+	if w.priority != needed {
+		return span{}
+	}
+	return w.span
 }
 
 // A fetch is one request for whole pages. Its data and err are set before done is closed, and never change.
@@ -80,9 +93,12 @@ type pageID struct {
 
 // A fetcher asks the store for each page once, however many chains want it.
 type fetcher struct {
-	disk   *disk
-	slots  slots
-	window *storeWindow
+	disk    *disk
+	slots   *slots
+	window  *storeWindow
+	link    *link
+	guesses *guesses
+	isBusy  func() bool
 
 	ctx     context.Context // ends at close
 	cancel  context.CancelFunc
@@ -100,11 +116,13 @@ type fetcher struct {
 	counts                   Stats
 }
 
-func newFetcher(d *disk, recentLimit int64, hedge bool) *fetcher {
+func newFetcher(d *disk, recentLimit int64, o Options) *fetcher {
+	l := &link{}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &fetcher{
 		disk: d, window: newStoreWindow(), ctx: ctx, cancel: cancel, pages: map[pageID]*fetch{}, recentLimit: recentLimit,
-		hedging: hedging{enabled: hedge, credit: firstHedgeCredit}, unwritten: map[*fetch]bool{},
+		slots: newSlots(l), link: l, guesses: newGuesses(), isBusy: o.IsBusy,
+		hedging: hedging{enabled: !o.NoHedging, credit: firstHedgeCredit}, unwritten: map[*fetch]bool{},
 	}
 }
 
@@ -159,12 +177,17 @@ func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error)
 	}
 	f.window.admit(ctx, w.priority)
 	// A slot is held only to start requests, and not to wait for those of others.
-	count := slotsFor(min(w.size(), w.priority.requestSize()))
-	err := f.slots.acquire(ctx, w.priority, count)
+	room, err := f.slots.acquire(ctx, w.object.id, w.priority, min(w.size(), w.priority.requestSize()))
 	if err != nil {
 		return nil, err
 	}
-	defer f.slots.add(-count)
+	defer f.slots.release(room)
+	if w.guessed && !f.mayGuess() {
+		if w.priority != needed {
+			return nil, errNoGuess
+		}
+		w.around = span{}
+	}
 	if w.priority != needed && !w.fresh {
 		marks = f.disk.read(w.object.id, w.span, p) // look again, because the wait may have been long
 	}
@@ -205,7 +228,10 @@ func (f *fetcher) claim(w want, firstPage int64, marks []byte) ([]*fetch, error)
 			for to-from < mostPages && unclaimed(from-1) {
 				from--
 			}
-			f.start(w, from, to-from)
+			started := f.start(w, from, to-from)
+			if w.guessed {
+				f.guesses.fetching(w.object.id, started.span, w.awaited())
+			}
 		}
 		found := f.find(w, page)
 		if len(fetches) == 0 || fetches[len(fetches)-1] != found {
@@ -235,9 +261,9 @@ func (f *fetcher) start(w want, firstPage, pages int64) *fetch {
 	for page := range pages {
 		f.pages[pageID{w.object.id, firstPage + page}] = next
 	}
-	f.slots.add(slotsFor(next.size()))
+	release := f.slots.occupy(w.object.id, w.priority, next.size())
 	f.running.Go(func() {
-		defer f.slots.add(-slotsFor(next.size()))
+		defer release()
 		f.run(next, w)
 	})
 	return next
@@ -292,6 +318,7 @@ func (f *fetcher) download(ctx context.Context, w want, p []byte, offset int64) 
 	switch {
 	case err == nil:
 		f.window.served()
+		f.link.observeStore(int64(len(p)), time.Since(began))
 		f.mu.Lock()
 		f.hedging.observe(int64(len(p)), time.Since(began))
 		f.mu.Unlock()

@@ -21,46 +21,15 @@ var prefetchStreams = [...]int{Soon: 256, Background: 32}
 // first, and neighbours in a layer share a request. It waits through faults of the
 // store as a read does. If the disk can keep nothing, a Background prefetch does nothing.
 func (c *Chain) Prefetch(ctx context.Context, name string, ranges []layer.Extent, priority Priority) error {
-	wants, err := c.plan(name, ranges, priority)
+	f, err := c.find(name)
 	if err != nil {
 		return err
 	}
-	return c.prefetch(ctx, wants, priority)
-}
-
-// mostWidened bounds the megabytes that one PrefetchAround fetches whole. In the page cache of a
-// database, each page may point to another one.
-const mostWidened = 32
-
-// aroundSize is the unit in which it fetches them. See journal/crowds-and-herds.md.
-const aroundSize = 2 << 20
-
-// PrefetchAround is a Prefetch with priority Soon that fetches whole units of aroundSize. A range of a VM's
-// memory points to small pieces of many files in its disk image, and the next ranges point to their neighbours.
-func (c *Chain) PrefetchAround(ctx context.Context, name string, r layer.Extent) error {
-	wants, err := c.plan(name, []layer.Extent{r}, Soon)
-	if err != nil {
-		return err
-	}
-	widened := map[pageID]bool{} // by their first pages
-	for i, w := range wants {
-		around := w.widened(aroundSize, w.object.size)
-		first := pageID{w.object.id, around.firstPage()}
-		hasRoom := widened[first] || len(widened)*aroundSize < mostWidened<<20
-		if hasRoom && slices.ContainsFunc(c.cache.disk.read(w.object.id, w.span, nil), isMissing) {
-			widened[first] = true
-			wants[i].around, wants[i].longest = around, aroundSize
-		}
-	}
-	return c.prefetch(ctx, wants, Soon)
+	return c.prefetch(ctx, c.plan(f, ranges, priority), priority)
 }
 
 // plan returns the requests for some ranges of a file, the most urgent first.
-func (c *Chain) plan(name string, ranges []layer.Extent, priority Priority) ([]want, error) {
-	f, err := c.find(name)
-	if err != nil {
-		return nil, err
-	}
+func (c *Chain) plan(f *file, ranges []layer.Extent, priority Priority) []want {
 	order := map[*layer.Chunk]int{}
 	for _, r := range ranges {
 		for piece := range f.image.Pieces(r.Offset, r.Length) {
@@ -84,7 +53,7 @@ func (c *Chain) plan(name string, ranges []layer.Extent, priority Priority) ([]w
 	for _, r := range ranked {
 		wants = append(wants, r.want)
 	}
-	return wants, nil
+	return wants
 }
 
 // PrefetchSums is Prefetch for the sums of all the chain's blocks, which are 0.4%
@@ -104,13 +73,17 @@ func (c *Chain) PrefetchSums(ctx context.Context, priority Priority) error {
 // hiddenBytes is enough for the hidden files of a layer, such as the list of a working set.
 const hiddenBytes = 64 << 10
 
-// RequestHidden starts to fetch the beginning of each layer, where its hidden files are stored, and does not
+// hiddenLayers is of how many layers they are fetched. The last version of a list is seldom deeper, and finding it there takes one more round trip.
+const hiddenLayers = 8
+
+// RequestHidden starts to fetch the beginning of the top layers, where their hidden files are stored, and does not
 // wait for that. If it is called before OpenChain, reading those files takes no round trip of its own.
 func (c *Cache) RequestHidden(ctx context.Context, hold layer.Source) {
 	s := c.newSource(hold)
-	for i, o := range s.objects {
+	for i, left := len(s.objects)-1, hiddenLayers; i >= 0 && left > 0; i-- {
 		// A smaller layer comes whole with its index.
-		if o.size > window {
+		if s.objects[i].size > window {
+			left--
 			_, _ = c.fetcher.begin(ctx, s.want(i, span{0, hiddenBytes}, Soon), nil) // a read fetches what is missing
 		}
 	}

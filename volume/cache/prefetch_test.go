@@ -22,10 +22,12 @@ func TestFetchingAroundScatteredPointersLeavesMostOfTheirLayerAlone(t *testing.T
 		layer.Input{Name: "memory", Size: all.Length, Data: bytes.NewReader(memory), Extents: []layer.Extent{all}, Whole: true})
 	check(t, err)
 	s.add(t, object)
-	chain, err := newCache(t, "", Options{}).OpenChain(t.Context(), s)
+	c := newCache(t, "", Options{})
+	chain, err := c.OpenChain(t.Context(), s)
 	check(t, err)
 
-	check(t, chain.PrefetchAround(t.Context(), "memory", all))
+	chain.Guess(t.Context(), "memory", all)
+	c.waitUntilIdle()
 	if fetched := s.fetched.Load(); fetched < mostWidened*mib || fetched > pages*mib/2 {
 		t.Errorf("%d KiB of memory have fetched %d MiB", all.Length>>10, fetched>>20)
 	}

@@ -138,7 +138,7 @@ func (c *Chain) decode(ctx context.Context, b batch) error {
 	if len(chunks) == 1 {
 		return c.layers.Read(ctx, chunks, use)
 	}
-	err := c.request(ctx, chunks, needed)
+	err := c.request(ctx, chunks)
 	if err != nil {
 		return err
 	}
@@ -151,9 +151,9 @@ func (c *Chain) decode(ctx context.Context, b batch) error {
 }
 
 // request starts to fetch those of some sorted chunks that the cache lacks, and does not wait for them.
-func (c *Chain) request(ctx context.Context, chunks []*layer.Chunk, priority Priority) error {
+func (c *Chain) request(ctx context.Context, chunks []*layer.Chunk) error {
 	for run := range layer.Runs(chunks, maxRun, 0) {
-		_, err := c.cache.fetcher.begin(ctx, c.wantRun(run, priority), nil)
+		_, err := c.cache.fetcher.begin(ctx, c.wantRun(run, needed), nil)
 		if err != nil {
 			return err
 		}

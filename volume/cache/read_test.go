@@ -3,6 +3,7 @@ package cache
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -252,7 +254,7 @@ func TestManyReadersOfAFailingStore(t *testing.T) {
 			pages += r.pages()
 		}
 		kept := c.decoded.size + c.fetcher.recentBytes
-		if kept > c.options.MemoryBytes || int64(len(c.fetcher.pages)) > pages || len(c.decoded.entries) != c.decoded.used.Len() || c.fetcher.slots.taken != 0 {
+		if kept > c.options.MemoryBytes || int64(len(c.fetcher.pages)) > pages || len(c.decoded.entries) != c.decoded.used.Len() || c.fetcher.slots.total.all.slots != 0 {
 			t.Errorf("a cache of %d has %d bytes, or has lost room", c.options.MemoryBytes, kept)
 		}
 	}
@@ -392,5 +394,28 @@ func TestHiddenFilesArriveWithTheIndexes(t *testing.T) {
 	})
 	if trips != 1 || !bytes.Equal(got, s.want[1:][:hiddenSize]) {
 		t.Errorf("the hidden file is wrong, or took %d round trips in a row", trips)
+	}
+}
+
+// BenchmarkOpeningADeepChain times what an agent computes to open 60 layers, of 512 scattered blocks each, and to describe them.
+func BenchmarkOpeningADeepChain(b *testing.B) {
+	const size = 256 * mib
+	s := &store{}
+	random := rand.New(rand.NewPCG(1, 0))
+	data := make([]byte, size)
+	for i := range 60 {
+		in := layer.Input{Name: "disk", Size: size, Data: bytes.NewReader(data), Whole: i == 0}
+		for _, number := range slices.Sorted(slices.Values(random.Perm(size / block)[:512])) {
+			binary.BigEndian.PutUint64(data[number*block:], random.Uint64())
+			in.Extents = append(in.Extents, layer.Extent{Offset: int64(number) * block, Length: block})
+		}
+		object, err := layer.Builder{NewScratch: scratchIn(b)}.Build(b.Context(), in)
+		check(b, err)
+		s.add(b, object)
+	}
+	for b.Loop() {
+		chain, err := layer.Open(b.Context(), s)
+		check(b, err)
+		chain.Usage()
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/layer"
-	"github.com/tidemark/tidemark/volume/cache"
 )
 
 // disks is the state of a volume's writable files.
@@ -39,8 +38,8 @@ func (p *Prefetcher) ReadingDisk(v *volume.Volume, file string, offset int64) {
 			go d.fill(chain, file, []layer.Extent{r.area()})
 		}
 		if reads == 1 {
-			d.report("fetching around a read", chain.Prefetch(d.ctx, file, []layer.Extent{r.extent()}, cache.Soon))
-		} else if !d.cores.isBusy() {
+			chain.Guess(d.ctx, file, r.extent())
+		} else if !chain.IsStrained() {
 			// The region is not pushed into the page cache, because a push could overwrite what the guest has just written.
 			d.report("decoding around a read", chain.Keep(d.ctx, file, r.extent().Offset, regionSize))
 		}

@@ -11,8 +11,8 @@ const (
 	maxFollowing = 256
 	// pushReach is how far on each side of a fault we look for other pages of the same chunk.
 	pushReach = 256 << 10
-	// A whole region of memory is pushed after this many faults in it, on an idle and on a busy
-	// host. Pushing a region costs about as much CPU as busyFaults faults do, so a busy host waits
+	// A whole region of memory is pushed after this many faults in it, on an idle and on a strained
+	// host. Pushing a region costs about as much CPU as busyFaults faults do, so a strained host waits
 	// for that many.
 	idleFaults = 4
 	busyFaults = 16
@@ -50,6 +50,9 @@ func (p *Prefetcher) Reading(image *volume.Image, offset int64) {
 	if m == nil {
 		return
 	}
+	if !m.isUsed.Load() {
+		m.use()
+	}
 	if !isClosed(m.opened) {
 		// The first reads can come before the chain is open, and they count like any others.
 		p.follow(func() {
@@ -62,16 +65,14 @@ func (p *Prefetcher) Reading(image *volume.Image, offset int64) {
 	if m.chain == nil || !m.claim(r) {
 		return
 	}
-	p.follow(func() {
-		m.report("fetching around a read", m.chain.PrefetchAround(m.ctx, r.file, r.extent()))
-	})
+	p.follow(func() { m.chain.Guess(m.ctx, r.file, r.extent()) })
 }
 
 // claim reports whether the caller should fetch a region. Such a guess must not compete with a working set that is still loading.
 func (m *memory) claim(r region) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.loading || m.fetched[r] {
+	if m.working.Load() > 0 || m.fetched[r] {
 		return false
 	}
 	m.fetched[r] = true
@@ -88,6 +89,7 @@ func (p *Prefetcher) Faulted(image *volume.Image, offset int64) {
 	if m == nil {
 		return
 	}
+	m.faulted.Add(1)
 	m.pushed.faulted(offset)
 	p.follow(func() {
 		m.report("pushing around a fault", m.pushAround(offset))
@@ -115,14 +117,14 @@ const beingPushed = -1
 // countFault counts a fault in a region, and reports whether the caller must now push the region.
 func (m *memory) countFault(r region) bool {
 	enough := idleFaults
-	if m.cores.isBusy() {
+	if m.chain.IsStrained() {
 		enough = busyFaults
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	// Faults are not counted while the working set is loading, because the VM is about to get those
 	// pages anyway.
-	if m.loading || m.faults[r] == beingPushed {
+	if m.working.Load() > 0 || m.faults[r] == beingPushed {
 		return false
 	}
 	m.faults[r]++

@@ -16,7 +16,7 @@ import (
 const (
 	// fillSteps is how many areas one fill fetches at once.
 	fillSteps = 4
-	// fillAfter is how long a memory file must have been open before it is filled. Many VMs
+	// fillAfter is how long a memory file must have been in use before it is filled. Many VMs
 	// end sooner, and those that start together need the store for their working sets first.
 	fillAfter = 5 * time.Second
 	// maxPostponement is how long a fill waits for a busy host to become idle. After that it runs
@@ -71,6 +71,7 @@ func (j *job) fill(chain *cache.Chain, name string, areas []layer.Extent) {
 	for step := range slices.Chunk(areas, 1) {
 		j.stages.yield(ctx, fillStage)
 		j.cores.await(ctx, deadline)
+		chain.AwaitRoom(ctx)
 		missing := chain.Missing(name, step)
 		filled := j.filled.Add(missing)
 		if filled > j.o.FillLimit || ctx.Err() != nil {

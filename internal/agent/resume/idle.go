@@ -19,10 +19,10 @@ const (
 	minIdle = 0.2
 )
 
-// An idleMeter tells whether the host has spare CPU time. If it has none, prefetching only slows
+// An IdleMeter tells whether the host has spare CPU time. If it has none, prefetching only slows
 // the VMs down, because the time that one VM spends waiting for the store is already used by
 // another.
-type idleMeter struct {
+type IdleMeter struct {
 	// read returns the idle seconds and the total seconds of the cores.
 	read func() (idle, total float64)
 
@@ -32,9 +32,12 @@ type idleMeter struct {
 	wasBusy     bool
 }
 
-// isBusy reports whether the host has been busy since the last measurement. If that was less than
+// NewIdleMeter returns a meter of the cores on which this process may run.
+func NewIdleMeter() *IdleMeter { return &IdleMeter{read: readCores} }
+
+// IsBusy reports whether the host has been busy since the last measurement. If that was less than
 // idleInterval ago, it repeats its last answer.
-func (m *idleMeter) isBusy() bool {
+func (m *IdleMeter) IsBusy() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if time.Since(m.readAt) < idleInterval {
@@ -49,8 +52,8 @@ func (m *idleMeter) isBusy() bool {
 }
 
 // await returns once the host is not busy, or at the deadline.
-func (m *idleMeter) await(ctx context.Context, deadline time.Time) {
-	for ctx.Err() == nil && time.Now().Before(deadline) && m.isBusy() {
+func (m *IdleMeter) await(ctx context.Context, deadline time.Time) {
+	for ctx.Err() == nil && time.Now().Before(deadline) && m.IsBusy() {
 		clock.Sleep(ctx, idleInterval)
 	}
 }

@@ -73,7 +73,7 @@ func (p *Prefetcher) Forget(v *volume.Volume) {
 }
 
 // Opened is called when a process opens one of a volume's own files, such as its state or a disk.
-// Every VMM does that, so this finds the VMM without the user naming it. Opened does not block.
+// Every VMM does that, so this finds the VMM without the user naming it, and loads its working set. Opened does not block.
 func (p *Prefetcher) Opened(v *volume.Volume, pid int) {
 	l := p.learnerOf(v)
 	if l == nil || pid == 0 {
@@ -82,6 +82,7 @@ func (p *Prefetcher) Opened(v *volume.Volume, pid int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.vmm == 0 && !l.candidates[pid] && len(l.candidates) < maxCandidates {
+		l.memory.use()
 		l.candidates[pid] = true
 		go l.watch(pid)
 	}

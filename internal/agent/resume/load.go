@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume/cache"
 )
@@ -25,9 +26,14 @@ const (
 	streams = 128
 )
 
-// maxPushDelay is how long a busy host delays pushing the second stage, to leave the cores to the
-// VMs that are starting.
-const maxPushDelay = time.Second
+const (
+	// maxPushDelay is how long a busy host delays pushing a stage, to leave the cores to the VMs that are starting.
+	maxPushDelay = 2 * time.Second
+	// hungryFaults is after how many faults it pushes the stage all the same. They have then cost about a quarter of what the push will.
+	hungryFaults = 128
+	// turnInterval is how often a stage that waits looks at the faults and the cores.
+	turnInterval = 10 * time.Millisecond
+)
 
 // open opens the chain, and reads the working set's list.
 func (m *memory) open() {
@@ -100,42 +106,104 @@ func (m *memory) endLoad() {
 	m.loadedAt = time.Now()
 }
 
-// load brings in the working set, one stage after another.
-func (m *memory) load() {
-	defer m.endLoad()
-	<-m.listed
-	m.pushed.forgetAll() // an earlier load may have been long ago
-	start := 0
-	for stage, end := range stageEnds {
-		end = min(end, len(m.set))
-		if start == end {
-			return
-		}
-		err := m.loadStage(stage, runsOf(m.set[start:end]))
-		if err != nil {
-			m.report("loading a working set", err)
-			return
-		}
-		start = end
+// stage returns the runs of one stage of the working set, which may have none.
+func (m *memory) stage(stage int) []layer.Extent {
+	if stage > lastStage {
+		return nil
 	}
+	start := 0
+	if stage > 0 {
+		start = stageEnds[stage-1]
+	}
+	return runsOf(m.set[min(start, len(m.set)):min(stageEnds[stage], len(m.set))])
 }
 
-// loadStage loads one stage of the working set. It always fetches the stage right away, which is
-// cheap and saves the VM from waiting for the store. Decoding and pushing cost four times as much,
-// so a busy host delays them for the second stage, and skips them for the last, whose pages are
-// then read on faults.
-func (m *memory) loadStage(stage int, ranges []layer.Extent) error {
+// load brings in the working set, one stage after another. Fetching runs one stage ahead of pushing,
+// because it costs a quarter of the CPU and saves the VM from waiting for the store.
+func (m *memory) load() error {
+	defer m.endLoad()
+	if len(m.set) == 0 {
+		return nil
+	}
+	defer m.countAsLoader()()
+	m.pushed.forgetAll() // an earlier load may have been long ago
+	var fetching errgroup.Group
+	fetching.SetLimit(1)
+	fetching.Go(func() error { return m.fetchStage(0) })
+	for stage := 0; len(m.stage(stage)) > 0; stage++ {
+		isDue := m.awaitTurn(stage)
+		if !isDue {
+			break
+		}
+		pushed := make(chan error, 1)
+		go func() { pushed <- m.pushStage(stage) }()
+		fetching.Go(func() error { return m.fetchStage(stage + 1) })
+		if err := <-pushed; err != nil {
+			return err
+		}
+	}
+	return fetching.Wait()
+}
+
+// awaitTurn reports whether to push a stage. A busy host waits until its VMs show by their faults that they have
+// got that far. After a while it pushes the stage anyway, unless it is the last, whose pages are then read on faults.
+func (m *memory) awaitTurn(stage int) (isDue bool) {
+	hungryAt := m.faulted.Load() + hungryFaults
+	deadline := time.Now().Add(maxPushDelay)
+	for stage > 0 && m.cores.IsBusy() && m.faulted.Load() < hungryAt {
+		if time.Now().After(deadline) {
+			return stage < lastStage
+		}
+		if !clock.Sleep(m.ctx, turnInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *memory) fetchStage(stage int) error {
+	return m.inStage(stage, func(ranges []layer.Extent) error {
+		return m.chain.Prefetch(m.ctx, m.image.Name(), ranges, cache.Soon)
+	})
+}
+
+func (m *memory) pushStage(stage int) error { return m.inStage(stage, m.push) }
+
+// inStage does some work on a stage, after that on the earlier stages of all working sets.
+func (m *memory) inStage(stage int, work func([]layer.Extent) error) error {
+	ranges := m.stage(stage)
+	if len(ranges) == 0 {
+		return nil
+	}
+	m.working.Add(1)
+	defer m.working.Add(-1)
 	leave := m.stages.enter(stage)
 	defer leave()
 	m.stages.yield(m.ctx, stage)
-	if stage > 0 && m.cores.isBusy() {
-		err := m.chain.Prefetch(m.ctx, m.image.Name(), ranges, cache.Soon)
-		if err != nil || stage == lastStage {
-			return err
+	return work(ranges)
+}
+
+// countAsLoader lets relatives know that this file's layers are being decoded, until end is called.
+func (m *memory) countAsLoader() (end func()) {
+	count := func(change int) {
+		m.Prefetcher.mu.Lock()
+		defer m.Prefetcher.mu.Unlock()
+		for _, l := range m.chain.Chain() {
+			m.loaders[l.Id] += change
+			if m.loaders[l.Id] == 0 {
+				delete(m.loaders, l.Id)
+			}
 		}
-		m.cores.await(m.ctx, time.Now().Add(maxPushDelay))
 	}
-	return m.push(ranges)
+	count(1)
+	return func() { count(-1) }
+}
+
+// hasRelatives reports whether several working sets are being loaded from a chunk's layer.
+func (m *memory) hasRelatives(chunk *layer.Chunk) bool {
+	m.Prefetcher.mu.Lock()
+	defer m.Prefetcher.mu.Unlock()
+	return m.loaders[m.chain.Chain()[chunk.Layer()].Id] > 1
 }
 
 // push fetches some ranges of the memory file, the earlier ones first, and puts them into the page cache.
@@ -217,8 +285,12 @@ func (m *memory) loadRun(ctx context.Context, p *plan, run []*layer.Chunk) error
 	defer giveBack()
 	timer := time.AfterFunc(maxYield, giveBack)
 	defer timer.Stop()
+	decode := m.chain.Layers().Read
+	if m.hasRelatives(run[0]) {
+		decode = m.chain.DecodeShared
+	}
 	return m.pushBatch(func(b *batch) error {
-		return m.chain.Layers().Read(ctx, run, func(chunk *layer.Chunk, data []byte) error {
+		return decode(ctx, run, func(chunk *layer.Chunk, data []byte) error {
 			return addPieces(b, p.pieces[chunk], data)
 		})
 	})

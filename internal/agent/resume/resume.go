@@ -40,7 +40,9 @@ type Options struct {
 	FillRate int64
 	// FillLimit is the most bytes that are filled for one memory file, or for the disks of one volume.
 	FillLimit int64
-	Log       *slog.Logger
+	// Cores says whether the host has any to spare.
+	Cores *IdleMeter
+	Log   *slog.Logger
 }
 
 // A Prefetcher works for all the volumes of a host. It is safe for concurrent use.
@@ -48,7 +50,7 @@ type Prefetcher struct {
 	o      Options
 	stages *stages
 	budget *budget
-	cores  *idleMeter
+	cores  *IdleMeter
 	// These are semaphores. decoding limits the goroutines that decode working sets, and following
 	// limits those that prefetch after a read or a fault.
 	decoding  *semaphore.Weighted
@@ -58,6 +60,8 @@ type Prefetcher struct {
 	images   map[*volume.Image]*memory
 	learners map[*volume.Volume]*learner
 	disks    map[*volume.Volume]*disks
+	// loaders counts, for each layer, the memory files that have it and whose working sets are being loaded.
+	loaders map[string]int
 }
 
 // A job is the prefetching for one memory file, or for the disks of one volume.
@@ -92,6 +96,11 @@ type memory struct {
 	// ownDecoding keeps this file's decoding to half of the cores. Its VMM is starting meanwhile, at a lower priority than ours.
 	ownDecoding *semaphore.Weighted
 
+	// isUsed is set once a process has shown interest in the file. Until then nothing is decoded or filled.
+	isUsed atomic.Bool
+	// working counts the stages that are being fetched or pushed, and faulted counts all faults.
+	working, faulted atomic.Int64
+
 	mu       sync.Mutex
 	loading  bool
 	loadedAt time.Time
@@ -105,19 +114,20 @@ func New(o Options) *Prefetcher {
 		o:         o,
 		stages:    newStages(),
 		budget:    newBudget(o.FillRate),
-		cores:     &idleMeter{read: readCores},
+		cores:     o.Cores,
 		decoding:  semaphore.NewWeighted(coreCount()),
 		following: make(chan struct{}, maxFollowing),
 		images:    map[*volume.Image]*memory{},
 		learners:  map[*volume.Volume]*learner{},
 		disks:     map[*volume.Volume]*disks{},
+		loaders:   map[string]int{},
 	}
 }
 
 func coreCount() int64 { return int64(min(runtime.GOMAXPROCS(0), runtime.NumCPU())) }
 
-// Start begins to load the working set of a volume that has just been opened, and
-// then to fill the cache. It returns at once.
+// Start fetches what a volume that has just been opened needs first, and returns at once.
+// The rest waits until a process uses the volume, since many are opened only to be saved or inspected.
 func (p *Prefetcher) Start(v *volume.Volume) {
 	p.WatchDisks(v)
 	if v.Mapped() == nil {
@@ -127,17 +137,28 @@ func (p *Prefetcher) Start(v *volume.Volume) {
 	defer p.mu.Unlock()
 	m, isNew := p.memoryOf(v.Mapped())
 	p.learners[v] = newLearner(m, v)
+	if isNew {
+		go func() {
+			p.cores.IsBusy() // this starts a new measuring period
+			m.open()
+			m.report("fetching a working set", m.fetchStage(0))
+		}()
+	}
+}
+
+// use loads the working set, unless that was just done, and after the first time fills the cache. It returns at once.
+func (m *memory) use() {
+	wasUsed := m.isUsed.Swap(true)
 	mustLoad := m.beginLoad()
-	if !mustLoad {
+	if !mustLoad && wasUsed {
 		return
 	}
 	go func() {
-		p.cores.isBusy() // this starts a new measuring period
-		if isNew {
-			m.open()
+		<-m.listed
+		if mustLoad {
+			m.report("loading a working set", m.load())
 		}
-		m.load()
-		if isNew {
+		if !wasUsed {
 			m.fillMemory()
 		}
 	}()
@@ -158,6 +179,7 @@ func (p *Prefetcher) Adopt(image *volume.Image) {
 	defer p.mu.Unlock()
 	m, isNew := p.memoryOf(image)
 	if isNew {
+		m.isUsed.Store(true)
 		go func() {
 			m.open()
 			m.fillMemory()

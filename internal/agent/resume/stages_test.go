@@ -45,7 +45,7 @@ func TestAFillWaitsForIdleCoresUntilItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		const busyFor = 5.0 // seconds
-		m := &idleMeter{read: func() (idle, total float64) {
+		m := &IdleMeter{read: func() (idle, total float64) {
 			total = time.Since(began).Seconds() + 1
 			return max(0, total-1-busyFor), total
 		}}

@@ -1,0 +1,177 @@
+package cache
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/layer"
+)
+
+func always() bool { return true }
+
+// readScattered reads one chunk in each megabyte, guessing around it as an agent does, and returns what was fetched.
+func (s *store) readScattered(t *testing.T, c *Cache) (fetched int64) {
+	chain, err := c.OpenChain(t.Context(), s)
+	check(t, err)
+	s.fetched.Store(0)
+	for _, number := range rand.New(rand.NewPCG(1, 0)).Perm(len(s.want) / mib) {
+		at := int64(number) * mib
+		chain.Guess(t.Context(), "disk", layer.Extent{Offset: at, Length: mib})
+		check(t, s.read(t, chain.File(t.Context(), "disk"), at, layer.ChunkSize))
+	}
+	c.waitUntilIdle()
+	return s.fetched.Load()
+}
+
+func TestAStrainedHostStopsGuessesThatGoUnused(t *testing.T) {
+	const size = 48 * mib
+	const needed = size / mib * layer.ChunkSize
+	s := newStore(t, size, 1)
+	for name, c := range map[string]struct {
+		options     Options
+		slowsDown   bool
+		least, most int64
+	}{
+		"idle":        {Options{}, false, size * 9 / 10, size},
+		"busy cores":  {Options{IsBusy: always}, false, needed, 2*needed + maxCredit},
+		"a full link": {Options{NoHedging: true}, true, needed, size / 4},
+		"small cache": {Options{DiskBytes: 6 * mib}, false, needed, size / 3},
+	} {
+		dir := t.TempDir()
+		synctest.Test(t, func(t *testing.T) {
+			s.requests.Store(0)
+			s.before = func(ctx context.Context) error {
+				if c.slowsDown && s.requests.Load() > 1 {
+					time.Sleep(10 * roundTrip)
+				}
+				return delayed(ctx)
+			}
+			if fetched := s.readScattered(t, newCache(t, dir, c.options)); fetched < c.least || fetched > c.most {
+				t.Errorf("%s: reading %d KiB fetched %d", name, needed>>10, fetched>>10)
+			}
+		})
+	}
+}
+
+func TestAStrainedHostStillReadsAheadOfAReaderThatUsesIt(t *testing.T) {
+	const size, step = 32 * mib, 128 << 10
+	s := newStore(t, size, 1)
+	trips := s.roundTrips(t, func(t *testing.T) {
+		_, f := s.open(t, Options{IsBusy: always})
+		for at := int64(0); at < size; at += step {
+			check(t, s.read(t, f, at, step))
+		}
+	})
+	if trips > size/step/8 {
+		t.Errorf("%d reads took %d round trips", size/step, trips)
+	}
+}
+
+func TestStragglersDoNotFillALinkAndAQueueDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l link
+		for i := range 100 {
+			took := roundTrip
+			if i%5 == 4 {
+				took = time.Second
+			}
+			l.observeStore(mib, took)
+		}
+		if l.wasFull(time.Minute) {
+			t.Error("a straggler in five filled the link")
+		}
+		for range 10 {
+			l.observeStore(mib, 10*roundTrip)
+		}
+		if !l.isFull() {
+			t.Error("ten late requests in a row did not")
+		}
+		time.Sleep(fullFor)
+		if l.isFull() {
+			t.Error("an idle link stays full")
+		}
+	})
+}
+
+// renamed returns the same bytes as other layers.
+func (s *store) renamed(prefix string) *store {
+	other := &store{objects: s.objects, want: s.want}
+	for _, l := range s.layers {
+		other.layers = append(other.layers, &api.Layer{Id: prefix + l.Id, Spec: l.Spec})
+	}
+	return other
+}
+
+func TestAStalledLayerHoldsUpNoReadOrPrefetchOfAnother(t *testing.T) {
+	sick := newStore(t, 80*mib, 1)
+	well := sick.renamed("well")
+	synctest.Test(t, func(t *testing.T) {
+		c := newCache(t, "", Options{NoHedging: true, IsBusy: always, ReadAhead: -1})
+		stalled, err := c.OpenChain(t.Context(), sick)
+		check(t, err)
+		sick.before = func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }
+		go stalled.Prefetch(t.Context(), "disk", []layer.Extent{{Length: 16 * mib}}, Soon)
+		synctest.Wait()
+		for at := int64(16 * mib); at < 80*mib; at += 16 * block {
+			go stalled.ReadAt(t.Context(), "disk", make([]byte, block), at)
+		}
+		time.Sleep(stallTime + time.Millisecond)
+
+		well.before = delayed
+		began := time.Now()
+		chain, err := c.OpenChain(t.Context(), well)
+		check(t, err)
+		check(t, well.read(t, chain.File(t.Context(), "disk"), 40*mib, block))
+		check(t, chain.Prefetch(t.Context(), "disk", []layer.Extent{{Length: 16 * mib}}, Soon))
+		if took := time.Since(began); took != 3*roundTrip {
+			t.Errorf("an open, a read and a prefetch took %v", took)
+		}
+	})
+}
+
+func TestRelativesDecodeAChunkOnce(t *testing.T) {
+	s := newStore(t, 4*mib, 1)
+	synctest.Test(t, func(t *testing.T) {
+		// With nothing kept of what is fetched, a second decoding would need a second request.
+		c := newCache(t, "", Options{NoHedging: true})
+		c.fetcher.recentLimit = 0
+		var relatives []*Chain
+		for range 8 {
+			chain, err := c.OpenChain(t.Context(), s)
+			check(t, err)
+			relatives = append(relatives, chain)
+		}
+		s.before = delayed
+		s.fetched.Store(0)
+		var running sync.WaitGroup
+		for i, chain := range relatives {
+			time.Sleep(roundTrip / 3)
+			running.Go(func() {
+				offsets := map[*layer.Chunk]int64{}
+				var chunks []*layer.Chunk
+				for piece := range chain.Layers().Image("disk").Pieces(0, 4*mib) {
+					offsets[piece.Chunk] = piece.Offset
+					chunks = append(chunks, piece.Chunk)
+				}
+				got := make([]byte, 4*mib)
+				err := chain.DecodeShared(t.Context(), chunks, func(chunk *layer.Chunk, data []byte) error {
+					copy(got[offsets[chunk]:], data)
+					return nil
+				})
+				if err != nil || !slices.Equal(got, s.want) {
+					t.Errorf("relative %d got wrong bytes, or %v", i, err)
+				}
+			})
+		}
+		running.Wait()
+		if s.fetched.Load() != 4*mib {
+			t.Errorf("eight relatives fetched %d bytes", s.fetched.Load())
+		}
+	})
+}
