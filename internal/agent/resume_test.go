@@ -95,9 +95,9 @@ func TestAnOpenWithNoVMFetchesOnlyWhatWakesOneAndPushesNothing(t *testing.T) {
 	h := w.startHost()
 	h.open("vm", snapshot)
 	vm := w.mapMemory(h.Path("vm", "memory"))
-	w.eventually("the first stage is fetched", func() bool { return h.cachedBytes() >= 4*mib })
+	w.eventually("the first stage is fetched", func() bool { return h.cachedBytes() >= 6*mib })
 	time.Sleep(moment)
-	if h.cachedBytes() > 6*mib || vm.isCached(0) {
+	if h.cachedBytes() > 8*mib || vm.isCached(0) {
 		t.Errorf("the cache has %d bytes, or a page was pushed", h.cachedBytes())
 	}
 	_, err := os.ReadFile(h.Path("vm", "state"))

@@ -26,8 +26,8 @@ const (
 	maxRemembered = 8 << 10
 	// guessPatience is how long a guess waits for its turn. After that its reader has moved on.
 	guessPatience = time.Second
-	// calmPeriod is how long the link must have had room before guesses are free, and background work begins.
-	calmPeriod = 3 * time.Second
+	// roomInterval is how often background work looks whether there is room for it.
+	roomInterval = 250 * time.Millisecond
 )
 
 type windowID struct {
@@ -93,8 +93,7 @@ func (g *guesses) reading(object objectID, s span) {
 // isStrained reports whether a guess would take something that readers need.
 func (f *fetcher) isStrained() bool { return f.lacksRoom() || f.isBusy() }
 
-// lacksRoom stays true for a while after the link was full. Otherwise guesses would fill it again at once, and keep every read late.
-func (f *fetcher) lacksRoom() bool { return f.link.wasFull(calmPeriod) || f.disk.isCrowded() }
+func (f *fetcher) lacksRoom() bool { return f.link.isTight() || f.disk.isCrowded() }
 
 func (f *fetcher) mayGuess() bool { return f.guesses.hasCredit() || !f.isStrained() }
 
@@ -112,7 +111,7 @@ func (c *Cache) guess(ctx context.Context, wants []want) {
 }
 
 // A range of a VM's memory points to small pieces of many files in its disk image, and the next ranges point to their
-// neighbours. So Guess fetches the pieces of other files in whole units of aroundSize. See journal/crowds-and-herds.md.
+// neighbours. So on a host that is not strained, Guess fetches whole units of aroundSize. See journal/crowds-and-herds.md.
 const aroundSize = 2 << 20
 
 // mostWidened bounds the megabytes that one Guess fetches whole. In the page cache of a database, each page may point to another one.
@@ -127,25 +126,19 @@ func (c *Chain) Guess(ctx context.Context, name string, r layer.Extent) {
 	}
 	wants := c.plan(f, []layer.Extent{r}, Soon)
 	if !c.cache.fetcher.isStrained() {
-		c.widenPointers(wants, f, r)
+		c.widen(wants)
 	}
 	c.cache.guess(ctx, wants)
 }
 
-// widenPointers widens the wants for the layers that a range of a file points to.
-func (c *Chain) widenPointers(wants []want, f *file, r layer.Extent) {
-	isPointedTo := make([]bool, len(c.objects))
-	for piece := range f.image.Pieces(r.Offset, r.Length) {
-		if piece.Chunk != nil && piece.Chunk.Layer() != piece.Layer {
-			isPointedTo[piece.Chunk.Layer()] = true
-		}
-	}
+// widen makes some wants fetch whole units of aroundSize, up to mostWidened.
+func (c *Chain) widen(wants []want) {
 	widened := map[pageID]bool{} // by their first pages
 	for i, w := range wants {
 		around := w.widened(aroundSize, w.object.size)
 		first := pageID{w.object.id, around.firstPage()}
 		hasRoom := widened[first] || len(widened)*aroundSize < mostWidened<<20
-		if hasRoom && isPointedTo[w.object.place] && slices.ContainsFunc(c.cache.disk.read(w.object.id, w.span, nil), isMissing) {
+		if hasRoom && slices.ContainsFunc(c.cache.disk.read(w.object.id, w.span, nil), isMissing) {
 			widened[first] = true
 			wants[i].around, wants[i].longest = around, aroundSize
 		}
@@ -156,7 +149,7 @@ func (c *Chain) widenPointers(wants []want, f *file, r layer.Extent) {
 // Work that nobody waits for should call it before each step.
 func (c *Chain) AwaitRoom(ctx context.Context) {
 	for ctx.Err() == nil && c.cache.fetcher.lacksRoom() {
-		clock.Sleep(ctx, calmPeriod/8)
+		clock.Sleep(ctx, roomInterval)
 	}
 }
 

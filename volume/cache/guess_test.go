@@ -83,7 +83,7 @@ func TestStragglersDoNotFillALinkAndAQueueDoes(t *testing.T) {
 			}
 			l.observeStore(mib, took)
 		}
-		if l.wasFull(time.Minute) {
+		if l.isTight() {
 			t.Error("a straggler in five filled the link")
 		}
 		for range 10 {
@@ -92,9 +92,13 @@ func TestStragglersDoNotFillALinkAndAQueueDoes(t *testing.T) {
 		if !l.isFull() {
 			t.Error("ten late requests in a row did not")
 		}
-		time.Sleep(fullFor)
-		if l.isFull() {
-			t.Error("an idle link stays full")
+		time.Sleep(10 * roundTrip)
+		if l.isFull() || !l.isTight() {
+			t.Error("an idle link stays full, or is at once free for guesses")
+		}
+		time.Sleep(time.Second)
+		if l.isTight() {
+			t.Error("a short burst keeps guesses away for long")
 		}
 	})
 }

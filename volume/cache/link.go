@@ -16,8 +16,11 @@ const (
 	quickestLife = 5 * time.Minute
 	// Each request has a weight of one in latenessWeight, so the stragglers of a healthy store do not add up to half.
 	latenessWeight = 8
-	// fullFor is how long a late request says that the link is full, unless it took longer than that itself.
-	fullFor = time.Second
+	// The link counts as tight for tightFactor times as long as it has been full, but for no more than longestTight from then.
+	// If guesses were free as soon as it had room, they would fill it again, and keep every read late. If they always
+	// waited that long, the working set of a lone VM would keep them from its first command.
+	tightFactor  = 4
+	longestTight = 3 * time.Second
 )
 
 // A link tells from the times of requests whether more of them would only delay the others.
@@ -27,6 +30,7 @@ type link struct {
 	quickestAt time.Time
 	lateness   float64 // the moving share of requests that were late
 	fullUntil  time.Time
+	tightUntil time.Time
 }
 
 // observeStore takes the time of a request that the store has served.
@@ -48,18 +52,26 @@ func (l *link) observe(size int64, took time.Duration) {
 		late = 1
 	}
 	l.lateness += (late - l.lateness) / latenessWeight
-	if l.lateness > 0.5 {
-		l.fullUntil = time.Now().Add(max(fullFor, took))
-	} else if time.Now().Before(l.fullUntil) {
-		l.fullUntil = time.Now()
+	now := time.Now()
+	if l.lateness <= 0.5 {
+		l.fullUntil = now
+		return
 	}
+	// The requests that are under way will take about as long.
+	added := max(0, took-max(0, l.fullUntil.Sub(now)))
+	l.fullUntil = now.Add(max(took, l.fullUntil.Sub(now)))
+	l.tightUntil = now.Add(min(max(0, l.tightUntil.Sub(now))+tightFactor*added, took+longestTight))
 }
 
-// wasFull reports whether the link is full, or has been within so long.
-func (l *link) wasFull(within time.Duration) bool {
+func (l *link) isFull() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return time.Since(l.fullUntil) < within
+	return time.Now().Before(l.fullUntil)
 }
 
-func (l *link) isFull() bool { return l.wasFull(0) }
+// isTight reports whether the link is full, or has lately been.
+func (l *link) isTight() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Now().Before(l.tightUntil)
+}

@@ -128,8 +128,6 @@ func (m *memory) load() error {
 	defer m.countAsLoader()()
 	m.pushed.forgetAll() // an earlier load may have been long ago
 	var fetching errgroup.Group
-	fetching.SetLimit(1)
-	fetching.Go(func() error { return m.fetchStage(0) })
 	for stage := 0; len(m.stage(stage)) > 0; stage++ {
 		isDue := m.awaitTurn(stage)
 		if !isDue {
@@ -169,7 +167,7 @@ func (m *memory) fetchStage(stage int) error {
 
 func (m *memory) pushStage(stage int) error { return m.inStage(stage, m.push) }
 
-// inStage does some work on a stage, after that on the earlier stages of all working sets.
+// inStage does some work on a stage. On a strained host, that on the earlier stages of all working sets comes first.
 func (m *memory) inStage(stage int, work func([]layer.Extent) error) error {
 	ranges := m.stage(stage)
 	if len(ranges) == 0 {
@@ -179,7 +177,9 @@ func (m *memory) inStage(stage int, work func([]layer.Extent) error) error {
 	defer m.working.Add(-1)
 	leave := m.stages.enter(stage)
 	defer leave()
-	m.stages.yield(m.ctx, stage)
+	if m.chain.IsStrained() {
+		m.stages.yield(m.ctx, stage)
+	}
 	return work(ranges)
 }
 

@@ -7,8 +7,8 @@ import (
 )
 
 // stageEnds divides a working set into stages, by the index at which each stage ends. A VM wakes up with
-// the first 4 MiB, or with the first 24 if the set is not exact. The first 48 MiB are what it needs to run a command.
-var stageEnds = [...]int{1024, 6144, 12288, maxPages}
+// the first 6 MiB, or with the first 24 if the set is not exact. The first 48 MiB are what it needs to run a command.
+var stageEnds = [...]int{1536, 6144, 12288, maxPages}
 
 const (
 	lastStage = len(stageEnds) - 1

@@ -75,7 +75,7 @@ func TestWhenASetIsStale(t *testing.T) {
 	}{
 		{"the same pages", pagesFrom(0, 3000), true},
 		{"a few new pages", pagesFrom(50000, 20), true},
-		{"another order within a stage", slices.Concat(pagesFrom(0, 1024), pagesFrom(3000, 1000), pagesFrom(1024, 1000)), true},
+		{"another order within a stage", slices.Concat(pagesFrom(0, 1536), pagesFrom(3000, 1000), pagesFrom(1536, 1000)), true},
 		{"other pages with which it wakes up", pagesFrom(2000, 500), false},
 		{"many new pages", pagesFrom(50000, 500), false},
 		{"late pages that are now needed first", pagesFrom(15000, 500), false},
