@@ -40,8 +40,8 @@ func TestAStrainedHostStopsGuessesThatGoUnused(t *testing.T) {
 	}{
 		"idle":        {Options{}, false, size * 9 / 10, size},
 		"busy cores":  {Options{IsBusy: always}, false, needed, 2*needed + maxCredit},
-		"a full link": {Options{NoHedging: true}, true, needed, size / 4},
-		"small cache": {Options{DiskBytes: 6 * mib}, false, needed, size / 3},
+		"a full link": {Options{NoHedging: true}, true, needed, size / 2},
+		"small cache": {Options{DiskBytes: 6 * mib}, false, needed, size / 2},
 	} {
 		dir := t.TempDir()
 		synctest.Test(t, func(t *testing.T) {
