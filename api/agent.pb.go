@@ -232,8 +232,8 @@ type OpenVolumeRequest struct {
 	// CreateSandbox. That takes half as long as the two calls. This field and the next may be left out if the grant has them.
 	Source string `protobuf:"bytes,40,opt,name=source,proto3" json:"source,omitempty"`
 	TtlMs  int64  `protobuf:"varint,41,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // only with `source`; as in CreateSandboxRequest
-	// Answers only once the place is promised. After `unavailable`, the volume may be open, so repeat the call or close it.
-	// For why it is off, see --durable in internal/cli/volume_open.go.
+	// Every answered open is promised. With this, a repeat of the call fails if the place has ended since, which takes one
+	// more call to the nodes. After `unavailable`, the volume may be open, so repeat the call or close it.
 	Durable       bool `protobuf:"varint,160,opt,name=durable,proto3" json:"durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

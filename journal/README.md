@@ -232,6 +232,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](bugs/README
 - [How the benchmark measures](benchmark-method.md)
 - [A benchmark that can show ten times the capacity](cheap-benchmark.md)
 - [Documents that a newcomer can use](documents.md)
+- [The first ten minutes](first-ten-minutes.md)
 
 ## Older names
 

@@ -4,14 +4,12 @@ import (
 	"context"
 	"iter"
 	"math"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
 func init() {
@@ -25,7 +23,7 @@ func listCommand(name string) *cobra.Command {
 		Short: "List snapshots, with their sizes and names",
 		Long: `List shows snapshots shard by shard. A size is that of the whole chain, so a layer
 that several snapshots share counts in each. Without --namespace, a user sees all of
-their namespaces, and anybody else sees "default".
+their namespaces. Anybody else sees "default", or all with --all-namespaces.
 
 "tidemark ls" and "tidemark snapshot list" are the same, but "ls --deleted" shows
 deleted sandboxes too. The timeout is for each page of snapshots.`,
@@ -35,14 +33,15 @@ deleted sandboxes too. The timeout is for each page of snapshots.`,
 	}
 	query := addQueryFlags(cmd)
 	cmd.Flags().BoolVar(&query.Trashed, "deleted", false, "list the trash instead: the deleted snapshots that undelete can bring back")
+	choice := addNamespaceChoice(cmd)
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		names, err := r.namesOf(ctx, "")
 		if err != nil {
 			return err
 		}
 		namespaces := []string{query.Namespace}
-		if !cmd.Flags().Changed("namespace") && r.who != nil && r.who.Role == certs.User {
-			namespaces, err = r.ownNamespaces(ctx, query.Trashed)
+		if !cmd.Flags().Changed("namespace") {
+			namespaces, err = choice.namespaces(ctx, r, query.Trashed)
 			if err != nil {
 				return err
 			}
@@ -66,36 +65,6 @@ deleted sandboxes too. The timeout is for each page of snapshots.`,
 		return nil
 	})
 	return cmd
-}
-
-// ownNamespaces returns those that a user may write, or else those that they may read.
-func (r *remote) ownNamespaces(ctx context.Context, trashed bool) ([]string, error) {
-	scope := r.who.Namespaces
-	if len(scope) == 0 {
-		scope = r.who.ReadOnly
-	}
-	var namespaces []string
-	for _, entry := range scope {
-		prefix, isPattern := strings.CutSuffix(entry, "*")
-		if !isPattern {
-			namespaces = append(namespaces, entry)
-			continue
-		}
-		listings := []iter.Seq2[*api.Namespace, error]{r.NamespacesWithSnapshots(ctx, prefix)} // A deleted sandbox counts as a snapshot.
-		if trashed {
-			listings = append(listings, r.NamespacesWithTrash(ctx, prefix))
-		}
-		for _, listing := range listings {
-			for namespace, err := range listing {
-				if err != nil {
-					return nil, err
-				}
-				namespaces = append(namespaces, namespace.Name)
-			}
-		}
-	}
-	slices.Sort(namespaces)
-	return slices.Compact(namespaces), nil
 }
 
 func (r *remote) listSnapshots(ctx context.Context, query client.Query, names map[string][]string) error {

@@ -19,7 +19,7 @@ func addSavingFlags(cmd *cobra.Command, req *api.CheckpointVolumeRequest) func(n
 	// are no VM's. See journal/operators-mistakes.md and
 	// journal/bugs/a-state-of-another-name-was-paired-with-a-newer-disk.md.
 	flags.BoolVar(&req.AsIs, "as-is", false, "take a VM's memory and state as they are, because you have made them match the disks")
-	flags.StringVar(&req.Namespace, "namespace", "", `where to list it (default "default")`)
+	flags.StringVar(&req.Namespace, "namespace", "", `where to list it (default: its sandbox's or its grant's, or else "default", whatever it was opened from)`)
 	flags.StringToStringVar(&req.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
 	ttl := addTTLFlag(cmd)
 	firecracker := &api.Firecracker{}

@@ -34,13 +34,14 @@ type Node struct {
 	// since a cluster cannot change to TLS in place. The gain is not one that was measured. In two profiles, TLS
 	// and its checks took 2.6% and 2.8% of the nodes' CPU. See journal/security.md.
 	Credential string `toml:"credential,omitempty"`
-	// MasterKey is the file from `tidemark keys add`, which has the same keys on every node. If it
-	// is not set, the bucket has all that is needed to decrypt the layers in it.
-	//
-	// With it, a copy of the bucket reveals no encrypted layer. Neither that gain nor its cost was measured. It is
-	// off because the operator must make the file and keep it safe: if it is lost, so is every snapshot. Set it
-	// for anything but a trial, once the file has a copy elsewhere. See journal/encryption-keys.md.
+	// MasterKey is the file from `tidemark keys add`, which has the same keys on every node. With it, a
+	// copy of the bucket reveals no encrypted layer. If it is lost, so is every snapshot.
 	MasterKey string `toml:"master_key,omitempty"`
+	// WithoutMasterKey lets a node with no credential found a repository that has no master key.
+	//
+	// There is then no file to keep safe, which is not a gain that was measured. It is off because whoever can read the
+	// bucket could read every snapshot. Set it only for a trial, or for data that is public. See journal/first-ten-minutes.md.
+	WithoutMasterKey bool `toml:"without_master_key,omitempty"`
 	// Aliases are more host names that a node with no credential answers to, such as a load balancer's.
 	//
 	// They let clients reach the node under another name, which is not a gain that was measured. There are none by
@@ -361,6 +362,8 @@ func (n *Node) complete() error {
 		return errors.New(`wait_for_store: "never" could lose holds, and no longer exists; delete that line on every node, and start them again`)
 	case !slices.Contains([]string{"", WaitAlways, WaitOthers}, n.WaitForStore):
 		return fmt.Errorf("wait_for_store: use %q or %q, or leave it out", WaitAlways, WaitOthers)
+	case n.WithoutMasterKey && (n.MasterKey != "" || n.Credential != ""):
+		return errors.New("without_master_key: remove it; it is only for a node that has neither master_key nor credential")
 	case n.Dir == "":
 		return fmt.Errorf("dir: name a directory for this node's replicas")
 	case n.Shards < 1 || n.Shards > ids.MaxShards:

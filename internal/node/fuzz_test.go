@@ -159,6 +159,7 @@ func startNode(f *testing.F) *target {
 	c.Dir = f.TempDir()
 	c.Shards = 2
 	c.CacheMiB = 32
+	c.WithoutMasterKey = true
 	c.Testing.Filler = true
 	c.Stores = []config.Store{localtest.Bucket(f)}
 	path := filepath.Join(f.TempDir(), "node.toml")

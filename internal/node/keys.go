@@ -14,7 +14,7 @@ import (
 func (n *node) openKeyring(ctx context.Context) error {
 	options := keyring.Options{
 		Bucket: n.layers, MasterFile: n.config.MasterKey, CacheFile: keyring.FileIn(n.config.Dir), Log: n.log,
-		FoundsOnlyWithMaster: n.config.Credential != "",
+		FoundsOnlyWithMaster: !n.config.WithoutMasterKey,
 	}
 	err := askStore(ctx, n.log, func(ctx context.Context) (err error) {
 		n.keys, err = keyring.Open(ctx, options)
@@ -26,15 +26,14 @@ func (n *node) openKeyring(ctx context.Context) error {
 	return err
 }
 
-// reportNoMasterKey logs that there is no master key. It reports that as a problem only on a node
-// that has a credential. Any other node gives a layer's key to whoever asks, so its operator has
-// chosen to keep no secrets.
+// reportNoMasterKey logs that there is no master key. That is a problem too, unless the operator has chosen it.
 func (n *node) reportNoMasterKey() {
 	const what = "the node has no master key, so whoever can read the bucket can read every snapshot and forge API keys"
 	n.log.Warn(what + "; see docs/how-to/encryption.md")
-	if n.credential != nil {
+	if !n.config.WithoutMasterKey {
 		n.health.Set("no_master_key", health.Problem{
-			Kind: "no_master_key", What: what, Advice: "Give the cluster a master key, as docs/how-to/encryption.md describes.",
+			Kind: "no_master_key", What: what,
+			Advice: "Give the cluster a master key, as docs/how-to/encryption.md describes. If it has no credentials and no secrets, set without_master_key = true.",
 		})
 	}
 }

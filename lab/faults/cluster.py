@@ -173,6 +173,10 @@ class Cluster:
     def configure(self, node, stores):
         founders = [founder.url for founder in self.nodes]
         text = toml(url=node.url, listen=f"{node.address}:{NODE_PORT}", dir=node.disk + "/data", founders=founders, shards=self.args.shards)
+        key = f"{self.directory}/master.key"
+        if not os.path.exists(key):
+            run(self.args.binary, "keys", "add", key)
+        text += toml(master_key=key)
         text += "".join(line + "\n" for line in self.args.set)
         text += "".join("[[store]]\n" + toml(**store) for store in stores)
         text += "[collector]\n" + toml(token_window="3m") + "[testing]\n" + toml(filler=True)

@@ -57,6 +57,16 @@ func TestTryingTheSDKs(t *testing.T) {
 	follow(t, read(t, "docs/how-to/sdks.md"))
 }
 
+func TestTheExampleInTheREADME(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds the program and starts a cluster")
+	}
+	agenttest.NeedFUSE(t)
+	_, example, _ := strings.Cut(read(t, "README.md"), "\n## An example")
+	example, _, _ = strings.Cut(example, "\n## ")
+	follow(t, example+"```text\nhello world\n```")
+}
+
 // follow runs the "sh" blocks of a text as one script, under the given wrapper command if there
 // is one. It requires the lines of the "text" blocks to appear in the output, in their order.
 func follow(t *testing.T, text string, wrapper ...string) string {

@@ -36,3 +36,14 @@ func TestAnSDKsVariablesMayComeFromFilesThatWindowsHasSaved(t *testing.T) {
 		})
 	}
 }
+
+func TestAnSDKFindsTheClusterOfTheTutorial(t *testing.T) {
+	cluster := localtest.Start(t, local.Options{Nodes: 1, Shards: 1})
+	for name, program := range listings {
+		t.Run(name, func(t *testing.T) {
+			l := install(t, name)
+			write(t, filepath.Join(l.project, program.file), program.text)
+			run(t, l.project, []string{"TIDEMARK_CLUSTER=" + cluster.Path()}, l.program("listing")...)
+		})
+	}
+}

@@ -122,8 +122,8 @@ func Open(ctx context.Context, o Options) (*Cache, error) {
 
 // ErrMasterNeeded refuses to found a repository whose root key would be in the bucket in the clear. A master key
 // that is added later cannot take that back.
-var ErrMasterNeeded = errors.New("a new cluster with credentials needs a master key, or whoever reads the bucket could read every snapshot " +
-	"and forge API keys; make one with tidemark keys add, and set master_key on every node")
+var ErrMasterNeeded = errors.New("a new cluster needs a master key, or whoever reads the bucket could read every snapshot; " +
+	"make one with tidemark keys add, and set master_key on every node; for a trial with no credentials, set without_master_key = true instead")
 
 // Fatal reports whether an error from Open needs an operator.
 func Fatal(err error) bool {

@@ -16,7 +16,7 @@ import { newToken } from "./tokens.js";
 import { type CallOptions, type TokenOptions, Transport } from "./transport.js";
 
 export interface ClusterOptions {
-  /** URLs, as a list or with commas between them. The default is in TIDEMARK_NODE. */
+  /** URLs, as a list or with commas between them. The default is in TIDEMARK_NODE, or else in the cluster.json that TIDEMARK_CLUSTER names. */
   nodes?: string | readonly string[];
   /** The default is in TIDEMARK_API_KEY. */
   apiKey?: string;
@@ -95,9 +95,10 @@ export class Cluster {
 
   /** It does not wait for the cluster. */
   constructor(options: ClusterOptions = {}) {
-    const { nodes = process.env.TIDEMARK_NODE ?? "", authority = process.env.TIDEMARK_AUTHORITY, timeoutMs } = options;
+    const { nodes = process.env.TIDEMARK_NODE || nodesIn(process.env.TIDEMARK_CLUSTER) } = options;
+    const { authority = process.env.TIDEMARK_AUTHORITY, timeoutMs } = options;
     const urls = typeof nodes === "string" ? nodes.split(/[\s,]+/).filter(Boolean) : nodes;
-    if (urls.length === 0) throw new ConfigurationError("give the URL of at least one node, or set TIDEMARK_NODE");
+    if (urls.length === 0) throw new ConfigurationError("give the URL of at least one node, or set TIDEMARK_NODE or TIDEMARK_CLUSTER");
     // Who the caller is comes from the options or from the environment, and never from both.
     const environment = { apiKey: process.env.TIDEMARK_API_KEY || undefined, credential: process.env.TIDEMARK_CREDENTIAL };
     const { apiKey, credential } = options.apiKey === undefined && options.credential === undefined ? environment : options;
@@ -394,6 +395,17 @@ export class Cluster {
 function decodeText(bytes: Uint8Array): string {
   const encodings: Record<string, string> = { "255,254": "utf-16le", "254,255": "utf-16be" };
   return new TextDecoder(encodings[bytes.subarray(0, 2).join()]).decode(bytes);
+}
+
+function nodesIn(clusterFile: string | undefined): string[] {
+  if (!clusterFile) return [];
+  try {
+    const { nodes } = JSON.parse(decodeText(readFileSync(clusterFile))) as { nodes: { url: string }[] };
+    return nodes.map((node) => node.url);
+  } catch (cause) {
+    const why = (cause as Error).message;
+    throw new ConfigurationError(`TIDEMARK_CLUSTER: ${clusterFile} is not the cluster.json of a running \`tidemark up\`: ${why}`, { cause });
+  }
 }
 
 function readPem(path: string | undefined): string | undefined {

@@ -1227,8 +1227,8 @@ export interface OpenVolumeRequest {
   source: string;
   /** only with `source`; as in CreateSandboxRequest */
   ttlMs: number;
-  /** Answers only once the place is promised. After `unavailable`, the volume may be open, so repeat the call or close it.
-   * For why it is off, see --durable in internal/cli/volume_open.go. */
+  /** Every answered open is promised. With this, a repeat of the call fails if the place has ended since, which takes one
+   * more call to the nodes. After `unavailable`, the volume may be open, so repeat the call or close it. */
   durable: boolean;
 }
 

@@ -78,7 +78,6 @@ class Agent:
         grant: str = "",
         memory: str | None = None,
         vmm: str = "",
-        # internal/cli/volume_open.go says what these two gain, why they are off and when to set them.
         force: bool = False,
         durable: bool = False,
         token: str | None = None,
@@ -88,7 +87,7 @@ class Agent:
         With `sandbox` in place of a snapshot, the volume starts from that sandbox's head and becomes its one writer.
         `take_over` is the generation of the writer to depose. A grant has both, so they may then be left out too.
         With `source`, it first creates that sandbox from a snapshot or another sandbox, to be deleted after `ttl`.
-        With `durable`, it returns only once that place is promised, and no longer `provisional`.
+        Once the call returns, that place is promised. With `durable`, a repeat of the call fails if the place has ended since.
 
         A VM that does not fit this CPU, or a `vmm` such as "firecracker/1.15.0", is refused unless `force` is set.
         A name that is already open is refused, unless this call repeats the one that opened it, with its `token`.
@@ -173,8 +172,7 @@ class Volume:
         namespace: str = "",
         labels: Mapping[str, str] | None = None,
         ttl: timedelta | None = None,
-        # internal/cli/volume_checkpoint.go says what `last`, `template`, `as_is` and `accept_loss` gain, why they are
-        # off and when to set them.
+        # `tidemark volume checkpoint --help` says more about `last`, `template`, `as_is` and `accept_loss`.
         last: bool = False,
         template: bool = False,
         vmm: _Vmm = None,
@@ -274,7 +272,7 @@ class Volume:
         *,
         paused: bool = False,
         load_options: str = "",
-        # internal/cli/volume_qemu.go says what `force` gains, why it is off and when to set it.
+        # This is as in open_volume. It is off because a VM that does not fit can crash, perhaps hours later.
         force: bool = False,
     ) -> messages.AttachFirecrackerResponse:
         """Attaches a Firecracker that has no VM, and loads the volume's VM if it has one.

@@ -54,15 +54,16 @@ class Cluster:
         `nodes` are URLs, as a list or with commas between them. `authority` is the path of the
         cluster's authority.crt, and `credential` that of a file from `tidemark certs issue`.
         The defaults are in TIDEMARK_NODE, TIDEMARK_API_KEY, TIDEMARK_AUTHORITY and TIDEMARK_CREDENTIAL.
+        With no TIDEMARK_NODE, the nodes are those of the cluster.json that TIDEMARK_CLUSTER names.
 
         With `early_answers`, bare pins, adds and releases do not wait for the bucket, and so go on while it is down.
         It is off because a crash of the nodes then needs an operator. Set it if such calls cannot wait. See journal/tickets.md.
         """
         if nodes is None:
-            nodes = os.environ.get("TIDEMARK_NODE", "")
+            nodes = os.environ.get("TIDEMARK_NODE") or _nodes_in(os.environ.get("TIDEMARK_CLUSTER"))
         urls = nodes.removeprefix(_BYTE_ORDER_MARK).replace(",", " ").split() if isinstance(nodes, str) else nodes
         if not urls:
-            raise ConfigurationError("give the URL of at least one node, or set TIDEMARK_NODE")
+            raise ConfigurationError("give the URL of at least one node, or set TIDEMARK_NODE or TIDEMARK_CLUSTER")
         # Who the caller is comes from the arguments or from the environment, and never from both.
         if api_key is None and credential is None:
             api_key = os.environ.get("TIDEMARK_API_KEY") or None
@@ -406,6 +407,15 @@ def _in_utf8(path: str | os.PathLike[str]) -> Iterator[str | os.PathLike[str]]:
         copy = Path(private, "copy.pem")
         copy.write_bytes(data.decode(encoding).encode())
         yield copy
+
+
+def _nodes_in(cluster_file: str | None) -> list[str]:
+    if not cluster_file:
+        return []
+    try:
+        return [str(node["url"]) for node in json.loads(Path(cluster_file).read_bytes())["nodes"]]
+    except (OSError, ValueError, KeyError, TypeError) as error:
+        raise ConfigurationError(f"TIDEMARK_CLUSTER: {cluster_file} is not the cluster.json of a running `tidemark up`: {error}") from error
 
 
 def _tls_context(authority: str | os.PathLike[str] | None, credential: str | os.PathLike[str] | None) -> ssl.SSLContext:

@@ -1315,8 +1315,8 @@ class OpenVolumeRequest:
     ttl_ms: int = 0
     """only with `source`; as in CreateSandboxRequest"""
     durable: bool = False
-    """Answers only once the place is promised. After `unavailable`, the volume may be open, so repeat the call or close it.
-    For why it is off, see --durable in internal/cli/volume_open.go."""
+    """Every answered open is promised. With this, a repeat of the call fails if the place has ended since, which takes one
+    more call to the nodes. After `unavailable`, the volume may be open, so repeat the call or close it."""
 
 
 @dataclass(frozen=True, kw_only=True)
